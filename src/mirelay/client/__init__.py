@@ -1,0 +1,1 @@
+"""Typed API client with failover, monotonic reads and verified downloads."""

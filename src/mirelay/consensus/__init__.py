@@ -1,0 +1,1 @@
+"""Raft without I/O, with its log store and transport."""

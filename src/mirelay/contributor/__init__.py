@@ -1,0 +1,1 @@
+"""The contributor process: queue, prefetch, train, submit."""

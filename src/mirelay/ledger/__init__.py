@@ -1,0 +1,1 @@
+"""The deterministic state machine, its hash chain and offline verification."""

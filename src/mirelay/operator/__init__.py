@@ -1,0 +1,1 @@
+"""Creation and administration of a network."""

@@ -1,0 +1,1 @@
+"""Wire messages, signatures, TLS identities and error codes."""

@@ -1,0 +1,1 @@
+"""Presence, calls, leases and validation jobs. Time and randomness are inputs."""

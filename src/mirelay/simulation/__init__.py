@@ -1,0 +1,1 @@
+"""Scenario runner, scripted cheaters, history checker and report."""

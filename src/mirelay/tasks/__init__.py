@@ -1,0 +1,1 @@
+"""The Task protocol, the training loop and the built-in tasks."""

@@ -1,0 +1,1 @@
+"""Gate, audit, calibration and the validator process."""

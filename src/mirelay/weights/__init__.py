@@ -1,0 +1,1 @@
+"""Tensor manifest, segment codec and weight hashing."""
