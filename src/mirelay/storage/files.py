@@ -1,0 +1,88 @@
+"""File system operations whose effects survive a power loss."""
+
+import fcntl
+import os
+import sys
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+TEMPORARY_SUFFIX = ".tmp"
+
+
+class DirectoryLockedError(OSError):
+    """Another process holds the lock of a data directory."""
+
+
+def fsync_file(descriptor: int) -> None:
+    """Flush an open file to stable storage."""
+    if sys.platform == "darwin":
+        # On macOS, fsync(2) leaves the data in the volatile cache of the drive.
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    else:
+        os.fsync(descriptor)
+
+
+def fsync_directory(path: Path) -> None:
+    """Make the creations, renames and deletions of entries in `path` durable."""
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        fsync_file(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Durably create `path` and its missing parents. An existing directory is accepted."""
+    path = path.absolute()
+    if not path.parent.is_dir():
+        create_directory(path.parent)
+    path.mkdir(exist_ok=True)
+    # Unconditional, because an earlier process may have crashed between mkdir and fsync.
+    fsync_directory(path.parent)
+
+
+@contextmanager
+def open_atomically(path: Path, *, mode: int = 0o644) -> Iterator[BinaryIO]:
+    """Yield a temporary file that durably replaces `path` if the block raises no exception."""
+    descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, f".{path.name}.", path.parent)
+    temporary_path = Path(name)
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            os.fchmod(descriptor, mode)
+            yield file
+            file.flush()
+            fsync_file(descriptor)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    fsync_directory(path.parent)
+
+
+def write_file_atomically(path: Path, data: bytes, *, mode: int = 0o644) -> None:
+    """Durably write `data`. After a crash, `path` has either its old or its new content."""
+    with open_atomically(path, mode=mode) as file:
+        file.write(data)
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Delete the temporary files of crashed writers. No writer may be active in `directory`."""
+    for path in directory.glob(f".*{TEMPORARY_SUFFIX}"):
+        path.unlink(missing_ok=True)
+
+
+@contextmanager
+def lock_directory(path: Path) -> Iterator[None]:
+    """Hold an exclusive lock on the directory `path`, which is created if it is missing.
+
+    The kernel releases the lock when the process exits, so a crash leaves no stale lock.
+    """
+    create_directory(path)
+    with (path / "lock").open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise DirectoryLockedError(f"directory {path} is in use by another process") from None
+        yield

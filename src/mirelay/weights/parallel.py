@@ -1,0 +1,31 @@
+"""The threading policy for passes over all weights. NumPy, zstd and BLAKE3 release the GIL."""
+
+import os
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+# The passes are bound by memory bandwidth above 4 threads (journal/segment-codec.md).
+MAX_THREAD_COUNT = 4
+# Below this size a pass takes a few milliseconds, and threads only add contention.
+MIN_THREADED_ELEMENT_COUNT = 1 << 23
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def get_thread_count(element_count: int) -> int:
+    if element_count < MIN_THREADED_ELEMENT_COUNT:
+        return 1
+    return min(MAX_THREAD_COUNT, os.cpu_count() or 1)
+
+
+def map_in_threads(
+    function: Callable[[Item], Result], items: Iterable[Item], element_count: int
+) -> list[Result]:
+    """Map `function` over `items` in order, with threads if `element_count` justifies them."""
+    thread_count = get_thread_count(element_count)
+    if thread_count == 1:
+        return [function(item) for item in items]
+    with ThreadPoolExecutor(thread_count, "weights") as executor:
+        return list(executor.map(function, items))
