@@ -1,0 +1,201 @@
+"""The byte format and the bit-exact arithmetic of one chunk of parameters (docs/weights.md).
+
+A code has at most 8 significant bits and so has a scale, so their float32 product is exact and
+the addition to the weight is the only rounding. Fused multiply-add cannot change the result.
+"""
+
+import struct
+from dataclasses import dataclass
+
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from mirelay.weights.manifest import Manifest, TensorRole
+from mirelay.weights.model_weights import FloatArray
+
+MAX_CHUNK_SIZE = 1 << 20
+MAX_DENSE_TENSOR_SIZE = 1 << 10
+MAX_DENSE_VECTOR_SIZE = 1 << 14
+
+# With the lower bound no sum is subnormal and a subnormal weight is absorbed, so flush-to-zero
+# has no effect. With the upper bound no sum with a finite weight overflows.
+MIN_SCALE = 2.0**-60
+MAX_SCALE = 2.0**60
+MAX_DENSE_MAGNITUDE = 127
+MAX_SPARSE_MAGNITUDE = 255
+
+# An update symbol is 4 * gap + 2 * (magnitude > 1) + (code < 0), for a gap below SKIP_LENGTH.
+SKIP_LENGTH = 63
+SKIP_SYMBOL = 4 * SKIP_LENGTH
+
+_SCALE = struct.Struct("<H")
+_STREAM_LENGTHS = struct.Struct("<II")
+EMPTY_SPARSE_CHUNK_SIZE = _SCALE.size + _STREAM_LENGTHS.size
+
+# The streams have no repeated substrings except runs, so these parameters leave nearly all of
+# the work to Huffman coding.
+_COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, min_match=7, hash_log=6, window_log=17, write_content_size=1
+)
+
+
+class ChunkError(ValueError):
+    """The bytes of a chunk violate the format."""
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """A range of the flat parameter array that lies within one tensor and has one scale."""
+
+    tensor_name: str
+    span: slice
+    is_dense: bool
+
+    @property
+    def element_count(self) -> int:
+        return int(self.span.stop - self.span.start)
+
+    @property
+    def minimum_byte_count(self) -> int:
+        return _SCALE.size + self.element_count if self.is_dense else EMPTY_SPARSE_CHUNK_SIZE
+
+
+def list_chunks(manifest: Manifest) -> list[Chunk]:
+    """Split the parameters. Small tensors, biases and normalization gains are dense chunks."""
+    chunks = []
+    for spec in manifest.get_specs(TensorRole.PARAMETER):
+        is_vector = spec.element_count in spec.shape
+        max_dense_size = MAX_DENSE_VECTOR_SIZE if is_vector else MAX_DENSE_TENSOR_SIZE
+        tensor_span = manifest.parameter_slices[spec.name]
+        for start in range(tensor_span.start, tensor_span.stop, MAX_CHUNK_SIZE):
+            span = slice(start, min(start + MAX_CHUNK_SIZE, tensor_span.stop))
+            chunks.append(Chunk(spec.name, span, spec.element_count <= max_dense_size))
+    return chunks
+
+
+def round_scale(scale: float) -> float:
+    """Return the valid scale that is nearest to `scale`."""
+    return _decode_scale(_encode_scale(scale))
+
+
+def encode_dense_chunk(scale: float, codes: NDArray[np.int8]) -> bytes:
+    return _encode_scale(scale) + codes.tobytes()
+
+
+def encode_sparse_chunk(
+    scale: float,
+    indices: NDArray[np.intp],
+    magnitudes: NDArray[np.uint8],
+    is_negative: NDArray[np.bool_],
+) -> bytes:
+    """Encode the nonzero codes at the strictly increasing `indices`."""
+    gaps = np.diff(indices.astype(np.int32), prepend=np.int32(-1)) - 1
+    skip_counts = gaps // SKIP_LENGTH
+    is_large = magnitudes > 1
+    symbols = (gaps - skip_counts * SKIP_LENGTH).astype(np.uint8) * 4
+    symbols += is_large.view(np.uint8) * 2 + is_negative.view(np.uint8)
+    if len(skipping := np.flatnonzero(skip_counts != 0)):
+        symbols = np.insert(symbols, np.repeat(skipping, skip_counts[skipping]), SKIP_SYMBOL)
+    streams = [_compress_stream(symbols), _compress_stream(magnitudes.compress(is_large))]
+    return b"".join([_encode_scale(scale), _STREAM_LENGTHS.pack(*map(len, streams)), *streams])
+
+
+def read_chunk_length(chunk: Chunk, data: memoryview) -> int:
+    """Return the byte count of the encoded `chunk` at the start of `data`."""
+    length = chunk.minimum_byte_count
+    if not chunk.is_dense and len(data) >= length:
+        length += sum(_STREAM_LENGTHS.unpack_from(data, _SCALE.size))
+    if length > len(data):
+        raise ChunkError(f"truncated: requires {length} bytes, but {len(data)} remain")
+    return length
+
+
+def apply_chunk(chunk: Chunk, payload: memoryview, parameters: FloatArray) -> None:
+    """Add the update in `payload`, whose length `read_chunk_length` gave, to `parameters`."""
+    scale = _decode_scale(payload[: _SCALE.size])
+    if chunk.is_dense:
+        indices, codes = _decode_dense_codes(payload[_SCALE.size :])
+    else:
+        indices, codes = _decode_sparse_codes(payload[_SCALE.size :], chunk.element_count)
+    # Weights with code 0 are not touched: adding 0.0 would turn -0.0 into 0.0, and would clear
+    # a subnormal weight under flush-to-zero.
+    target = parameters[chunk.span]
+    codes *= np.float32(scale)
+    codes += target.take(indices)
+    if not np.isfinite(codes).all():
+        raise ChunkError("updates a weight that is not finite")
+    target[indices] = codes
+
+
+def _encode_scale(scale: float) -> bytes:
+    bits: int = struct.unpack("<I", struct.pack("<f", min(max(scale, MIN_SCALE), MAX_SCALE)))[0]
+    return _SCALE.pack((bits + 0x8000) >> 16)
+
+
+def _decode_scale(data: bytes | memoryview) -> float:
+    scale: float = struct.unpack("<f", b"\0\0" + data)[0]
+    if not MIN_SCALE <= scale <= MAX_SCALE:
+        raise ChunkError(f"scale {scale} is outside [2**-60, 2**60]")
+    return scale
+
+
+def _decode_dense_codes(data: memoryview) -> tuple[NDArray[np.intp], FloatArray]:
+    codes = np.frombuffer(data, np.int8)
+    indices = np.flatnonzero(codes)
+    return indices, codes[indices].astype(np.float32)
+
+
+def _decode_sparse_codes(
+    data: memoryview, element_count: int
+) -> tuple[NDArray[np.intp], FloatArray]:
+    boundary = _STREAM_LENGTHS.size + _STREAM_LENGTHS.unpack_from(data)[0]
+    symbols = _decompress_stream(data[_STREAM_LENGTHS.size : boundary], element_count)
+    magnitudes = _decompress_stream(data[boundary:], len(symbols))
+    if symbols.max(initial=0) > SKIP_SYMBOL:
+        raise ChunkError(f"symbol {symbols.max()} is above {SKIP_SYMBOL}")
+
+    is_update = symbols != SKIP_SYMBOL
+    indices = ((symbols >> 2) + is_update).astype(np.intp)
+    np.cumsum(indices, out=indices)
+    indices -= 1
+    if len(indices) and indices[-1] >= element_count:
+        raise ChunkError(f"index {indices[-1]} is outside the chunk of {element_count} values")
+    if not is_update.all():
+        indices, symbols = indices.compress(is_update), symbols.compress(is_update)
+
+    large_indices = np.flatnonzero((symbols & 2) != 0)
+    if len(large_indices) != len(magnitudes):
+        raise ChunkError(f"has {len(magnitudes)} magnitudes, expected {len(large_indices)}")
+    if magnitudes.min(initial=2) < 2:
+        raise ChunkError(f"magnitude {magnitudes.min()} is below 2")
+    codes = (1 - 2 * (symbols & 1).view(np.int8)).astype(np.float32)
+    codes[large_indices] *= magnitudes
+    return indices, codes
+
+
+def _compress_stream(values: NDArray[np.uint8]) -> bytes:
+    if not len(values):
+        return b""
+    return zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS).compress(
+        values.data
+    )
+
+
+def _decompress_stream(frame: memoryview, max_size: int) -> NDArray[np.uint8]:
+    if not frame:
+        return np.empty(0, np.uint8)
+    # libzstd would also accept skippable frames and, in some builds, legacy formats.
+    if frame[:4] != zstandard.FRAME_HEADER:
+        raise ChunkError(f"stream starts with {frame[:4].hex()}, expected the zstd magic number")
+    try:
+        header = zstandard.get_frame_parameters(frame)
+        # The decompressor allocates the declared size. An undeclared size reads as 2**64 - 1.
+        if not 1 <= header.content_size <= max_size:
+            raise ChunkError(f"zstd content size {header.content_size} is outside [1, {max_size}]")
+        if header.window_size > MAX_CHUNK_SIZE:
+            raise ChunkError(f"zstd window size {header.window_size} is above {MAX_CHUNK_SIZE}")
+        content = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
+    except zstandard.ZstdError as error:
+        raise ChunkError(f"invalid zstd frame: {error}") from error
+    return np.frombuffer(content, np.uint8)

@@ -1,0 +1,214 @@
+"""Segments: the hash-linked updates that turn a parent version into its child."""
+
+import math
+import struct
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import NamedTuple
+
+import numpy as np
+from blake3 import blake3
+
+from mirelay.weights.chunk_codec import (
+    Chunk,
+    ChunkError,
+    apply_chunk,
+    list_chunks,
+    read_chunk_length,
+)
+from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
+from mirelay.weights.model_weights import Array, Weights, get_little_endian_bytes
+from mirelay.weights.parallel import map_in_threads
+from mirelay.weights.quantizer import NonFiniteResidualError, quantize_chunks
+
+SEGMENT_MAGIC = b"MSEG"
+SEGMENT_FORMAT_VERSION = 1
+
+_HEADER = struct.Struct("<4sI32s32sQI32s")
+
+
+class SegmentError(ValueError):
+    """A segment is invalid, or no valid segment exists for the given weights and budget."""
+
+
+class _Header(NamedTuple):
+    magic: bytes
+    format_version: int
+    manifest_hash: bytes
+    parent_hash: bytes
+    turn_id: int
+    segment_index: int
+    previous_segment_hash: bytes
+
+    @classmethod
+    def create_first(cls, manifest: Manifest, parent_hash: str, turn_id: int) -> "_Header":
+        if len(parent_hash) != 64 or not 0 <= turn_id < 1 << 64:
+            raise SegmentError(
+                f"expected a parent_hash of 64 hex digits and an unsigned 64-bit turn_id, "
+                f"got {parent_hash!r} and {turn_id}"
+            )
+        hashes = bytes.fromhex(manifest.compute_hash()), bytes.fromhex(parent_hash)
+        return cls(SEGMENT_MAGIC, SEGMENT_FORMAT_VERSION, *hashes, turn_id, 0, bytes(32))
+
+    def create_next(self, segment: bytes) -> "_Header":
+        return self._replace(
+            segment_index=self.segment_index + 1, previous_segment_hash=blake3(segment).digest()
+        )
+
+
+class SegmentEncoder:
+    """Encodes the segments of one turn. Each carries what the earlier ones left unsent."""
+
+    def __init__(self, parent: Weights, parent_hash: str, turn_id: int) -> None:
+        self._header = _Header.create_first(parent.manifest, parent_hash, turn_id)
+        self._chunks = list_chunks(parent.manifest)
+        self._published = parent.copy()
+
+    @property
+    def published(self) -> Weights:
+        """The parent plus all segments so far. `encode_segment` updates this object in place."""
+        return self._published
+
+    def encode_segment(self, current: Weights, byte_budget: int) -> bytes:
+        """Encode `current - published` in at most `byte_budget` bytes.
+
+        `current` must not change during the call. The encoder is unchanged after a SegmentError.
+        """
+        manifest = self._published.manifest
+        if current.manifest != manifest:
+            raise SegmentError("current has a different manifest than the parent")
+        minimum_size = get_minimum_segment_size(manifest)
+        if byte_budget < minimum_size:
+            raise SegmentError(
+                f"byte_budget {byte_budget} is below the minimum of {minimum_size} bytes "
+                "for this manifest"
+            )
+        buffers = []
+        for spec in manifest.get_specs(TensorRole.BUFFER):
+            _check_buffer(spec, current.buffers[spec.name])
+            buffers.append(get_little_endian_bytes(current.buffers[spec.name]))
+        try:
+            payloads = quantize_chunks(
+                self._chunks,
+                current.parameters,
+                self._published.parameters,
+                byte_budget - minimum_size,
+            )
+        except NonFiniteResidualError as error:
+            raise SegmentError(str(error)) from error
+        segment = b"".join([_HEADER.pack(*self._header), *buffers, *payloads])
+        # Running the decoder makes `published` equal to every receiver's result by construction.
+        _apply_segment(self._published, self._chunks, memoryview(segment), self._header)
+        self._header = self._header.create_next(segment)
+        return segment
+
+
+def get_minimum_segment_size(manifest: Manifest) -> int:
+    """Return the bytes that every segment spends on headers, buffers and dense chunks."""
+    return (
+        _HEADER.size
+        + sum(spec.byte_count for spec in manifest.get_specs(TensorRole.BUFFER))
+        + sum(chunk.minimum_byte_count for chunk in list_chunks(manifest))
+    )
+
+
+def get_turn_byte_budget(manifest: Manifest, bits_per_parameter: float) -> int:
+    """Return the upper bound of the total size that `encode_turn` emits."""
+    if not 0 <= bits_per_parameter < math.inf:
+        raise ValueError(f"bits_per_parameter is {bits_per_parameter}, expected a number >= 0")
+    sparse_count = sum(chunk.element_count for chunk in list_chunks(manifest) if not chunk.is_dense)
+    return get_minimum_segment_size(manifest) + math.ceil(sparse_count * bits_per_parameter / 8)
+
+
+def encode_turn(
+    parent: Weights, parent_hash: str, turn_id: int, trained: Weights, bits_per_parameter: float
+) -> tuple[list[bytes], Weights]:
+    """Encode a finished turn. Return its segments and the weights that they decode to."""
+    # One segment has a lower error than any split of the same bytes (journal/segment-codec.md).
+    encoder = SegmentEncoder(parent, parent_hash, turn_id)
+    byte_budget = get_turn_byte_budget(parent.manifest, bits_per_parameter)
+    return [encoder.encode_segment(trained, byte_budget)], encoder.published
+
+
+def apply_segments(
+    weights: Weights, segments: Iterable[bytes], *, parent_hash: str, turn_id: int
+) -> None:
+    """Apply the untrusted segments of one turn to `weights` in place, from segment index 0.
+
+    After a SegmentError `weights` is partly updated and must be discarded.
+    """
+    header = _Header.create_first(weights.manifest, parent_hash, turn_id)
+    chunks = list_chunks(weights.manifest)
+    for segment in segments:
+        try:
+            _apply_segment(weights, chunks, memoryview(segment), header)
+        except SegmentError as error:
+            raise SegmentError(f"segment {header.segment_index}: {error}") from error
+        header = header.create_next(segment)
+
+
+def _apply_segment(
+    weights: Weights, chunks: Sequence[Chunk], segment: memoryview, header: _Header
+) -> None:
+    header_bytes, remainder = _split_bytes(segment, _HEADER.size, "header")
+    _check_header(_Header(*_HEADER.unpack(header_bytes)), header)
+    for spec in weights.manifest.get_specs(TensorRole.BUFFER):
+        data, remainder = _split_bytes(remainder, spec.byte_count, f"buffer {spec.name!r}")
+        values = np.frombuffer(data, np.dtype(spec.dtype).newbyteorder("<")).reshape(spec.shape)
+        _check_buffer(spec, values)
+        weights.buffers[spec.name][...] = values
+    payloads = []
+    for chunk in chunks:
+        with _label_chunk_errors(chunk):
+            length = read_chunk_length(chunk, remainder)
+        payloads.append(remainder[:length])
+        remainder = remainder[length:]
+    if remainder:
+        raise SegmentError(f"{len(remainder)} trailing bytes follow the last chunk")
+
+    def apply_payload(index: int) -> None:
+        with _label_chunk_errors(chunks[index]):
+            apply_chunk(chunks[index], payloads[index], weights.parameters)
+
+    map_in_threads(apply_payload, range(len(chunks)), len(weights.parameters))
+
+
+def _split_bytes(data: memoryview, length: int, label: str) -> tuple[memoryview, memoryview]:
+    if length > len(data):
+        raise SegmentError(f"{label} is truncated: requires {length} bytes, but {len(data)} remain")
+    return data[:length], data[length:]
+
+
+def _check_header(actual: _Header, expected: _Header) -> None:
+    for field, *values in zip(_Header._fields, actual, expected, strict=True):
+        if values[0] != values[1]:
+            texts = [value.hex() if isinstance(value, bytes) else value for value in values]
+            raise SegmentError(f"header has {field} {texts[0]}, expected {texts[1]}")
+
+
+def _check_buffer(spec: TensorSpec, values: Array) -> None:
+    if values.dtype.kind == "b" and (values.view(np.uint8) > 1).any():
+        raise SegmentError(f"bool buffer {spec.name!r} has a byte other than 0 and 1")
+    if not np.isfinite(values).all():
+        raise SegmentError(f"buffer {spec.name!r} is not finite")
+    if spec.is_non_negative and _has_negative_value(values):
+        raise SegmentError(f"buffer {spec.name!r} must be non-negative, but has {values.min()}")
+
+
+def _has_negative_value(values: Array) -> bool:
+    if values.dtype.kind != "f":
+        return bool((values < 0).any())
+    # Under denormals-are-zero a negative subnormal compares equal to 0, so compare the bits.
+    # The smallest integer is the bit pattern of -0.0.
+    bits = values.view(values.dtype.str.replace("f", "i"))
+    return bool(((bits < 0) & (bits != np.iinfo(bits.dtype).min)).any())
+
+
+@contextmanager
+def _label_chunk_errors(chunk: Chunk) -> Iterator[None]:
+    try:
+        yield
+    except ChunkError as error:
+        raise SegmentError(
+            f"chunk of tensor {chunk.tensor_name!r} at parameter {chunk.span.start}: {error}"
+        ) from error
