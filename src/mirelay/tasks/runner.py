@@ -1,0 +1,175 @@
+"""Evaluates and trains the model of a task."""
+
+import itertools
+import math
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from mirelay.tasks.model_state import create_manifest, read_weights, write_weights
+from mirelay.tasks.task import (
+    Batch,
+    Dataset,
+    Indices,
+    LogitScaleTask,
+    Task,
+    TaskError,
+    TrainingLossTask,
+)
+from mirelay.weights.model_weights import Weights
+
+Losses = NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class TrainingResult:
+    weights: Weights
+    step_count: int
+    """The steps that ran, which are fewer than requested if the time limit applied."""
+    used_example_count: int
+    """The turn read only this many leading entries of its indices."""
+    elapsed_s: float
+
+
+class ModelRunner:
+    """Owns one torch model and loads weights into it for each call. Not thread-safe."""
+
+    def __init__(self, task: Task) -> None:
+        self.task = task
+        self._model = task.create_model()
+        self.manifest = create_manifest(self._model)
+
+    def create_initial_weights(self, seed: int) -> Weights:
+        with _seed_torch(seed):
+            return read_weights(self.task.create_model(), self.manifest)
+
+    def count_required_examples(self, step_count: int) -> int:
+        """Return the number of unused examples that a turn of `step_count` steps needs."""
+        recipe = self.task.recipe
+        return math.ceil(step_count / recipe.epoch_count) * recipe.batch_size
+
+    def compute_losses(
+        self, weights: Weights, dataset: Dataset, indices: Indices, *, seed: int = 0
+    ) -> Losses:
+        """Return one loss per index. Equal `indices` and `seed` give equal random masks."""
+        batches = self.load_batches(dataset, indices)
+        return self.compute_batch_losses(weights, batches, seed=seed)[:, 0]
+
+    def compute_mean_loss(self, weights: Weights, dataset: Dataset) -> float:
+        """Return the mean loss over all examples of `dataset`."""
+        return float(self.compute_losses(weights, dataset, np.arange(len(dataset))).mean())
+
+    def load_batches(self, dataset: Dataset, indices: Indices) -> Iterator[Batch]:
+        batch_size = self.task.recipe.batch_size
+        for start in range(0, len(indices), batch_size):
+            yield dataset.load_batch(indices[start : start + batch_size])
+
+    def compute_batch_losses(
+        self,
+        weights: Weights,
+        batches: Iterable[Batch],
+        *,
+        seed: int,
+        logit_scales: Sequence[float] = (),
+    ) -> Losses:
+        """Return losses of shape (examples, scales).
+
+        There is one column of plain losses if `logit_scales` is empty or the task has no logits.
+        """
+        self._load_weights(weights, is_training=False)
+        task, model, generator = self.task, self._model, torch.Generator().manual_seed(seed)
+        with torch.no_grad():
+            if logit_scales and isinstance(task, LogitScaleTask):
+                losses = [
+                    task.compute_scaled_losses(model, batch, generator, logit_scales)
+                    for batch in batches
+                ]
+            else:
+                losses = [
+                    task.compute_losses(model, batch, generator)[:, None] for batch in batches
+                ]
+        return torch.cat(losses).double().numpy()
+
+    def train_turn(
+        self,
+        parent: Weights,
+        dataset: Dataset,
+        indices: Indices,
+        *,
+        step_count: int,
+        time_limit_s: float,
+        seed: int,
+        on_step: Callable[[float], None] | None = None,
+    ) -> TrainingResult:
+        """Train from `parent` with a new optimizer, reading `indices` in order and cyclically.
+
+        Progress is the larger of the shares of `step_count` and of `time_limit_s` that are used,
+        so a slow machine completes a shorter schedule. At least one step runs. `on_step` receives
+        the progress in (0, 1] after each step, and may raise to cancel the turn.
+        """
+        if step_count < 1 or not time_limit_s > 0 or len(indices) == 0:
+            raise TaskError(
+                f"step_count={step_count}, time_limit_s={time_limit_s} and the number of "
+                f"indices ({len(indices)}) must all be positive"
+            )
+        task, model, recipe = self.task, self._model, self.task.recipe
+        self._load_weights(parent, is_training=True)
+        compute_losses = (
+            task.create_training_loss(dataset, indices)
+            if isinstance(task, TrainingLossTask)
+            else task.compute_losses
+        )
+        optimizer = recipe.create_optimizer([p for p in model.parameters() if p.requires_grad])
+        peak_rates = [group["lr"] for group in optimizer.param_groups]
+        generator = torch.Generator().manual_seed(seed)
+        # The clock starts here because the first optimizer of a process triggers slow imports.
+        start_time = time.monotonic()
+        progress = 0.0
+        with _seed_torch(seed + 1):
+            for step in itertools.count(1):
+                factor = _compute_rate_factor(progress, 1 / step_count, recipe.warmup_fraction)
+                for group, peak_rate in zip(optimizer.param_groups, peak_rates, strict=True):
+                    group["lr"] = peak_rate * factor
+                offsets = np.arange((step - 1) * recipe.batch_size, step * recipe.batch_size)
+                batch = dataset.load_batch(indices[offsets % len(indices)])
+                optimizer.zero_grad()
+                torch.autograd.backward(compute_losses(model, batch, generator).mean())
+                optimizer.step()
+                elapsed_s = time.monotonic() - start_time
+                progress = min(1.0, max(step / step_count, elapsed_s / time_limit_s))
+                if on_step is not None:
+                    on_step(progress)
+                if progress == 1.0:
+                    break
+        optimizer.zero_grad()
+        used_example_count = min(len(indices), step * recipe.batch_size)
+        weights = read_weights(model, self.manifest)
+        return TrainingResult(weights, step, used_example_count, elapsed_s)
+
+    def _load_weights(self, weights: Weights, *, is_training: bool) -> None:
+        if weights.manifest != self.manifest:
+            raise TaskError(
+                f"weights have manifest hash {weights.manifest.compute_hash()}, but the task's "
+                f"model has {self.manifest.compute_hash()}; check the task name and options"
+            )
+        write_weights(self._model, weights)
+        self._model.train(is_training)
+
+
+def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: float) -> float:
+    warmup_factor = (progress + step_share) / warmup_fraction
+    decay_factor = (1 - progress) / (1 - warmup_fraction)
+    return min(warmup_factor, decay_factor, 1.0)
+
+
+@contextmanager
+def _seed_torch(seed: int) -> Iterator[None]:
+    """Seed the global generator, which initializers and dropout use, and restore it afterwards."""
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(seed % (1 << 64))
+        yield

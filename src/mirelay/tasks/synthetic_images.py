@@ -1,0 +1,145 @@
+"""The built-in task: a convolutional classifier for synthetic images."""
+
+import functools
+import math
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+from torch import Generator, Tensor, nn
+from torch.nn import functional
+
+from mirelay.tasks.synthetic_data import (
+    COLOR_COUNT,
+    DATASET_FORMAT_VERSION,
+    DatasetDescription,
+    SyntheticImageDataset,
+)
+from mirelay.tasks.synthetic_options import SyntheticImageOptions
+from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction, TaskError, TrainingRecipe
+
+_MOMENTUM = 0.9
+_ASSUMED_LABEL_NOISE = 0.1
+_CLASS_PSEUDOCOUNT = 0.01
+_MAX_DESCRIPTION_BYTES = 1 << 16
+
+
+def create_task(**options: Any) -> "SyntheticImageTask":
+    try:
+        return SyntheticImageTask(msgspec.convert(options, SyntheticImageOptions))
+    except msgspec.ValidationError as error:
+        raise TaskError(
+            f"invalid option for task 'synthetic-images': {error}; the options are "
+            f"{', '.join(SyntheticImageOptions.__struct_fields__)}"
+        ) from error
+
+
+class SyntheticImageTask:
+    """Implements `Task` and all of its optional abilities."""
+
+    def __init__(self, options: SyntheticImageOptions) -> None:
+        self._options = options
+        self.recipe = TrainingRecipe(
+            create_optimizer=functools.partial(
+                torch.optim.SGD, lr=options.learning_rate, momentum=_MOMENTUM
+            ),
+            batch_size=options.batch_size,
+        )
+
+    def create_model(self) -> nn.Module:
+        options = self._options
+        channel_count, hidden_size = options.channel_count, options.hidden_size
+        model = nn.Sequential(
+            # Standardizing each color of each image removes a contributor's color cast.
+            nn.GroupNorm(COLOR_COUNT, COLOR_COUNT, affine=False),
+            nn.Conv2d(COLOR_COUNT, channel_count, kernel_size=4, stride=2, padding=1),
+            nn.ReLU(),
+            nn.Conv2d(channel_count, 2 * channel_count, kernel_size=3, stride=2, padding=1),
+            nn.ReLU(),
+            nn.Flatten(),
+            nn.Linear(2 * channel_count * (options.image_size // 4) ** 2, hidden_size),
+            nn.ReLU(),
+            nn.Linear(hidden_size, hidden_size // 2),
+            nn.LayerNorm(hidden_size // 2, elementwise_affine=False),
+            nn.Linear(hidden_size // 2, options.class_count),
+        )
+        for parameter in model.parameters():
+            if parameter.ndim > 1:
+                nn.init.kaiming_normal_(parameter, nonlinearity="linear")
+            else:
+                nn.init.zeros_(parameter)
+        return model
+
+    def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
+        return functional.cross_entropy(model(batch["images"]), batch["labels"], reduction="none")
+
+    def compute_scaled_losses(
+        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
+    ) -> Tensor:
+        logits: Tensor = model(batch["images"])
+        scales = torch.tensor(logit_scales)
+        label_logits = logits.gather(1, batch["labels"][:, None])
+        return (logits[:, None, :] * scales[:, None]).logsumexp(dim=2) - label_logits * scales
+
+    def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
+        """Return a cross-entropy that tolerates a skewed shard and wrong labels.
+
+        Adding the shard's log class frequencies to the logits stops the model from learning the
+        skew. Mixing the prediction with a uniform distribution bounds the loss of a wrong label.
+        """
+        class_count = self._options.class_count
+        labels = torch.from_numpy(_require_synthetic(dataset).get_groups(indices))
+        log_frequencies = (labels.bincount(minlength=class_count) + _CLASS_PSEUDOCOUNT).log()
+        log_noise_probability = torch.tensor(math.log(_ASSUMED_LABEL_NOISE / class_count))
+
+        def compute_training_losses(model: nn.Module, batch: Batch, _: Generator) -> Tensor:
+            logits = model(batch["images"]) + log_frequencies
+            losses = functional.cross_entropy(logits, batch["labels"], reduction="none")
+            return -(math.log1p(-_ASSUMED_LABEL_NOISE) - losses).logaddexp(log_noise_probability)
+
+        return compute_training_losses
+
+    def load_dataset(self, path: Path) -> SyntheticImageDataset:
+        try:
+            with path.open(encoding="utf-8-sig") as file:
+                text = file.read(_MAX_DESCRIPTION_BYTES)
+            description = msgspec.json.decode(text, type=DatasetDescription)
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+            raise TaskError(f"cannot read {path} as a synthetic dataset: {error}") from error
+        return SyntheticImageDataset(self._options, description)
+
+    def write_synthetic_dataset(
+        self,
+        path: Path,
+        *,
+        seed: int,
+        example_count: int,
+        label_concentration: float | None = None,
+        label_noise: float = 0.0,
+        feature_shift: float = 0.0,
+    ) -> None:
+        fields = {
+            "format_version": DATASET_FORMAT_VERSION,
+            "seed": seed,
+            "example_count": example_count,
+            "label_concentration": label_concentration,
+            "label_noise": label_noise,
+            "feature_shift": feature_shift,
+        }
+        try:
+            description = msgspec.convert(fields, DatasetDescription)
+        except msgspec.ValidationError as error:
+            raise TaskError(f"invalid synthetic dataset {fields}: {error}") from error
+        path.write_bytes(msgspec.json.encode(description) + b"\n")
+
+    def flip_labels(self, dataset: Dataset) -> SyntheticImageDataset:
+        description = _require_synthetic(dataset).description
+        return SyntheticImageDataset(self._options, description, label_offset=1)
+
+
+def _require_synthetic(dataset: Dataset) -> SyntheticImageDataset:
+    if not isinstance(dataset, SyntheticImageDataset):
+        raise TaskError(f"dataset is a {type(dataset).__name__}, expected SyntheticImageDataset")
+    return dataset

@@ -1,0 +1,136 @@
+"""The protocols that a task implements. Importing this module does not import torch.
+
+`Task` and `Dataset` are required. Each other protocol is an optional ability that enables one
+check or one simulation feature, and callers detect it with `isinstance`.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Protocol, TypeAlias, runtime_checkable
+
+import numpy as np
+from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    from torch import Generator, Tensor, nn
+    from torch.optim import Optimizer
+
+Indices: TypeAlias = NDArray[np.int64]
+Batch: TypeAlias = Mapping[str, "Tensor"]
+LossFunction: TypeAlias = Callable[["nn.Module", Batch, "Generator"], "Tensor"]
+
+
+class TaskError(ValueError):
+    """A task name, a task option or a dataset is invalid."""
+
+
+@dataclass(frozen=True)
+class TrainingRecipe:
+    """How every contributor trains a turn.
+
+    The learning rates that `create_optimizer` sets are the peak of a schedule that rises
+    linearly during `warmup_fraction` of the turn, and then falls linearly to zero.
+    """
+
+    create_optimizer: Callable[[list[nn.Parameter]], Optimizer]
+    batch_size: int
+    epoch_count: int = 1
+    warmup_fraction: float = 0.1
+
+    def __post_init__(self) -> None:
+        if self.batch_size < 1 or self.epoch_count < 1 or not 0 < self.warmup_fraction < 1:
+            raise TaskError(
+                f"recipe has batch_size={self.batch_size}, epoch_count={self.epoch_count} and "
+                f"warmup_fraction={self.warmup_fraction}; expected positive counts and a "
+                "fraction between 0 and 1"
+            )
+
+
+class Dataset(Protocol):
+    """Examples with random access. One index always gives the same example."""
+
+    def __len__(self) -> int: ...
+
+    def load_batch(self, indices: Indices) -> Batch: ...
+
+    def compute_fingerprint(self) -> str:
+        """Return a hexadecimal hash of the content, independent of the path."""
+
+
+@runtime_checkable
+class Task(Protocol):
+    """A model, its data format, its loss and its training recipe."""
+
+    @property
+    def recipe(self) -> TrainingRecipe: ...
+
+    def create_model(self) -> nn.Module:
+        """Return a float32 model. Parameters with `requires_grad=False` are frozen."""
+
+    def load_dataset(self, path: Path) -> Dataset: ...
+
+    def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
+        """Return one loss per example.
+
+        Random masks or noise must come from `generator`, so that two models can be compared on
+        identical inputs.
+        """
+
+
+@runtime_checkable
+class GroupedDataset(Protocol):
+    """A dataset whose examples belong to groups, such as classes. Enables the group harm check."""
+
+    def get_groups(self, indices: Indices) -> Indices:
+        """Return the group of each example. This must be much cheaper than a forward pass."""
+
+
+@runtime_checkable
+class LogitScaleTask(Protocol):
+    """A task whose loss is computed from logits. Makes the slope test ignore miscalibration."""
+
+    def compute_scaled_losses(
+        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
+    ) -> Tensor:
+        """Return losses of shape (examples, scales), with logits multiplied by each scale."""
+
+
+@runtime_checkable
+class TrainingLossTask(Protocol):
+    """A task that trains on a different loss than the one that validators measure."""
+
+    def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
+        """Return the per-example loss for a turn on the examples at `indices`."""
+
+
+@runtime_checkable
+class SyntheticTask(Protocol):
+    """A task that generates its own data, as simulations require."""
+
+    def write_synthetic_dataset(
+        self,
+        path: Path,
+        *,
+        seed: int,
+        example_count: int,
+        label_concentration: float | None = None,
+        label_noise: float = 0.0,
+        feature_shift: float = 0.0,
+    ) -> None:
+        """Write a dataset that `load_dataset` can read. Different seeds give different examples.
+
+        `label_concentration` is the Dirichlet parameter of the label distribution, or None for
+        uniform labels. `label_noise` is the share of random labels. `feature_shift` is the
+        strength of an input distortion that is specific to the dataset.
+        """
+
+
+@runtime_checkable
+class LabelFlippingTask(Protocol):
+    """A task that can mislabel a dataset, for simulated cheaters."""
+
+    def flip_labels(self, dataset: Dataset) -> Dataset:
+        """Return the same examples with every label replaced by a wrong one."""
