@@ -1,0 +1,135 @@
+"""Bodies, headers and limits of the HTTP API. docs/protocol.md lists the routes."""
+
+from enum import StrEnum
+from typing import Annotated
+
+from msgspec import Meta
+
+from mirelay.protocol.entries import HeadStatement, LedgerEntry
+from mirelay.protocol.network import Member
+from mirelay.protocol.records import Challenge, Ticket, Turn
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural
+
+MIN_INDEX_HEADER = "Mirelay-Min-Index"  # Request: the highest ledger index that the client saw.
+INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer reflects.
+UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
+
+MAX_REQUEST_BYTES = 64 * 1024
+MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
+MAX_PAGE_SIZE = 1000
+# No handler waits longer than this for a commit or a state change before it answers.
+MAX_WAIT_MS = 2000
+# Replicas keep a snapshot ready for the newest version that is a multiple of this.
+SNAPSHOT_INTERVAL = 16
+
+
+class Head(HeadStatement, frozen=True):
+    signed_head: SignedMessage  # The same fields, signed by the replica that answered.
+
+
+class NetworkDescription(Message, frozen=True):
+    genesis_entry: LedgerEntry
+    members: tuple[Member, ...]  # Current members, after replacements.
+
+
+class Account(Message, frozen=True):
+    account_id: str
+    balance: int
+    sponsored_balance: int
+    ticket: Ticket | None
+    turn_ids: tuple[int, ...]  # The newest `MAX_PAGE_SIZE`, oldest first.
+
+
+class Books(Message, frozen=True):
+    """`funded` always equals the sum of the other fields."""
+
+    funded: int
+    balances: int
+    locked: int
+    reward_pool: int
+    reserved_rewards: int
+    forfeited_pool: int
+    withdrawn: int
+
+
+class NetworkStatus(Message, frozen=True):
+    name: str
+    version: int
+    time_ms: int
+    is_paused: bool
+    account_count: int
+    ticket_count: int
+    audit_backlog: int
+    open_turns: tuple[Turn, ...]
+    books: Books
+
+
+class ReplicaStatus(Message, frozen=True):
+    """Answered in every state, also during recovery."""
+
+    replica_id: int
+    is_serving: bool
+    is_leader: bool
+    leader_id: int | None
+    term: int
+    last_index: int
+    applied_index: int
+    missing_blob_count: int
+
+
+class Presence(Message, frozen=True):
+    """A signed poll. While the account has a turn, it is the heartbeat of the lease."""
+
+    device_id: Identifier  # Random, and stable across restarts of one installation.
+    sequence: Natural  # Increases with every poll of a device, across restarts too.
+    weights_hash: Hash | None = None  # The version that the device holds, ready to train.
+    turn_id: Natural | None = None  # The turn that the device works on.
+    progress: Annotated[float, Meta(ge=0, le=1)] = 0.0
+
+
+class QueueState(StrEnum):
+    IDLE = "idle"  # No ticket and no turn.
+    WAITING = "waiting"
+    CALLED = "called"  # Obtain the head, then poll again at once with its hash.
+    ASSIGNED = "assigned"  # `turn` is in training or awaits the gate.
+
+
+class PresenceReply(Message, frozen=True):
+    """The leader holds the poll of a called device that has the head until something changes."""
+
+    state: QueueState
+    poll_interval_ms: int  # From the start of this poll to the start of the next.
+    time_ms: int
+    head_version: int
+    head_hash: str
+    position: int | None = None  # Online tickets that are more senior.
+    turn: Turn | None = None
+
+
+class UploadDeclaration(Message, frozen=True):
+    turn_id: Natural
+    segment: BlobReference
+
+
+class UploadStatus(Message, frozen=True):
+    received_bytes: int  # The offset of the next chunk. The segment is stored when it is the size.
+
+
+class JobKind(StrEnum):
+    GATE = "gate"
+    AUDIT = "audit"
+    CHALLENGE = "challenge"
+
+
+class Job(Message, frozen=True):
+    job_id: str
+    kind: JobKind
+    turn: Turn
+    challenge: Challenge | None = None
+
+
+class JobPoll(Message, frozen=True):
+    """A validator's request for work or, with `job_id`, the heartbeat of its job."""
+
+    job_id: Identifier | None = None

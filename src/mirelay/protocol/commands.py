@@ -1,0 +1,186 @@
+"""Inputs of the ledger's state machine: signed requests and the leader's own commands."""
+
+import secrets
+from enum import StrEnum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.protocol.network import Genesis, Member
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.types import (
+    BlobReference,
+    Hash,
+    Identifier,
+    Message,
+    Micros,
+    Natural,
+    Positive,
+    PublicKey,
+    Text,
+)
+
+MAX_SEGMENT_COUNT = 16
+MAX_EVIDENCE_LENGTH = 16_384
+
+
+def _create_nonce() -> str:
+    return secrets.token_hex(16)
+
+
+class Voucher(Message, frozen=True):
+    """A bearer token that the operator signs. Sponsored credits can never be withdrawn."""
+
+    amount: Positive
+    is_sponsored: bool = False
+    serial: Identifier = msgspec.field(default_factory=_create_nonce)
+
+
+class _Request(Message, frozen=True, kw_only=True):
+    # The nonce distinguishes two intended operations that have the same arguments.
+    nonce: Identifier = msgspec.field(default_factory=_create_nonce)
+
+
+# Signed by a contributor.
+
+
+class RedeemVoucher(_Request, frozen=True, tag="redeem_voucher"):
+    """Credit the signer's account, and register the account if it is new."""
+
+    voucher: SignedMessage
+
+
+class JoinQueue(_Request, frozen=True, tag="join_queue"):
+    pass
+
+
+class LeaveQueue(_Request, frozen=True, tag="leave_queue"):
+    pass
+
+
+class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
+    turn_id: Natural
+    segments: Annotated[tuple[BlobReference, ...], Meta(min_length=1, max_length=MAX_SEGMENT_COUNT)]
+    weights_hash: Hash
+
+
+class WithdrawTurn(_Request, frozen=True, tag="withdraw_turn"):
+    turn_id: Natural
+
+
+class WithdrawCredits(_Request, frozen=True, tag="withdraw_credits"):
+    amount: Positive
+    payout_reference: Text  # Public. Identifies the payee to the operator's payment system.
+
+
+class OpenChallenge(_Request, frozen=True, tag="open_challenge"):
+    turn_id: Natural
+    max_bond: Positive
+    # Defined by the task. Empty evidence requests a re-evaluation.
+    evidence: Annotated[str, Meta(max_length=MAX_EVIDENCE_LENGTH)] = ""
+
+
+# Signed by a validator.
+
+
+class GateDecision(StrEnum):
+    ACCEPT = "accept"
+    REJECT = "reject"
+    INCONCLUSIVE = "inconclusive"
+
+
+class ReportGate(_Request, frozen=True, tag="report_gate"):
+    turn_id: Natural
+    decision: GateDecision
+    reason_code: Identifier
+    explanation: Text
+    effect_micros: Micros
+
+
+class ReportAudit(_Request, frozen=True, tag="report_audit"):
+    turn_id: Natural
+    is_harmful: bool
+    explanation: Text
+    effect_micros: Micros
+
+
+class ReportChallenge(_Request, frozen=True, tag="report_challenge"):
+    challenge_id: Natural
+    is_upheld: bool
+    explanation: Text
+
+
+# Signed by the operator.
+
+
+class FundPool(_Request, frozen=True, tag="fund_pool"):
+    amount: Positive
+
+
+class SetPaused(_Request, frozen=True, tag="set_paused"):
+    """Stop or resume assignment. Open turns still finish and settle."""
+
+    is_paused: bool
+
+
+class ReplaceMember(_Request, frozen=True, tag="replace_member"):
+    member: Member
+
+
+class RevertVersion(_Request, frozen=True, tag="revert_version"):
+    """Restore the weights of the parent of `version`. No credits move."""
+
+    version: Positive
+    explanation: Text
+
+
+ContributorRequest = (
+    RedeemVoucher
+    | JoinQueue
+    | LeaveQueue
+    | SubmitTurn
+    | WithdrawTurn
+    | WithdrawCredits
+    | OpenChallenge
+)
+ValidatorRequest = ReportGate | ReportAudit | ReportChallenge
+OperatorRequest = FundPool | SetPaused | ReplaceMember | RevertVersion
+Request = ContributorRequest | ValidatorRequest | OperatorRequest
+
+
+# Issued by the leader, from soft state that the ledger does not hold.
+
+
+class CreateNetwork(Message, frozen=True, tag="create_network"):
+    genesis: Genesis
+
+
+class AssignTurn(Message, frozen=True, tag="assign_turn"):
+    account_id: PublicKey
+    parent_version: Natural
+
+
+class ExpireTurn(Message, frozen=True, tag="expire_turn"):
+    """The holder is at fault: her heartbeats stopped, or the hard deadline passed."""
+
+    turn_id: Natural
+    explanation: Text
+
+
+class VoidTurn(Message, frozen=True, tag="void_turn"):
+    """The network may be at fault."""
+
+    turn_id: Natural
+    explanation: Text
+
+
+class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
+    account_id: PublicKey
+
+
+LeaderCommand = CreateNetwork | AssignTurn | ExpireTurn | VoidTurn | RequeueTicket
+Command = SignedMessage | LeaderCommand
+
+REQUEST_DECODER: msgspec.json.Decoder[Request] = msgspec.json.Decoder(Request)
+VOUCHER_DECODER = msgspec.json.Decoder(Voucher)

@@ -1,0 +1,134 @@
+"""Outputs of the ledger's state machine. They alone determine its state."""
+
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.network import Genesis, Member
+from mirelay.protocol.records import Audit, Challenge, Outcome, Ticket
+from mirelay.protocol.types import BlobReference, Message
+
+
+class NetworkCreated(Message, frozen=True, tag="network_created"):
+    genesis: Genesis
+
+
+class MemberReplaced(Message, frozen=True, tag="member_replaced"):
+    member: Member
+
+
+class PauseChanged(Message, frozen=True, tag="pause_changed"):
+    is_paused: bool
+
+
+class Transfer(Message, frozen=True, tag="transfer"):
+    source: str
+    destination: str
+    amount: int
+
+
+class VoucherRedeemed(Message, frozen=True, tag="voucher_redeemed"):
+    account_id: str
+    serial: str
+
+
+class CreditsWithdrawn(Message, frozen=True, tag="credits_withdrawn"):
+    account_id: str
+    amount: int
+    payout_reference: str
+
+
+class TicketIssued(Message, frozen=True, tag="ticket_issued"):
+    account_id: str
+    ticket: Ticket
+
+
+class TicketCancelled(Message, frozen=True, tag="ticket_cancelled"):
+    account_id: str
+
+
+class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
+    """Consumes the account's ticket."""
+
+    turn_id: int
+    account_id: str
+    parent_version: int
+    parent_hash: str
+    deposit: int
+    sponsored_deposit: int
+    is_standby: bool
+    deadline_ms: int
+
+
+class TurnSubmitted(Message, frozen=True, tag="turn_submitted"):
+    turn_id: int
+    segments: tuple[BlobReference, ...]
+    weights_hash: str
+
+
+class VersionAccepted(Message, frozen=True, tag="version_accepted"):
+    version: int
+    parent_version: int
+    weights_hash: str
+    turn_id: int | None
+    window_end_ms: int
+    explanation: str
+    validator_index: int | None = None
+    effect_micros: int = 0
+    restored_version: int | None = None
+
+
+class TurnAudited(Message, frozen=True, tag="turn_audited"):
+    turn_id: int
+    audit: Audit
+
+
+class ChallengeOpened(Message, frozen=True, tag="challenge_opened"):
+    challenge: Challenge
+
+
+class ChallengeClosed(Message, frozen=True, tag="challenge_closed"):
+    challenge_id: int
+    turn_id: int
+    is_upheld: bool | None  # None: the turn was overturned first, and the bond is returned.
+    explanation: str
+
+
+class TurnClosed(Message, frozen=True, tag="turn_closed"):
+    turn_id: int
+    outcome: Outcome
+    reason_code: str
+    explanation: str
+    reward: int
+    refunded: int
+    forfeited: int
+
+
+class RequestApplied(Message, frozen=True, tag="request_applied"):
+    request_id: str
+
+
+class CommandRefused(Message, frozen=True, tag="command_refused"):
+    """A command that was valid when it was proposed, and conflicts with an earlier one."""
+
+    request_id: str | None
+    code: ErrorCode
+    message: str
+
+
+Event = (
+    NetworkCreated
+    | MemberReplaced
+    | PauseChanged
+    | Transfer
+    | VoucherRedeemed
+    | CreditsWithdrawn
+    | TicketIssued
+    | TicketCancelled
+    | TurnAssigned
+    | TurnSubmitted
+    | VersionAccepted
+    | TurnAudited
+    | ChallengeOpened
+    | ChallengeClosed
+    | TurnClosed
+    | RequestApplied
+    | CommandRefused
+)

@@ -1,0 +1,90 @@
+"""What defines a network: its genesis record, parameters and members."""
+
+from enum import StrEnum
+
+from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
+
+REPLICA_COUNTS = (1, 3, 5)
+
+
+class Parameters(Message, frozen=True, kw_only=True):
+    """Amounts are integer credits. Durations are in ledger time."""
+
+    turn_duration_ms: Positive  # How long a holder trains.
+    turn_timeout_ms: Positive  # Hard deadline from assignment to submission.
+    lease_ms: Positive  # Longest silence between two heartbeats.
+    call_timeout_ms: Positive  # How long a called contributor may take to obtain the head.
+    gate_timeout_ms: Positive  # A submission without a verdict by then is voided.
+    window_ms: Positive  # Challenge window, from acceptance.
+    max_upload_bytes: Positive  # Total size of one submission's segments.
+    reference_effect_micros: Positive  # Calibrated audit score of an honest turn.
+    centibits_per_parameter: Positive = 225  # Codec budget that contributors use.
+    deposit: Positive = 400
+    max_reward: Positive = 100
+    withdrawal_fee: Natural = 10
+    expiry_fee: Natural = 100
+    challenge_bond: Positive = 100
+    max_audit_backlog: Positive = 5
+    call_count: Positive = 3  # Contributors who prefetch the head at the same time.
+    standby_count: Natural = 0  # Extra turns on the same parent.
+
+    def __post_init__(self) -> None:
+        for name in ("withdrawal_fee", "expiry_fee"):
+            if getattr(self, name) > self.deposit:
+                raise ValueError(f"{name}={getattr(self, name)} exceeds deposit={self.deposit}")
+        if self.turn_timeout_ms <= self.turn_duration_ms:
+            raise ValueError(
+                f"turn_timeout_ms={self.turn_timeout_ms} must exceed "
+                f"turn_duration_ms={self.turn_duration_ms}"
+            )
+
+    @property
+    def bits_per_parameter(self) -> float:
+        return self.centibits_per_parameter / 100
+
+    @property
+    def heartbeat_interval_ms(self) -> int:
+        """A lease survives three lost heartbeats."""
+        return self.lease_ms // 4
+
+
+class Role(StrEnum):
+    REPLICA = "replica"
+    VALIDATOR = "validator"
+
+
+class Member(Message, frozen=True):
+    """An operator process. A replacement keeps the index and increments the generation."""
+
+    role: Role
+    index: Natural
+    generation: Natural
+    public_key: PublicKey
+    url: str | None = None  # Replicas only: the public API.
+    internal_url: str | None = None  # Replicas only: the mutual TLS API.
+
+
+class TaskSpecification(Message, frozen=True):
+    """The training task. JSON text fields keep floating-point values out of the hash chain."""
+
+    name: str
+    options_json: str
+    calibration_json: str
+    secret_data_hash: Hash
+    public_data: BlobReference  # A file that the task's `load_dataset` reads.
+
+
+class Genesis(Message, frozen=True):
+    """The content of ledger entry 1. The hash of that entry is the network id."""
+
+    name: str
+    operator_key: PublicKey
+    members: tuple[Member, ...]
+    parameters: Parameters
+    task: TaskSpecification
+    weights_hash: Hash
+    weights: BlobReference  # Version 0, as a snapshot file.
+
+    @property
+    def blobs(self) -> tuple[BlobReference, ...]:
+        return (self.weights, self.task.public_data)

@@ -1,0 +1,62 @@
+"""Configuration files of operator processes, and the TOML loader that all files share."""
+
+import tomllib
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+from mirelay.protocol.types import Hash, Message, Natural
+
+_Config = TypeVar("_Config", bound=msgspec.Struct)
+
+
+class ConfigError(ValueError):
+    """A configuration file that cannot be used. The message names the file and the key."""
+
+
+class Peer(Message, frozen=True):
+    internal_url: str
+    generation: Natural = 0
+
+
+class NodeConfig(Message, frozen=True, kw_only=True):
+    """Paths are relative to the file. Keys are outside `data_directory`, which may be erased."""
+
+    format_version: Literal[1] = 1
+    network_id: Hash
+    index: Natural
+    generation: Natural = 0
+    replicas: tuple[Peer, ...]  # Indexed by replica id.
+    data_directory: Path
+    ca_file: Path
+    certificate_file: Path
+    tls_key_file: Path
+    signing_key_file: Path
+
+
+class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
+    host: str  # The interface that both ports bind to.
+    port: Natural
+    internal_port: Natural
+    write_counter_file: Path | None = None  # Default: a tmpfs path derived from the network id.
+
+
+class ValidatorConfig(NodeConfig, frozen=True, kw_only=True):
+    secret_data: Path
+    thread_count: Natural = 0  # 0 selects one thread per core.
+
+
+def load_config(path: Path, config_type: type[_Config]) -> _Config:
+    """Read a TOML file into `config_type`, resolving `Path` fields against its directory."""
+
+    def resolve_path(field_type: type, value: object) -> Path:
+        if not isinstance(value, str):
+            raise TypeError(f"Expected a path as `str`, got `{type(value).__name__}`")
+        return path.absolute().parent / Path(value).expanduser()
+
+    try:
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return msgspec.convert(document, config_type, dec_hook=resolve_path)
+    except (OSError, UnicodeError, tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        raise ConfigError(f"Cannot read {path}: {error}") from error

@@ -1,0 +1,105 @@
+"""The ledger's records, as the state machine holds them and the API returns them."""
+
+from enum import StrEnum
+
+from mirelay.protocol.errors import ErrorBody
+from mirelay.protocol.types import BlobReference, Message
+
+
+class Outcome(StrEnum):
+    PAID = "paid"
+    REJECTED = "rejected"
+    OVERTURNED = "overturned"
+    ABANDONED = "abandoned"
+    SUPERSEDED = "superseded"
+    VOIDED = "voided"
+
+
+class TurnState(StrEnum):
+    TRAINING = "training"
+    SUBMITTED = "submitted"
+    ACCEPTED = "accepted"
+    CLOSED = "closed"
+
+
+class Ticket(Message, frozen=True):
+    number: int  # Lower is more senior.
+    has_priority: bool = False  # Set after a turn that was superseded or voided.
+
+
+class Submission(Message, frozen=True):
+    segments: tuple[BlobReference, ...]
+    weights_hash: str
+    time_ms: int
+
+
+class Audit(Message, frozen=True):
+    validator_index: int
+    effect_micros: int
+    reward: int
+    explanation: str
+
+
+class Settlement(Message, frozen=True):
+    outcome: Outcome
+    reason_code: str
+    explanation: str
+    reward: int
+    refunded: int
+    forfeited: int
+    time_ms: int
+
+
+class Turn(Message, frozen=True):
+    """One turn, from assignment to settlement. It is also the contributor's receipt."""
+
+    turn_id: int
+    account_id: str
+    parent_version: int
+    parent_hash: str
+    deposit: int
+    sponsored_deposit: int  # The part of `deposit` that came from sponsored credits.
+    ticket_number: int
+    is_standby: bool
+    assigned_ms: int
+    deadline_ms: int
+    state: TurnState = TurnState.TRAINING
+    submission: Submission | None = None
+    gate_validator_index: int | None = None
+    version: int | None = None
+    window_end_ms: int | None = None
+    audit: Audit | None = None
+    settlement: Settlement | None = None
+
+
+class Version(Message, frozen=True):
+    """Version 0, a parent plus a turn's segments, or a restore of `restored_version`."""
+
+    version: int
+    parent_version: int | None
+    weights_hash: str
+    turn_id: int | None = None
+    segments: tuple[BlobReference, ...] = ()
+    restored_version: int | None = None  # Never itself a restore.
+    effect_micros: int = 0  # The gate's score.
+
+    @property
+    def source_version(self) -> int:
+        """The version that first had these weights."""
+        return self.version if self.restored_version is None else self.restored_version
+
+
+class Challenge(Message, frozen=True):
+    challenge_id: int
+    turn_id: int
+    account_id: str
+    bond: int
+    evidence: str
+
+
+class Receipt(Message, frozen=True):
+    """The final outcome of a signed request that reached the ledger."""
+
+    request_id: str
+    ledger_index: int
+    refusal: ErrorBody | None = None

@@ -1,0 +1,92 @@
+"""Ed25519 signatures, bound to one network and one purpose."""
+
+from enum import StrEnum
+from typing import Self
+
+import msgspec
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.types import (
+    Message,
+    PublicKey,
+    Signature,
+    T,
+    decode_json,
+    encode_canonical_json,
+)
+
+PROTOCOL_VERSION = 1
+
+
+class Purpose(StrEnum):
+    """Domain separation: a signature for one purpose is invalid for every other."""
+
+    REQUEST = "request"
+    VOUCHER = "voucher"
+    PRESENCE = "presence"
+    UPLOAD = "upload"
+    HEAD = "head"
+
+
+class SignedMessage(Message, frozen=True, tag="signed"):
+    """JSON text with a signature over exactly those bytes, so that nobody re-encodes it."""
+
+    signer: PublicKey
+    payload: str
+    signature: Signature
+    format_version: int
+
+    def compute_id(self) -> str:
+        """Return the request id. It excludes the signature, so re-signing is still a replay."""
+        return blake3((self.signer + self.payload).encode()).hexdigest()
+
+    def verify_signature(self, network_id: str, purpose: Purpose) -> None:
+        if self.format_version != PROTOCOL_VERSION:
+            raise RequestError(
+                ErrorCode.UNSUPPORTED_VERSION,
+                f"format_version is {self.format_version}; only {PROTOCOL_VERSION} is supported.",
+            )
+        try:
+            Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.signer)).verify(
+                bytes.fromhex(self.signature), _get_signed_bytes(network_id, purpose, self.payload)
+            )
+        except InvalidSignature as error:
+            raise RequestError(
+                ErrorCode.INVALID_SIGNATURE,
+                f"The {purpose} signature is not valid for signer {self.signer} "
+                f"on network {network_id}.",
+            ) from error
+
+    def open(self, network_id: str, purpose: Purpose, decoder: msgspec.json.Decoder[T]) -> T:
+        """Verify the signature and return the decoded payload."""
+        self.verify_signature(network_id, purpose)
+        return decode_json(self.payload, decoder)
+
+
+class SigningKey:
+    """The private key of an account, an operator, a replica or a validator."""
+
+    def __init__(self, seed: bytes) -> None:
+        self.seed = seed
+        self._key = Ed25519PrivateKey.from_private_bytes(seed)
+        # A contributor's account id is her public key.
+        self.public_key = self._key.public_key().public_bytes_raw().hex()
+
+    @classmethod
+    def generate(cls) -> Self:
+        return cls(Ed25519PrivateKey.generate().private_bytes_raw())
+
+    def sign(self, network_id: str, purpose: Purpose, message: Message) -> SignedMessage:
+        payload = encode_canonical_json(message).decode()
+        signature = self._key.sign(_get_signed_bytes(network_id, purpose, payload))
+        return SignedMessage(self.public_key, payload, signature.hex(), PROTOCOL_VERSION)
+
+
+def _get_signed_bytes(network_id: str, purpose: Purpose, payload: str) -> bytes:
+    return f"mirelay/{PROTOCOL_VERSION}\n{purpose}\n{network_id}\n{payload}".encode()
+
+
+SIGNED_MESSAGE_DECODER = msgspec.json.Decoder(SignedMessage)

@@ -1,0 +1,50 @@
+"""Field types and the base class that all wire messages share."""
+
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.protocol.errors import ErrorCode, RequestError
+
+# JSON clients in other languages hold integers exactly only up to 2**53.
+MAX_INTEGER = 2**53 - 1
+HASH_PATTERN = "[0-9a-f]{64}"
+
+Hash = Annotated[str, Meta(pattern=rf"\A{HASH_PATTERN}\Z")]
+PublicKey = Hash
+Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
+Identifier = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z_-]{1,64}\Z")]
+Text = Annotated[str, Meta(max_length=1000)]
+Natural = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
+Positive = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
+Micros = Annotated[int, Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
+
+T = TypeVar("T")
+
+
+class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An immutable message. Unknown fields are errors, so that no signed byte is ignored."""
+
+
+class BlobReference(Message, frozen=True):
+    hash: Hash
+    size_bytes: Positive
+
+
+def encode_canonical_json(value: object) -> bytes:
+    """Encode with sorted keys and no whitespace, the form that hashes and signatures cover."""
+    return msgspec.json.encode(value, order="sorted")
+
+
+def decode_json(data: bytes | str, decoder: msgspec.json.Decoder[T]) -> T:
+    """Decode untrusted JSON, and raise `malformed_request` with the offending field."""
+    try:
+        return decoder.decode(data)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise RequestError(ErrorCode.MALFORMED_REQUEST, f"Invalid message: {error}") from error
+
+
+def to_micros(value: float) -> int:
+    """Convert a score to millionths, rounded to 0.001 to limit what it reveals of secret data."""
+    return round(value * 1000) * 1000
