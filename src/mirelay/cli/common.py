@@ -1,0 +1,91 @@
+"""Signal handling, error reporting, logging and output that all commands share."""
+
+import asyncio
+import logging
+import signal
+from collections.abc import Coroutine, Iterator, Mapping
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+import click
+import msgspec
+
+from mirelay.protocol.errors import RequestError
+
+_Result = TypeVar("_Result")
+
+# Every error for invalid input derives from ValueError, and every I/O failure from OSError.
+_EXPECTED_ERRORS = (RequestError, ValueError, OSError)
+_SIGNAL_EXIT_CODE_BASE = 128
+
+_logger = logging.getLogger(__name__)
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+def configure_logging(*, is_verbose: bool = False) -> None:
+    """Log to standard error. The root command calls this, and later calls have no effect."""
+    if logging.getLogger().handlers:
+        return
+    logging.basicConfig(format="%(asctime)s %(levelname)s %(name)s: %(message)s")
+    logging.getLogger("mirelay").setLevel(logging.DEBUG if is_verbose else logging.INFO)
+
+
+@contextmanager
+def report_expected_errors() -> Iterator[None]:
+    """Convert invalid input, refusals and I/O failures to one line and exit code 1."""
+    try:
+        yield
+    except BrokenPipeError:
+        raise  # Click exits silently when the reader of standard output has closed it.
+    except _EXPECTED_ERRORS as error:
+        _logger.debug("The command failed.", exc_info=True)
+        raise click.ClickException(str(error) or type(error).__name__) from error
+
+
+def run_command(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    """Run `coroutine` and return its result.
+
+    SIGINT and SIGTERM cancel it, so that its cleanup runs, and the exit code is then 128 plus
+    the signal number. A second signal cancels the cleanup.
+    """
+    with report_expected_errors():
+        return asyncio.run(_run_until_signal(coroutine))
+
+
+async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    task = asyncio.create_task(coroutine)
+    received_signals: list[int] = []
+
+    def cancel_task(signal_number: int) -> None:
+        received_signals.append(signal_number)
+        task.cancel()
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)
+    try:
+        return await task
+    except asyncio.CancelledError:
+        if not received_signals:
+            raise
+        raise click.exceptions.Exit(_SIGNAL_EXIT_CODE_BASE + received_signals[0]) from None
+
+
+def print_result(result: object, as_json: bool, text: str | None = None) -> None:
+    """Print `result` as JSON or, without `as_json`, print `text` or one line per field."""
+    fields = msgspec.to_builtins(result, enc_hook=str)
+    if as_json:
+        click.echo(msgspec.json.format(msgspec.json.encode(fields)))
+    else:
+        click.echo("\n".join(_format_fields(fields)) if text is None else text)
+
+
+def _format_fields(value: object, key: str = "") -> Iterator[str]:
+    if isinstance(value, Mapping):
+        for name, item in value.items():
+            yield from _format_fields(item, f"{key}.{name}" if key else str(name))
+    elif isinstance(value, list | tuple):
+        for index, item in enumerate(value):
+            yield from _format_fields(item, f"{key}[{index}]")
+    else:
+        yield f"{key}: {value}" if key else str(value)

@@ -1,0 +1,67 @@
+"""The root command. It imports a subcommand only on use, so that start-up stays fast."""
+
+import pkgutil
+from typing import NamedTuple
+
+import click
+
+from mirelay.cli.common import configure_logging, report_expected_errors
+
+
+class _Subcommand(NamedTuple):
+    module: str  # In `mirelay.cli`. The attribute has the name of the subcommand.
+    summary: str  # Duplicated here, so that `--help` imports no subcommand.
+
+
+_SECTIONS = {
+    "Contributing": {
+        "join": _Subcommand("contributor", "Join a network with an invite."),
+        "check": _Subcommand("contributor", "Check data and hardware, at no cost."),
+        "contribute": _Subcommand("contributor", "Queue for turns and train on local data."),
+        "status": _Subcommand("contributor", "Show the balance, ticket and turns."),
+        "withdraw": _Subcommand("contributor", "Withdraw credits."),
+    },
+    "Exporting and auditing": {
+        "model": _Subcommand("model", "Export the model."),
+        "ledger": _Subcommand("ledger", "Export the ledger, and verify it offline."),
+    },
+    "Operating": {
+        "network": _Subcommand("network", "Create and administer a network."),
+        "replica": _Subcommand("replica", "Run a replica."),
+        "validator": _Subcommand("validator", "Run a validator."),
+    },
+    "Simulating": {
+        "demo": _Subcommand("simulation", "Run a complete network on this machine."),
+        "simulate": _Subcommand("simulation", "Run a scenario file and write a report."),
+    },
+}
+_SUBCOMMANDS = {name: entry for section in _SECTIONS.values() for name, entry in section.items()}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_SUBCOMMANDS)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _SUBCOMMANDS:
+            return None
+        module = _SUBCOMMANDS[cmd_name].module
+        command: click.Command = pkgutil.resolve_name(f"mirelay.cli.{module}:{cmd_name}")
+        return command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        for title, section in _SECTIONS.items():
+            with formatter.section(title):
+                formatter.write_dl([(name, entry.summary) for name, entry in section.items()])
+
+    def invoke(self, ctx: click.Context) -> object:
+        with report_expected_errors():
+            return super().invoke(ctx)
+
+
+@click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
+@click.version_option(package_name="mirelay")
+@click.option("-v", "--verbose", is_flag=True, help="Log debug messages and tracebacks.")
+def main(verbose: bool) -> None:
+    """Take turns training one shared model on private data, and get paid for improving it."""
+    configure_logging(is_verbose=verbose)
