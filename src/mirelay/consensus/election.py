@@ -1,0 +1,56 @@
+"""The candidate role: one round of pre-votes or votes."""
+
+from mirelay.consensus.messages import Roster, VoteReply, VoteRequest
+from mirelay.consensus.quorum import get_quorum_value
+from mirelay.consensus.state import NodeState
+
+
+class Election:
+    def __init__(self, state: NodeState, *, is_pre_vote: bool, retry_interval_ms: int) -> None:
+        self.is_pre_vote = is_pre_vote
+        self._state = state
+        self._retry_interval_ms = retry_interval_ms
+        self._started_ms = state.now_ms
+        self._retry_ms = state.now_ms
+        self._sent_roster: Roster = ()
+        self._grants: dict[int, VoteReply] = {}
+
+    def take_requests(self) -> list[VoteRequest]:
+        """Return the requests that are due.
+
+        Peers that have granted their vote are included, because a unanimous quorum needs
+        all replies to echo the same roster.
+        """
+        state = self._state
+        if state.now_ms < self._retry_ms and state.roster == self._sent_roster:
+            return []
+        self._retry_ms = state.now_ms + self._retry_interval_ms
+        self._sent_roster = state.roster
+        return [
+            VoteRequest(
+                source=state.replica_id,
+                target=peer_id,
+                term=state.term,
+                boot_nonce=state.boot_nonce,
+                roster=state.roster,
+                sent_ms=state.now_ms,
+                is_pre_vote=self.is_pre_vote,
+                last_index=state.log.last_index,
+                last_term=state.log.last_term,
+            )
+            for peer_id in state.peer_ids
+        ]
+
+    def handle_reply(self, reply: VoteReply) -> None:
+        # One term can have several pre-vote rounds, which only the send time distinguishes.
+        is_current = (
+            reply.is_pre_vote == self.is_pre_vote and reply.request_sent_ms >= self._started_ms
+        )
+        if is_current and reply.is_granted:
+            self._grants[reply.source] = reply
+
+    def get_quorum_contact_ms(self) -> int | None:
+        """Return the send time of the newest request that a quorum has granted, if any."""
+        state = self._state
+        send_times = [(reply, reply.request_sent_ms) for reply in self._grants.values()]
+        return get_quorum_value(state.replica_count, state.now_ms, state.is_active, send_times)

@@ -1,0 +1,25 @@
+"""Exceptions of the consensus layer."""
+
+
+class InvalidMessageError(ValueError):
+    """A peer message is malformed or misaddressed. The receiver's log is unchanged."""
+
+
+class NotLeaderError(RuntimeError):
+    """An entry was proposed on a replica that is not the leader."""
+
+
+class InvariantError(RuntimeError):
+    """A safety invariant of the protocol does not hold. The host must stop."""
+
+
+class LogCorruptionError(RuntimeError):
+    """The log cannot be read or fails verification. The host must stop."""
+
+
+class LogWriteError(RuntimeError):
+    """A log write failed and its outcome is unknown. The host must stop."""
+
+
+class LogFormatError(RuntimeError):
+    """The log is intact but has an unsupported format version."""

@@ -1,0 +1,121 @@
+"""The leader role for one term: replication, commits and quorum contact."""
+
+from collections.abc import Callable
+
+from mirelay.consensus.errors import InvalidMessageError
+from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Rejoin
+from mirelay.consensus.progress import Progress
+from mirelay.consensus.quorum import get_quorum_value
+from mirelay.consensus.state import NodeState
+
+
+class Leader:
+    def __init__(
+        self,
+        state: NodeState,
+        *,
+        quorum_contact_ms: int,
+        heartbeat_interval_ms: int,
+        max_batch_entries: int,
+    ) -> None:
+        self._state = state
+        self._heartbeat_interval_ms = heartbeat_interval_ms
+        self._max_batch_entries = max_batch_entries
+        self._rejoins: set[Rejoin] = set()
+        self.elected_ms = state.now_ms
+        self.quorum_contact_ms = quorum_contact_ms
+        # An ACTIVE leader appends a `Rejoin` too, since only entries of its term can be committed.
+        self._append_rejoin(Rejoin(state.replica_id, state.boot_nonce))
+        self.first_index = state.log.last_index
+        self._progress = {peer_id: self._make_progress() for peer_id in state.peer_ids}
+
+    def append_entry(self, payload: bytes | Rejoin) -> int:
+        entry = Entry(self._state.log.last_index + 1, self._state.term, payload)
+        self._state.store_entries([entry])
+        return entry.index
+
+    def handle_reply(self, reply: AppendReply) -> None:
+        log = self._state.log
+        if not reply.acknowledged_index <= reply.matched_index <= log.last_index:
+            raise InvalidMessageError(
+                f"reply of replica {reply.source} has acknowledged_index "
+                f"{reply.acknowledged_index} and matched_index {reply.matched_index}, "
+                f"but the last index is {log.last_index}"
+            )
+        if not reply.is_active:
+            self._append_rejoin(Rejoin(reply.source, reply.boot_nonce))
+        previous_reply = self._progress[reply.source].reply
+        if previous_reply and previous_reply.boot_nonce != reply.boot_nonce:
+            # The follower restarted, possibly with another disk.
+            self._progress[reply.source] = self._make_progress()
+        self._progress[reply.source].handle_reply(reply, log)
+
+    def evaluate_quorum(self) -> None:
+        """Advance the commit index and `quorum_contact_ms` as far as the replies allow."""
+        state = self._state
+        if state.commit_index < state.log.last_index:
+            index = self._get_quorum_value(
+                state.acknowledged_index, lambda reply: reply.acknowledged_index
+            )
+            # Counting replicas does not commit an entry of an earlier term (Raft, figure 8).
+            if index is not None and index >= self.first_index:
+                state.commit_index = max(state.commit_index, index)
+        contact_ms = self._get_quorum_value(state.now_ms, lambda reply: reply.request_sent_ms)
+        if contact_ms is not None:
+            self.quorum_contact_ms = max(self.quorum_contact_ms, contact_ms)
+
+    def take_requests(self) -> list[AppendRequest]:
+        """Return the batches that flow control allows, and the heartbeats that are due."""
+        state = self._state
+        requests = []
+        for peer_id, progress in self._progress.items():
+            while progress.next_index <= state.log.last_index and progress.can_send_entries:
+                start_index = progress.next_index
+                stop_index = min(start_index + self._max_batch_entries, state.log.last_index + 1)
+                entries = tuple(state.log.get_entries(start_index, stop_index))
+                progress.record_batch(entries, state.now_ms)
+                requests.append(self._make_request(peer_id, start_index - 1, entries))
+            if (
+                progress.heartbeat_due_ms is None
+                or progress.heartbeat_due_ms <= state.now_ms
+                or progress.sent_commit_index < state.commit_index
+                or progress.sent_roster != state.roster
+            ):
+                requests.append(self._make_request(peer_id, progress.matched_index, ()))
+        return requests
+
+    def _make_progress(self) -> Progress:
+        return Progress(self._state.log.last_index, self._heartbeat_interval_ms)
+
+    def _append_rejoin(self, rejoin: Rejoin) -> None:
+        if rejoin not in self._rejoins:
+            self._rejoins.add(rejoin)
+            self.append_entry(rejoin)
+
+    def _get_quorum_value(
+        self, own_value: int, get_value: Callable[[AppendReply], int]
+    ) -> int | None:
+        replies = (progress.reply for progress in self._progress.values())
+        values = [(reply, get_value(reply)) for reply in replies if reply]
+        return get_quorum_value(self._state.replica_count, own_value, self._state.is_active, values)
+
+    def _make_request(
+        self, peer_id: int, previous_index: int, entries: tuple[Entry, ...]
+    ) -> AppendRequest:
+        state = self._state
+        progress = self._progress[peer_id]
+        progress.heartbeat_due_ms = state.now_ms + self._heartbeat_interval_ms
+        progress.sent_commit_index = state.commit_index
+        progress.sent_roster = state.roster
+        return AppendRequest(
+            source=state.replica_id,
+            target=peer_id,
+            term=state.term,
+            boot_nonce=state.boot_nonce,
+            roster=state.roster,
+            sent_ms=state.now_ms,
+            previous_index=previous_index,
+            previous_term=state.log.get_term(previous_index),
+            commit_index=state.commit_index,
+            entries=entries,
+        )

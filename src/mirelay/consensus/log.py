@@ -1,0 +1,159 @@
+"""The durable state of a replica, and a store that keeps it in memory."""
+
+from collections.abc import Iterable
+from typing import Protocol, Self
+
+import msgspec
+
+from mirelay.consensus.errors import InvariantError
+from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, Entry
+
+
+class Vote(msgspec.Struct, frozen=True):
+    """A vote names a process, because a restarted candidate may have forgotten its campaign."""
+
+    replica_id: int
+    boot_nonce: int
+
+
+class WriteId(msgspec.Struct, frozen=True):
+    """Identifies one log write among those of all processes of all replicas."""
+
+    boot_nonce: int
+    write_count: int
+
+
+class HardState(msgspec.Struct, frozen=True):
+    """The state that is stored atomically with the entries.
+
+    `commit_index` is a lower bound, which is updated only by writes that are needed anyway.
+    `write_id` and `previous_write_id` are the inputs of `WriteCounter`.
+    """
+
+    term: int = 0
+    voted_for: Vote | None = None
+    commit_index: int = 0
+    write_id: WriteId | None = None
+    previous_write_id: WriteId | None = None
+
+
+class LogWrite(msgspec.Struct, frozen=True):
+    """An atomic write. `entries` replace all entries from `entries[0].index` on."""
+
+    hard_state: HardState
+    entries: tuple[Entry, ...]
+
+
+class LogReader(Protocol):
+    def get_last_index(self) -> int:
+        """Return the index of the last entry, or 0 if the log is empty."""
+
+    def get_term(self, index: int) -> int:
+        """Return the term of entry `index`, or 0 for index 0."""
+
+    def get_entries(self, start_index: int, stop_index: int, max_bytes: int) -> list[Entry]:
+        """Return the prefix of [start_index, stop_index) that `take_prefix` selects."""
+
+
+def make_genesis_write(payload: bytes) -> LogWrite:
+    """Return the first write of a new ledger, which must be identical on all replicas."""
+    check_payload_size(payload)
+    return LogWrite(HardState(term=1, commit_index=1), (Entry(1, 1, payload),))
+
+
+def check_payload_size(payload: bytes) -> None:
+    if len(payload) > MAX_PAYLOAD_BYTES:
+        raise ValueError(f"payload has {len(payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}")
+
+
+def check_index_range(start_index: int, stop_index: int, last_index: int) -> None:
+    if not 1 <= start_index <= stop_index <= last_index + 1:
+        raise IndexError(
+            f"range [{start_index}, {stop_index}) is outside a log with last index {last_index}"
+        )
+
+
+def check_write(write: LogWrite, last_index: int) -> None:
+    """Raise if `write` would leave a gap in a log that ends at `last_index`."""
+    if write.entries and not 1 <= write.entries[0].index <= last_index + 1:
+        raise InvariantError(
+            f"write starts at index {write.entries[0].index}, but the last index is {last_index}"
+        )
+
+
+def take_prefix(entries: Iterable[Entry], max_bytes: int) -> list[Entry]:
+    """Return the longest prefix with at most `max_bytes` of payload, but at least one entry."""
+    prefix: list[Entry] = []
+    for entry in entries:
+        max_bytes -= entry.payload_size
+        if prefix and max_bytes < 0:
+            break
+        prefix.append(entry)
+    return prefix
+
+
+def make_truncated_state(hard_state: HardState, last_index: int) -> HardState:
+    """Return the state of a log that lost its entries after `last_index`.
+
+    It has no write ids, so no `WriteCounter` accepts it as current.
+    """
+    return HardState(
+        hard_state.term, hard_state.voted_for, min(hard_state.commit_index, last_index)
+    )
+
+
+def check_truncation(hard_state: HardState, last_index: int) -> None:
+    if last_index < hard_state.commit_index:
+        raise ValueError(
+            f"cannot truncate to last_index {last_index}: "
+            f"entries through index {hard_state.commit_index} are committed"
+        )
+
+
+class MemoryLogStore:
+    """The interface of `SqliteLogStore` without I/O, for simulators."""
+
+    was_damaged = False
+
+    def __init__(self) -> None:
+        self._hard_state = HardState()
+        self._entries: list[Entry] = []
+
+    def copy(self) -> Self:
+        """Return an independent copy, which models a backup."""
+        store = type(self)()
+        store._hard_state = self._hard_state
+        store._entries = self._entries.copy()
+        return store
+
+    __copy__ = copy
+
+    def load_hard_state(self) -> HardState:
+        return self._hard_state
+
+    def get_last_index(self) -> int:
+        return len(self._entries)
+
+    def get_term(self, index: int) -> int:
+        if index == 0:
+            return 0
+        check_index_range(index, index + 1, len(self._entries))
+        return self._entries[index - 1].term
+
+    def get_entries(self, start_index: int, stop_index: int, max_bytes: int) -> list[Entry]:
+        check_index_range(start_index, stop_index, len(self._entries))
+        return take_prefix(self._entries[start_index - 1 : stop_index - 1], max_bytes)
+
+    def write(self, write: LogWrite) -> None:
+        check_write(write, len(self._entries))
+        if write.entries:
+            self._entries[write.entries[0].index - 1 :] = write.entries
+        self._hard_state = write.hard_state
+
+    def truncate(self, last_index: int) -> None:
+        check_truncation(self._hard_state, last_index)
+        del self._entries[last_index:]
+        self._hard_state = make_truncated_state(self._hard_state, last_index)
+
+    def close(self) -> None:
+        """Do nothing: the store holds no resources."""

@@ -1,0 +1,148 @@
+"""Log entries, peer messages and their wire format."""
+
+from typing import Annotated
+
+import msgspec
+
+from mirelay.consensus.errors import InvalidMessageError
+
+WIRE_FORMAT_VERSION = 1
+MAX_PAYLOAD_BYTES = 1 << 20
+MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES
+MAX_BATCH_ENTRIES = 1024
+# An entry adds at most 40 bytes to its payload, and the other fields need fewer than 256.
+MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + 64 * MAX_BATCH_ENTRIES
+
+Unsigned = Annotated[int, msgspec.Meta(ge=0)]
+# The boot nonce of each replica as the requester last saw it, indexed by replica id.
+Roster = tuple[Unsigned | None, ...]
+
+
+class Rejoin(msgspec.Struct, frozen=True, array_like=True):
+    """Marks a log position that is newer than all promises of a replica's earlier processes."""
+
+    replica_id: Unsigned
+    boot_nonce: Unsigned
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    """A log entry. Indexes start at 1. The state machine skips `Rejoin` payloads."""
+
+    index: Unsigned
+    term: Unsigned
+    payload: bytes | Rejoin
+
+    @property
+    def payload_size(self) -> int:
+        return len(self.payload) if isinstance(self.payload, bytes) else 0
+
+
+class Header(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Fields of every message. `term` and `boot_nonce` are the sender's."""
+
+    source: Unsigned
+    target: Unsigned
+    term: Unsigned
+    boot_nonce: Unsigned
+
+
+class Request(Header, frozen=True):
+    """`sent_ms` is on the sender's clock, and only the sender interprets its value."""
+
+    roster: Roster
+    sent_ms: int
+
+
+class Reply(Header, frozen=True):
+    """`roster` is the request's if it contains the responder's boot nonce, and otherwise None."""
+
+    is_active: bool
+    roster: Roster | None
+    request_nonce: Unsigned
+    request_sent_ms: int
+
+
+class VoteRequest(Request, frozen=True):
+    """Requests a vote in `term`, or a non-binding pre-vote for the following term."""
+
+    is_pre_vote: bool
+    last_index: Unsigned
+    last_term: Unsigned
+
+
+class VoteReply(Reply, frozen=True):
+    is_pre_vote: bool
+    is_granted: bool
+
+
+class AppendRequest(Request, frozen=True):
+    """Replicates `entries`, which follow `previous_index`. A heartbeat has no entries."""
+
+    previous_index: Unsigned
+    previous_term: Unsigned
+    commit_index: Unsigned
+    entries: tuple[Entry, ...]
+
+    def __post_init__(self) -> None:
+        minimum_term = self.previous_term
+        for index, entry in enumerate(self.entries, self.previous_index + 1):
+            if entry.index != index or not minimum_term <= entry.term <= self.term:
+                raise InvalidMessageError(
+                    f"entry has index {entry.index} and term {entry.term}, "
+                    f"expected index {index} and a term in [{minimum_term}, {self.term}]"
+                )
+            minimum_term = entry.term
+
+
+class Rejection(msgspec.Struct, frozen=True, array_like=True):
+    """The follower's log differs at `previous_index`, and cannot match after `hint_index`."""
+
+    previous_index: Unsigned
+    hint_index: Unsigned
+    hint_term: Unsigned
+
+
+class AppendReply(Reply, frozen=True):
+    """A follower's cumulative state, which supersedes replies with a lower `sequence_number`.
+
+    Its log equals the leader's through `matched_index` and is on disk through `durable_index`.
+    Only `acknowledged_index`, which also respects the acknowledgment limit, counts for commits.
+    """
+
+    sequence_number: Unsigned
+    matched_index: Unsigned
+    durable_index: Unsigned
+    acknowledged_index: Unsigned
+    rejection: Rejection | None
+
+
+class TermNotice(Header, frozen=True):
+    """Tells a leader that its term is outdated."""
+
+
+Message = VoteRequest | VoteReply | AppendRequest | AppendReply | TermNotice
+
+_ENCODER = msgspec.msgpack.Encoder()
+_DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)
+_VERSION_PREFIX = bytes([WIRE_FORMAT_VERSION])
+
+
+def encode_message(message: Message) -> bytes:
+    """Return one format version byte followed by the MessagePack encoding of `message`."""
+    return _VERSION_PREFIX + _ENCODER.encode(message)
+
+
+def decode_message(data: bytes) -> Message:
+    """Invert `encode_message`. Any other input raises `InvalidMessageError`."""
+    if not 1 <= len(data) <= MAX_MESSAGE_BYTES:
+        raise InvalidMessageError(
+            f"message has {len(data)} bytes, expected 1 to {MAX_MESSAGE_BYTES}"
+        )
+    if data[0] != WIRE_FORMAT_VERSION:
+        raise InvalidMessageError(
+            f"message has wire format version {data[0]}, expected {WIRE_FORMAT_VERSION}"
+        )
+    try:
+        return _DECODER.decode(memoryview(data)[1:])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidMessageError(f"message is malformed: {error}") from error

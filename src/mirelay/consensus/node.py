@@ -1,0 +1,378 @@
+"""Raft without I/O, with pre-vote, check-quorum and recovery from old or empty disks.
+
+The host supplies time, messages and storage. After each call that changes the node, it starts the
+write from `take_write`, updates its `WriteCounter`, and sends the result of `take_messages`.
+"""
+
+import random
+from dataclasses import dataclass
+
+from mirelay.consensus.buffered_log import BufferedLog
+from mirelay.consensus.election import Election
+from mirelay.consensus.errors import InvalidMessageError, InvariantError, NotLeaderError
+from mirelay.consensus.follower import Follower
+from mirelay.consensus.leader import Leader
+from mirelay.consensus.log import HardState, LogReader, LogWrite, Vote, WriteId, check_payload_size
+from mirelay.consensus.messages import (
+    MAX_BATCH_ENTRIES,
+    AppendReply,
+    AppendRequest,
+    Entry,
+    Message,
+    Request,
+    TermNotice,
+    VoteReply,
+    VoteRequest,
+)
+from mirelay.consensus.state import NodeState
+
+REPLICA_COUNTS = (1, 3, 5)
+
+
+@dataclass(frozen=True, slots=True)
+class RaftConfig:
+    """Each election timeout is drawn from [election_timeout_ms, 2 * election_timeout_ms)."""
+
+    replica_id: int
+    replica_count: int
+    heartbeat_interval_ms: int = 100
+    election_timeout_ms: int = 700
+    max_batch_entries: int = MAX_BATCH_ENTRIES
+
+    def __post_init__(self) -> None:
+        if self.replica_count not in REPLICA_COUNTS:
+            raise ValueError(f"replica_count is {self.replica_count}, expected 1, 3 or 5")
+        for name, value, minimum, maximum in (
+            ("replica_id", self.replica_id, 0, self.replica_count - 1),
+            ("heartbeat_interval_ms", self.heartbeat_interval_ms, 1, self.election_timeout_ms // 2),
+            ("max_batch_entries", self.max_batch_entries, 1, MAX_BATCH_ENTRIES),
+        ):
+            if not minimum <= value <= maximum:
+                raise ValueError(f"{name} is {value}, expected {minimum} to {maximum}")
+
+
+class RaftNode:
+    """One replica process. It is not thread-safe.
+
+    `boot_nonce` is a fresh random unsigned 64-bit integer. Unless `is_disk_trusted`, the node is
+    RECOVERING until its own `Rejoin` entry is committed. `now_ms` is a monotonic clock.
+    """
+
+    def __init__(
+        self,
+        config: RaftConfig,
+        log: LogReader,
+        hard_state: HardState,
+        *,
+        boot_nonce: int,
+        is_disk_trusted: bool,
+        random: random.Random,
+        now_ms: int,
+    ) -> None:
+        if not 0 <= boot_nonce < 1 << 64:
+            raise ValueError(f"boot_nonce is {boot_nonce}, expected an unsigned 64-bit integer")
+        self._config = config
+        self._random = random
+        self._state = NodeState(
+            replica_id=config.replica_id,
+            boot_nonce=boot_nonce,
+            roster=(None,) * config.replica_count,
+            log=BufferedLog(log),
+            term=hard_state.term,
+            voted_for=hard_state.voted_for,
+            commit_index=hard_state.commit_index,
+            is_active=is_disk_trusted,
+            now_ms=now_ms,
+        )
+        self._state.record_nonce(config.replica_id, boot_nonce)
+        self._durable_state = hard_state
+        self._outstanding_write: LogWrite | None = None
+        self._write_count = 0
+        self._follower: Follower | None = None
+        self._election: Election | None = None
+        self._leader: Leader | None = None
+        self._leader_id: int | None = None
+        self._outbox: list[Message] = []
+        # Granted votes by candidate id, until the vote is durable.
+        self._held_votes: dict[int, VoteReply] = {}
+        # A single replica has no leader to wait for.
+        self._election_deadline_ms = now_ms
+        if config.replica_count > 1:
+            self._reset_election_timer()
+
+    @property
+    def commit_index(self) -> int:
+        return self._state.commit_index
+
+    @property
+    def last_index(self) -> int:
+        return self._state.log.last_index
+
+    @property
+    def term(self) -> int:
+        return self._state.term
+
+    @property
+    def leader_id(self) -> int | None:
+        return self._leader_id
+
+    @property
+    def is_leader(self) -> bool:
+        return self._leader is not None
+
+    @property
+    def is_active(self) -> bool:
+        return self._state.is_active
+
+    @property
+    def is_ready_leader(self) -> bool:
+        """Whether this node is an ACTIVE leader that has committed an entry of its term."""
+        leader = self._leader
+        return leader is not None and self.is_active and self.commit_index >= leader.first_index
+
+    @property
+    def quorum_contact_ms(self) -> int:
+        """The send time of the newest request that a quorum answered in this term.
+
+        It is 0 unless this node is the leader.
+        """
+        return self._leader.quorum_contact_ms if self._leader else 0
+
+    @property
+    def durable_hard_state(self) -> HardState:
+        """The hard state of the last completed write, or the initial one."""
+        return self._durable_state
+
+    def get_entries(self, start_index: int, stop_index: int) -> list[Entry]:
+        """Return a prefix of [start_index, stop_index), which is empty only if the range is."""
+        stop_index = min(stop_index, start_index + MAX_BATCH_ENTRIES)
+        return self._state.log.get_entries(start_index, stop_index)
+
+    def tick(self, now_ms: int) -> None:
+        self._state.now_ms = max(self._state.now_ms, now_ms)
+        if self._leader:
+            self._check_quorum(self._leader)
+        elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
+            self._become_follower()
+            if self.last_index > 0:
+                self._start_election(is_pre_vote=True)
+        self._apply_transitions()
+
+    def receive(self, message: Message, now_ms: int) -> None:
+        """Process a peer's message. Loss, duplication and reordering are tolerated."""
+        state = self._state
+        self._check_message(message)
+        state.now_ms = max(state.now_ms, now_ms)
+        state.record_nonce(message.source, message.boot_nonce)
+        if message.term > state.term:
+            if self._leader or self._election:
+                self._become_follower()
+            self._enter_term(message.term)
+        if isinstance(message, AppendRequest):
+            self._handle_append_request(message)
+        elif isinstance(message, VoteRequest):
+            self._handle_vote_request(message)
+        elif not isinstance(message, TermNotice):
+            self._handle_reply(message)
+        self._apply_transitions()
+
+    def propose(self, payload: bytes) -> int:
+        """Append `payload` and return its index. A later leader may replace it before a commit."""
+        check_payload_size(payload)
+        if self._leader is None:
+            raise NotLeaderError(
+                f"replica {self._config.replica_id} is not the leader of term {self.term}"
+            )
+        index = self._leader.append_entry(payload)
+        if self._state.is_limited:
+            self._become_follower()
+        return index
+
+    def set_acknowledgment_limit(self, index: int | None) -> None:
+        """Declare that the blobs of entry `index + 1` are missing, or with None that none are.
+
+        While the limit is below `last_index`, the node only follows: it does not vote, campaign,
+        lead or become ACTIVE, and it counts toward commits only through `index`.
+        """
+        if index is not None and index < 0:
+            raise ValueError(f"acknowledgment limit is {index}, expected at least 0")
+        self._state.acknowledgment_limit = index
+        self._apply_transitions()
+
+    def take_messages(self) -> list[Message]:
+        """Return the messages that are safe to send now."""
+        messages, self._outbox = self._outbox, []
+        if self._leader:
+            messages += self._leader.take_requests()
+        if self._election:
+            # A request promises nothing, so the candidate's and the voters' writes can overlap.
+            messages += self._election.take_requests()
+        if self._is_vote_durable:
+            messages += self._held_votes.values()
+            self._held_votes.clear()
+            if self._follower and (reply := self._follower.take_reply()):
+                messages.append(reply)
+        return messages
+
+    def take_write(self) -> LogWrite | None:
+        """Return the next write, unless one is outstanding or nothing needs to be stored."""
+        state = self._state
+        is_durable = self._is_vote_durable and state.log.durable_index == state.log.last_index
+        if self._outstanding_write or is_durable:
+            return None
+        self._write_count += 1
+        hard_state = HardState(
+            term=state.term,
+            voted_for=state.voted_for,
+            commit_index=state.commit_index,
+            write_id=WriteId(state.boot_nonce, self._write_count),
+            previous_write_id=self._durable_state.write_id,
+        )
+        self._outstanding_write = LogWrite(hard_state, state.log.begin_write())
+        return self._outstanding_write
+
+    def complete_write(self) -> None:
+        """Report that the outstanding write is durable."""
+        if self._outstanding_write is None:
+            raise InvariantError("complete_write was called without an outstanding write")
+        if not self._is_vote_durable and self._state.voted_for:
+            # Time spent on storing a vote is no evidence that the election has failed.
+            self._reset_election_timer()
+        self._durable_state = self._outstanding_write.hard_state
+        self._outstanding_write = None
+        self._state.log.complete_write()
+        self._apply_transitions()
+
+    @property
+    def _is_vote_durable(self) -> bool:
+        durable, state = self._durable_state, self._state
+        return durable.term == state.term and durable.voted_for == state.voted_for
+
+    def _check_message(self, message: Message) -> None:
+        replica_id, replica_count = self._config.replica_id, self._config.replica_count
+        is_peer = 0 <= message.source < replica_count and message.source != replica_id
+        if not is_peer or message.target != replica_id:
+            raise InvalidMessageError(
+                f"replica {replica_id} of {replica_count} received a message with "
+                f"source {message.source} and target {message.target}"
+            )
+        if isinstance(message, Request) and len(message.roster) != replica_count:
+            raise InvalidMessageError(
+                f"roster has {len(message.roster)} items, expected {replica_count}"
+            )
+
+    def _handle_append_request(self, request: AppendRequest) -> None:
+        state = self._state
+        if request.term < state.term:
+            notice = TermNotice(state.replica_id, request.source, state.term, state.boot_nonce)
+            self._outbox.append(notice)
+            return
+        if self._leader or (self._follower and self._follower.leader_nonce != request.boot_nonce):
+            raise InvariantError(f"replica {request.source} is a second leader of term {self.term}")
+        self._become_follower()
+        self._leader_id = request.source
+        # A replica that forgot its vote in this term must not cast another one.
+        state.voted_for = Vote(request.source, request.boot_nonce)
+        self._follower = self._follower or Follower(state, request)
+        self._follower.handle_request(request)
+
+    def _handle_vote_request(self, request: VoteRequest) -> None:
+        state = self._state
+        reply = VoteReply(
+            source=state.replica_id,
+            target=request.source,
+            term=state.term,
+            boot_nonce=state.boot_nonce,
+            is_active=state.is_active,
+            roster=state.get_reply_roster(request),
+            request_nonce=request.boot_nonce,
+            request_sent_ms=request.sent_ms,
+            is_pre_vote=request.is_pre_vote,
+            is_granted=self._can_grant_vote(request),
+        )
+        if reply.is_granted and not request.is_pre_vote:
+            state.voted_for = Vote(request.source, request.boot_nonce)
+            self._held_votes[request.source] = reply
+            self._election = None
+            self._reset_election_timer()
+        else:
+            self._outbox.append(reply)
+
+    def _can_grant_vote(self, request: VoteRequest) -> bool:
+        state = self._state
+        if request.term < state.term or state.is_limited or self._leader:
+            return False
+        if (request.last_term, request.last_index) < (state.log.last_term, state.log.last_index):
+            return False
+        if request.is_pre_vote:
+            return (
+                self._follower is None
+                or state.now_ms - self._follower.contact_ms >= self._config.election_timeout_ms
+            )
+        return state.voted_for in (None, Vote(request.source, request.boot_nonce))
+
+    def _handle_reply(self, reply: AppendReply | VoteReply) -> None:
+        if reply.term != self._state.term or reply.request_nonce != self._state.boot_nonce:
+            return
+        if isinstance(reply, AppendReply) and self._leader:
+            self._leader.handle_reply(reply)
+        elif isinstance(reply, VoteReply) and self._election:
+            self._election.handle_reply(reply)
+
+    def _apply_transitions(self) -> None:
+        """Make the role and status changes whose conditions now hold."""
+        state = self._state
+        if state.is_limited and (self._leader or self._election):
+            self._become_follower()
+        if self._election and (contact_ms := self._election.get_quorum_contact_ms()) is not None:
+            if self._election.is_pre_vote:
+                self._enter_term(state.term + 1)
+                state.voted_for = Vote(state.replica_id, state.boot_nonce)
+                self._start_election(is_pre_vote=False)
+            elif self._is_vote_durable:
+                self._become_leader(contact_ms)
+        if self._leader:
+            self._leader.evaluate_quorum()
+        if not state.is_active and state.has_recovered:
+            state.is_active = True
+            self._apply_transitions()
+
+    def _check_quorum(self, leader: Leader) -> None:
+        # The leader's own clock is part of every quorum, and the whole quorum of a single replica.
+        leader.evaluate_quorum()
+        contact_ms = max(leader.quorum_contact_ms, leader.elected_ms)
+        if self._state.now_ms - contact_ms >= self._config.election_timeout_ms:
+            self._become_follower()
+
+    def _enter_term(self, term: int) -> None:
+        self._state.term = term
+        self._state.voted_for = None
+        self._follower = self._leader_id = None
+        self._held_votes.clear()
+
+    def _become_follower(self) -> None:
+        self._leader = self._election = self._leader_id = None
+        self._reset_election_timer()
+
+    def _start_election(self, *, is_pre_vote: bool) -> None:
+        self._election = Election(
+            self._state,
+            is_pre_vote=is_pre_vote,
+            retry_interval_ms=self._config.heartbeat_interval_ms,
+        )
+        self._reset_election_timer()
+
+    def _become_leader(self, quorum_contact_ms: int) -> None:
+        self._election = None
+        self._leader_id = self._config.replica_id
+        self._leader = Leader(
+            self._state,
+            quorum_contact_ms=quorum_contact_ms,
+            heartbeat_interval_ms=self._config.heartbeat_interval_ms,
+            max_batch_entries=self._config.max_batch_entries,
+        )
+
+    def _reset_election_timer(self) -> None:
+        timeout_ms = self._config.election_timeout_ms
+        delay_ms = timeout_ms + self._random.randrange(timeout_ms)
+        self._election_deadline_ms = self._state.now_ms + delay_ms

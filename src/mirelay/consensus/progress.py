@@ -1,0 +1,101 @@
+"""The leader's record of one follower: which entries to send next, and when."""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from mirelay.consensus.buffered_log import BufferedLog
+from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, Rejection, Roster
+
+MAX_WINDOW_BATCHES = 256
+MAX_WINDOW_BYTES = 8 * MAX_BATCH_BYTES
+MAX_BACKOFF_FACTOR = 8
+
+
+class _Batch(NamedTuple):
+    last_index: int
+    payload_size: int
+    sent_ms: int
+
+
+class Progress:
+    """Go-back-N flow control for one follower process.
+
+    While probing, one batch is unconfirmed at a time. Once the follower accepts an entry, batches
+    are pipelined up to a window that its durable writes reopen.
+
+    A follower that waits for blobs accepts only a prefix of a batch, so an incomplete reply never
+    causes a retransmission by itself. A gap causes one, and further ones back off exponentially.
+    """
+
+    def __init__(self, next_index: int, retry_interval_ms: int) -> None:
+        self.next_index = next_index
+        self.reply: AppendReply | None = None
+        self.heartbeat_due_ms: int | None = None
+        self.sent_commit_index = 0
+        self.sent_roster: Roster = ()
+        # Where a retransmission starts: the first index that the follower is presumed to lack.
+        self._resume_index = next_index
+        self._is_probing = True
+        self._window: deque[_Batch] = deque()
+        self._retry_interval_ms = retry_interval_ms
+        self._backoff_factor = 1
+
+    @property
+    def matched_index(self) -> int:
+        return self.reply.matched_index if self.reply else 0
+
+    @property
+    def can_send_entries(self) -> bool:
+        if self._is_probing and self.next_index > self._resume_index:
+            return False
+        return (
+            len(self._window) < MAX_WINDOW_BATCHES
+            and sum(batch.payload_size for batch in self._window) < MAX_WINDOW_BYTES
+        )
+
+    def record_batch(self, entries: Sequence[Entry], sent_ms: int) -> None:
+        payload_size = sum(entry.payload_size for entry in entries)
+        self._window.append(_Batch(entries[-1].index, payload_size, sent_ms))
+        self.next_index = entries[-1].index + 1
+
+    def handle_reply(self, reply: AppendReply, log: BufferedLog) -> None:
+        if self.reply and reply.sequence_number <= self.reply.sequence_number:
+            return
+        self.reply = reply
+        while self._window and self._window[0].last_index <= reply.durable_index:
+            self._window.popleft()
+        if reply.matched_index >= self._resume_index:
+            self._resume_index = reply.matched_index + 1
+            self.next_index = max(self.next_index, self._resume_index)
+            self._is_probing = False
+            self._backoff_factor = 1
+        if reply.rejection and reply.rejection.previous_index > reply.matched_index:
+            self._handle_rejection(reply.rejection, log)
+        if self._is_batch_overdue(reply.request_sent_ms):
+            self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
+            self._rewind_window()
+
+    def _handle_rejection(self, rejection: Rejection, log: BufferedLog) -> None:
+        if rejection.previous_index == self._resume_index - 1:
+            self._resume_index = log.find_last_index(rejection.hint_index, rejection.hint_term) + 1
+            self._backoff_factor = 1
+            self._rewind_window()
+        elif not self._is_probing:
+            self._rewind_window()
+
+    def _is_batch_overdue(self, answered_ms: int) -> bool:
+        """Whether the follower lacks a batch although it has answered a much later request.
+
+        Comparing two send times avoids retransmissions to a follower that is slow or down.
+        """
+        for batch in self._window:
+            if batch.last_index >= self._resume_index:
+                return answered_ms - batch.sent_ms >= self._backoff_factor * self._retry_interval_ms
+        return False
+
+    def _rewind_window(self) -> None:
+        self.next_index = self._resume_index
+        self._is_probing = True
+        while self._window and self._window[-1].last_index >= self._resume_index:
+            self._window.pop()

@@ -1,0 +1,77 @@
+"""The state that a node shares with its follower, candidate and leader roles."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from mirelay.consensus.buffered_log import BufferedLog
+from mirelay.consensus.errors import InvariantError
+from mirelay.consensus.log import Vote
+from mirelay.consensus.messages import Entry, Rejoin, Request, Roster
+
+
+@dataclass(slots=True, kw_only=True)
+class NodeState:
+    replica_id: int
+    boot_nonce: int
+    roster: Roster
+    log: BufferedLog
+    term: int
+    voted_for: Vote | None
+    commit_index: int
+    is_active: bool
+    now_ms: int
+    acknowledgment_limit: int | None = None
+    # The index of the first `Rejoin` entry of this process in `log`.
+    rejoin_index: int | None = None
+
+    @property
+    def replica_count(self) -> int:
+        return len(self.roster)
+
+    @property
+    def peer_ids(self) -> list[int]:
+        return [peer_id for peer_id in range(self.replica_count) if peer_id != self.replica_id]
+
+    @property
+    def is_limited(self) -> bool:
+        """Whether the log has entries that this replica must not acknowledge."""
+        limit = self.acknowledgment_limit
+        return limit is not None and limit < self.log.last_index
+
+    @property
+    def acknowledged_index(self) -> int:
+        """The highest index for which this replica may count toward a commit."""
+        if self.acknowledgment_limit is None:
+            return self.log.durable_index
+        return min(self.log.durable_index, self.acknowledgment_limit)
+
+    @property
+    def has_recovered(self) -> bool:
+        """Whether the log is committed and durable through this process's `Rejoin` entry."""
+        return (
+            self.rejoin_index is not None
+            and self.rejoin_index <= min(self.commit_index, self.log.durable_index)
+            and not self.is_limited
+        )
+
+    def record_nonce(self, replica_id: int, boot_nonce: int) -> None:
+        if self.roster[replica_id] != boot_nonce:
+            self.roster = (*self.roster[:replica_id], boot_nonce, *self.roster[replica_id + 1 :])
+
+    def get_reply_roster(self, request: Request) -> Roster | None:
+        """Return the roster of `request` if that roster was built after this process started."""
+        return request.roster if request.roster[self.replica_id] == self.boot_nonce else None
+
+    def store_entries(self, entries: Sequence[Entry]) -> None:
+        """Replace all entries from `entries[0].index` on."""
+        first_index = entries[0].index
+        if first_index <= self.commit_index:
+            raise InvariantError(
+                f"entry {first_index} of term {entries[0].term} conflicts with the log, "
+                f"which is committed through index {self.commit_index}"
+            )
+        self.log.replace_suffix(entries)
+        if self.rejoin_index is None or self.rejoin_index >= first_index:
+            rejoin = Rejoin(self.replica_id, self.boot_nonce)
+            indexes = (entry.index for entry in entries if entry.payload == rejoin)
+            self.rejoin_index = next(indexes, None)

@@ -1,0 +1,86 @@
+"""Evidence that a disk is current, which survives a process crash but not a reboot.
+
+The counter is the id of the last log write that an ACTIVE process may have revealed. It is kept in
+memory-backed storage, so no backup or disk snapshot restores it together with the log.
+
+Obligations of the host:
+
+1. At start, pass `is_disk_trusted = counter.is_disk_current(hard_state)` to the node, unless the
+   operator overrides it. If the disk is not trusted, call `clear()` before the node runs.
+2. While the node is ACTIVE, call `record(node.durable_hard_state)` before sending any message or
+   client response. A call that repeats the previous state costs nothing. Stop if it raises.
+3. Never call `record` while the node is RECOVERING.
+4. Use one path for all processes of a replica. Call `clear()` if the replica has run elsewhere
+   since the last `record`, because this machine's counter is then outdated.
+"""
+
+import os
+import stat
+import sys
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from mirelay.consensus.log import HardState, WriteId
+from mirelay.storage.files import write_file_atomically
+
+COUNTER_FORMAT_VERSION = 1
+_SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
+
+
+def get_default_counter_path(name: str) -> Path | None:
+    """Return a private tmpfs path for the replica `name`, or None if there is no tmpfs.
+
+    `name` is any string that identifies the replica, such as its network id and replica id.
+    """
+    if sys.platform != "linux" or not os.access(_SHARED_MEMORY_DIRECTORY, os.W_OK):
+        return None
+    directory = _SHARED_MEMORY_DIRECTORY / f"mirelay-{os.getuid()}"
+    directory.mkdir(mode=0o700, exist_ok=True)
+    status = directory.lstat()
+    if not stat.S_ISDIR(status.st_mode) or status.st_uid != os.getuid() or status.st_mode & 0o077:
+        raise PermissionError(f"{directory} must be a directory of user {os.getuid()}, mode 0700")
+    return directory / blake3(os.fsencode(name)).hexdigest(length=16)
+
+
+def is_state_current(hard_state: HardState, recorded_id: WriteId | None) -> bool:
+    """Whether `hard_state` is the recorded write, or its successor (a crash before `record`).
+
+    Ids are compared for equality, not order: an old disk that was written to since, or a disk of
+    another replica, can have a higher write count.
+    """
+    write_ids = (hard_state.write_id, hard_state.previous_write_id)
+    return recorded_id is not None and recorded_id in write_ids
+
+
+class WriteCounter:
+    """The counter file at `path`. If `path` is None, no disk is ever current."""
+
+    def __init__(self, path: Path | None) -> None:
+        self._path = path
+        self._recorded_state: HardState | None = None
+
+    def is_disk_current(self, hard_state: HardState) -> bool:
+        if self._path is None:
+            return False
+        try:
+            data = self._path.read_bytes()
+            version, write_id = msgspec.json.decode(data, type=tuple[int, WriteId | None])
+        except (FileNotFoundError, msgspec.DecodeError):
+            return False
+        return version == COUNTER_FORMAT_VERSION and is_state_current(hard_state, write_id)
+
+    def record(self, hard_state: HardState) -> None:
+        if self._path is None or hard_state == self._recorded_state:
+            return
+        # systemd deletes a user's files in /dev/shm when that user logs out.
+        self._path.parent.mkdir(mode=0o700, exist_ok=True)
+        data = msgspec.json.encode((COUNTER_FORMAT_VERSION, hard_state.write_id))
+        write_file_atomically(self._path, data, mode=0o600)
+        self._recorded_state = hard_state
+
+    def clear(self) -> None:
+        self._recorded_state = None
+        if self._path is not None:
+            self._path.unlink(missing_ok=True)
