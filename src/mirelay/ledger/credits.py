@@ -1,0 +1,68 @@
+"""How credits enter and leave: vouchers, pool funding and withdrawals."""
+
+from mirelay.ledger import books
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import Event
+from mirelay.protocol.signing import Purpose
+from mirelay.protocol.types import MAX_INTEGER
+
+
+def redeem_voucher(
+    state: LedgerState, account_id: str, request: commands.RedeemVoucher
+) -> list[Event]:
+    if request.voucher.signer != state.genesis.operator_key:
+        raise RequestError(
+            ErrorCode.UNAUTHORIZED,
+            f"The voucher's signer {request.voucher.signer} is not this network's operator.",
+        )
+    voucher = request.voucher.open(state.network_id, Purpose.VOUCHER, commands.VOUCHER_DECODER)
+    if voucher.serial in state.redeemed_serials:
+        raise RequestError(
+            ErrorCode.VOUCHER_REDEEMED, f"Voucher {voucher.serial} was already redeemed."
+        )
+    destination = books.get_sponsored_account(account_id) if voucher.is_sponsored else account_id
+    return [
+        events.VoucherRedeemed(account_id, voucher.serial),
+        _create_funding(state, destination, voucher.amount),
+    ]
+
+
+def fund_pool(state: LedgerState, request: commands.FundPool) -> list[Event]:
+    return [_create_funding(state, books.REWARD_POOL, request.amount)]
+
+
+def withdraw_credits(
+    state: LedgerState, account_id: str, request: commands.WithdrawCredits
+) -> list[Event]:
+    require_free_balance(state, account_id, request.amount)
+    return [
+        events.CreditsWithdrawn(account_id, request.amount, request.payout_reference),
+        events.Transfer(account_id, books.WITHDRAWN, request.amount),
+    ]
+
+
+def require_free_balance(state: LedgerState, account_id: str, amount: int) -> None:
+    """Refuse unless `amount` is neither sponsored nor needed for the account's ticket."""
+    ticket_cover = state.parameters.deposit if account_id in state.tickets else 0
+    free_amount = min(
+        state.balances.get_amount(account_id),
+        state.balances.get_spendable_amount(account_id) - ticket_cover,
+    )
+    if amount > free_amount:
+        raise RequestError(
+            ErrorCode.INSUFFICIENT_FUNDS,
+            f"The request needs {amount} credits and {free_amount} are free. Sponsored credits "
+            f"and the {ticket_cover} credits that cover a queue ticket are not free.",
+        )
+
+
+def _create_funding(state: LedgerState, destination: str, amount: int) -> Event:
+    funded = -state.balances.get_amount(books.EXTERNAL)
+    if funded + amount > MAX_INTEGER:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Adding {amount} to the {funded} funded credits exceeds the limit {MAX_INTEGER}.",
+        )
+    return events.Transfer(books.EXTERNAL, destination, amount)

@@ -1,0 +1,128 @@
+"""The pure function from state and command to events. It raises `RequestError` to refuse."""
+
+from typing import assert_never
+
+from mirelay.ledger import credits, review, tickets, turns
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import Event
+from mirelay.protocol.network import Member, Role
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.types import decode_json
+
+
+def decide_command(state: LedgerState, command: commands.Command) -> list[Event]:
+    """Return the command's events without changing `state`.
+
+    The caller has verified the signature of a signed request: the leader before it proposes, and
+    the offline verifier. Followers do not repeat that.
+    """
+    match command:
+        case SignedMessage():
+            return _decide_signed_request(state, command)
+        case commands.AssignTurn():
+            return turns.assign_turn(state, command)
+        case commands.ExpireTurn():
+            return turns.expire_turn(state, command)
+        case commands.VoidTurn():
+            return turns.void_turn(state, command)
+        case commands.RequeueTicket():
+            return tickets.requeue_ticket(state, command.account_id)
+        case commands.CreateNetwork():
+            raise RequestError(ErrorCode.STATE_CONFLICT, "The network already exists.")
+        case _:
+            assert_never(command)
+
+
+def _decide_signed_request(state: LedgerState, message: SignedMessage) -> list[Event]:
+    request_id = message.compute_id()
+    if receipt := state.receipts.get(request_id):
+        if receipt.refusal is not None:
+            raise RequestError.from_body(receipt.refusal)
+        raise RequestError(
+            ErrorCode.REQUEST_REPLAYED,
+            f"Request {request_id} was already applied at ledger index {receipt.ledger_index}.",
+            ledger_index=receipt.ledger_index,
+        )
+    request = decode_json(message.payload, commands.REQUEST_DECODER)
+    if isinstance(request, commands.ValidatorRequest):
+        result = _decide_validator_request(state, message.signer, request)
+    elif isinstance(request, commands.OperatorRequest):
+        result = _decide_operator_request(state, message.signer, request)
+    else:
+        result = _decide_contributor_request(state, message.signer, request)
+    return [events.RequestApplied(request_id), *result]
+
+
+def _decide_contributor_request(
+    state: LedgerState, account_id: str, request: commands.ContributorRequest
+) -> list[Event]:
+    if isinstance(request, commands.RedeemVoucher):
+        return credits.redeem_voucher(state, account_id, request)
+    state.require_account(account_id)
+    match request:
+        case commands.JoinQueue():
+            return tickets.join_queue(state, account_id)
+        case commands.LeaveQueue():
+            return tickets.leave_queue(state, account_id)
+        case commands.SubmitTurn():
+            return turns.submit_turn(state, account_id, request)
+        case commands.WithdrawTurn():
+            return turns.withdraw_turn(state, account_id, request)
+        case commands.WithdrawCredits():
+            return credits.withdraw_credits(state, account_id, request)
+        case commands.OpenChallenge():
+            return review.open_challenge(state, account_id, request)
+        case _:
+            assert_never(request)
+
+
+def _decide_validator_request(
+    state: LedgerState, signer: str, request: commands.ValidatorRequest
+) -> list[Event]:
+    validator = state.find_member(Role.VALIDATOR, signer)
+    if validator is None:
+        raise RequestError(ErrorCode.UNAUTHORIZED, f"Signer {signer} is not a validator.")
+    match request:
+        case commands.ReportGate():
+            return turns.report_gate(state, validator.index, request)
+        case commands.ReportAudit():
+            return review.report_audit(state, validator.index, request)
+        case commands.ReportChallenge():
+            return review.report_challenge(state, request)
+        case _:
+            assert_never(request)
+
+
+def _decide_operator_request(
+    state: LedgerState, signer: str, request: commands.OperatorRequest
+) -> list[Event]:
+    if signer != state.genesis.operator_key:
+        raise RequestError(ErrorCode.UNAUTHORIZED, f"Signer {signer} is not the operator.")
+    match request:
+        case commands.FundPool():
+            return credits.fund_pool(state, request)
+        case commands.SetPaused():
+            return [events.PauseChanged(request.is_paused)]
+        case commands.ReplaceMember():
+            return _replace_member(state, request.member)
+        case commands.RevertVersion():
+            return review.revert_version(state, request)
+        case _:
+            assert_never(request)
+
+
+def _replace_member(state: LedgerState, member: Member) -> list[Event]:
+    current = state.members.get((member.role, member.index))
+    if current is None:
+        raise RequestError(ErrorCode.NOT_FOUND, f"There is no {member.role} {member.index}.")
+    if member.generation != current.generation + 1:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"The next generation of {member.role} {member.index} is {current.generation + 1}, "
+            f"got {member.generation}.",
+        )
+    if member.role is Role.REPLICA and not (member.url and member.internal_url):
+        raise RequestError(ErrorCode.MALFORMED_REQUEST, "A replica needs url and internal_url.")
+    return [events.MemberReplaced(member)]

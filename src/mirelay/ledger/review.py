@@ -1,0 +1,138 @@
+"""What can happen to a version after acceptance: audits, challenges and restores."""
+
+from mirelay.ledger import books
+from mirelay.ledger.credits import require_free_balance
+from mirelay.ledger.pay import compute_reward
+from mirelay.ledger.settlement import close_turn
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import Event
+from mirelay.protocol.records import Audit, Challenge, Outcome, Turn, TurnState
+
+
+def report_audit(
+    state: LedgerState, validator_index: int, report: commands.ReportAudit
+) -> list[Event]:
+    turn = state.get_open_turn(report.turn_id, TurnState.ACCEPTED)
+    if turn.audit is not None:
+        raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
+    if report.is_harmful:
+        return _overturn_turn(state, turn, "audit_harm", report.explanation, winner=None)
+    reward = compute_reward(state.parameters, state.recent_effects_micros, report.effect_micros)
+    audit = Audit(validator_index, report.effect_micros, reward, report.explanation)
+    return [events.TurnAudited(turn.turn_id, audit)]
+
+
+def compute_bond(state: LedgerState) -> int:
+    """The bond doubles with each open challenge.
+
+    That bounds the backlog by the logarithm of the funded credits. A fixed number of slots would
+    let a cheater fill them cheaply until her window closes.
+    """
+    return state.parameters.challenge_bond << len(state.open_challenges)
+
+
+def open_challenge(
+    state: LedgerState, account_id: str, request: commands.OpenChallenge
+) -> list[Event]:
+    turn = state.get_open_turn(request.turn_id, TurnState.ACCEPTED)
+    if turn.window_end_ms is None or state.time_ms >= turn.window_end_ms:
+        raise RequestError(
+            ErrorCode.WINDOW_CLOSED,
+            f"Turn {turn.turn_id} had window_end_ms={turn.window_end_ms}; "
+            f"it is now {state.time_ms}.",
+        )
+    bond = compute_bond(state)
+    if bond > request.max_bond:
+        raise RequestError(
+            ErrorCode.INSUFFICIENT_FUNDS,
+            f"The bond is {bond} with {len(state.open_challenges)} challenges open, "
+            f"and max_bond={request.max_bond}.",
+        )
+    require_free_balance(state, account_id, bond)
+    challenge_id = state.last_challenge_id + 1
+    return [
+        events.ChallengeOpened(
+            Challenge(challenge_id, turn.turn_id, account_id, bond, request.evidence)
+        ),
+        events.Transfer(account_id, books.get_bond_account(challenge_id), bond),
+    ]
+
+
+def report_challenge(state: LedgerState, report: commands.ReportChallenge) -> list[Event]:
+    challenge = state.open_challenges.get(report.challenge_id)
+    if challenge is None:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} is not open."
+        )
+    if not report.is_upheld:
+        return _close_challenge(challenge, False, report.explanation)
+    turn = state.turns[challenge.turn_id]
+    # Half of the deposit, so that a self-challenge loses money. The award is sponsored as far as
+    # the deposit was, or a self-challenge would make sponsored credits withdrawable.
+    award = turn.deposit // 2
+    sponsored_award = min(award, turn.sponsored_deposit)
+    sponsored_account = books.get_sponsored_account(challenge.account_id)
+    return [
+        *_overturn_turn(state, turn, "challenge_upheld", report.explanation, winner=challenge),
+        *books.create_transfers(
+            (books.FORFEITED_POOL, sponsored_account, sponsored_award),
+            (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
+        ),
+    ]
+
+
+def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[Event]:
+    if not state.is_in_lineage(request.version):
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Version {request.version} is not a turn in the lineage of head {state.head.version}.",
+        )
+    return _restore_version(state, request.version - 1, request.explanation)
+
+
+def _overturn_turn(
+    state: LedgerState, turn: Turn, reason_code: str, explanation: str, winner: Challenge | None
+) -> list[Event]:
+    result: list[Event] = []
+    for challenge in state.get_challenges(turn.turn_id):
+        result += _close_challenge(challenge, True if challenge is winner else None, explanation)
+    result += close_turn(
+        state, turn, Outcome.OVERTURNED, reason_code, explanation, forfeited=turn.deposit
+    )
+    if turn.version is not None and state.is_in_lineage(turn.version):
+        result += _restore_version(
+            state, turn.parent_version, f"Turn {turn.turn_id} was overturned."
+        )
+    return result
+
+
+def _close_challenge(challenge: Challenge, is_upheld: bool | None, explanation: str) -> list[Event]:
+    destination = books.FORFEITED_POOL if is_upheld is False else challenge.account_id
+    return [
+        events.ChallengeClosed(challenge.challenge_id, challenge.turn_id, is_upheld, explanation),
+        events.Transfer(
+            books.get_bond_account(challenge.challenge_id), destination, challenge.bond
+        ),
+    ]
+
+
+def _restore_version(state: LedgerState, version: int, explanation: str) -> list[Event]:
+    """Append a version with the weights of `version`. Turns on the old head cannot continue."""
+    restored = state.versions[version]
+    result: list[Event] = [
+        events.VersionAccepted(
+            version=state.head.version + 1,
+            parent_version=state.head.version,
+            weights_hash=restored.weights_hash,
+            turn_id=None,
+            window_end_ms=state.time_ms,
+            explanation=explanation,
+            restored_version=restored.source_version,
+        )
+    ]
+    for turn in state.pending_turns:
+        reason = f"Parent version {turn.parent_version} was reverted."
+        result += close_turn(state, turn, Outcome.VOIDED, "parent_reverted", reason)
+    return result

@@ -1,0 +1,62 @@
+"""Closing a turn: the one place where deposits and rewards are released."""
+
+from mirelay.ledger import books
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import events
+from mirelay.protocol.events import Event
+from mirelay.protocol.records import Outcome, Ticket, Turn
+
+
+def close_turn(
+    state: LedgerState,
+    turn: Turn,
+    outcome: Outcome,
+    reason_code: str,
+    explanation: str,
+    *,
+    forfeited: int = 0,
+    reward: int = 0,
+) -> list[Event]:
+    """Empty the turn's deposit and reserve accounts."""
+    deposit_account = books.get_deposit_account(turn.turn_id)
+    reserve_account = books.get_reserve_account(turn.turn_id)
+    refunded = turn.deposit - forfeited
+    # Sponsored credits are forfeited first, and what remains of them returns as sponsored.
+    sponsored_refund = max(turn.sponsored_deposit - forfeited, 0)
+    result: list[Event] = [
+        events.TurnClosed(
+            turn.turn_id, outcome, reason_code, explanation, reward, refunded, forfeited
+        ),
+        *books.create_transfers(
+            (deposit_account, books.FORFEITED_POOL, forfeited),
+            (deposit_account, books.get_sponsored_account(turn.account_id), sponsored_refund),
+            (deposit_account, turn.account_id, refunded - sponsored_refund),
+            (reserve_account, turn.account_id, reward),
+            (
+                reserve_account,
+                books.REWARD_POOL,
+                state.balances.get_amount(reserve_account) - reward,
+            ),
+        ),
+    ]
+    if outcome in (Outcome.SUPERSEDED, Outcome.VOIDED):
+        ticket = Ticket(turn.ticket_number, has_priority=True)
+        result.append(events.TicketIssued(turn.account_id, ticket))
+    return result
+
+
+def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
+    """Pay each turn whose window, audit and challenges have all ended by `time_ms`."""
+    result: list[Event] = []
+    for turn in state.open_turns:
+        is_window_closed = turn.window_end_ms is not None and time_ms >= turn.window_end_ms
+        if is_window_closed and turn.audit is not None and not state.get_challenges(turn.turn_id):
+            result += close_turn(
+                state,
+                turn,
+                Outcome.PAID,
+                "checks_passed",
+                turn.audit.explanation,
+                reward=turn.audit.reward,
+            )
+    return result

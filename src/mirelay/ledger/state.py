@@ -1,0 +1,219 @@
+"""The ledger's state. Events are the only thing that changes it."""
+
+from collections import deque
+from typing import assert_never
+
+from msgspec.structs import replace
+
+from mirelay.ledger.books import Balances, LedgerInvariantError
+from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.pay import PAY_HISTORY_LENGTH
+from mirelay.protocol import events
+from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
+from mirelay.protocol.network import Genesis, Member, Role
+from mirelay.protocol.records import (
+    Challenge,
+    Receipt,
+    Settlement,
+    Submission,
+    Ticket,
+    Turn,
+    TurnState,
+    Version,
+)
+
+
+class LedgerState:
+    def __init__(self, network_id: str, genesis: Genesis) -> None:
+        self.network_id = network_id
+        self.genesis = genesis
+        self.parameters = genesis.parameters
+        self.members = {(member.role, member.index): member for member in genesis.members}
+        self.index = 1
+        self.time_ms = 0
+        self.is_paused = False
+        self.balances = Balances()
+        self.account_turn_ids: dict[str, list[int]] = {}  # Its keys are the registered accounts.
+        self.redeemed_serials: set[str] = set()
+        self.tickets: dict[str, Ticket] = {}
+        self.last_ticket_number = 0
+        self.turns: dict[int, Turn] = {}
+        self._open_turn_ids: list[int] = []
+        self.versions = [Version(0, None, genesis.weights_hash)]
+        self.open_challenges: dict[int, Challenge] = {}
+        self.last_challenge_id = 0
+        self.recent_effects_micros: deque[int] = deque(maxlen=PAY_HISTORY_LENGTH)
+        self.receipts: dict[str, Receipt] = {}
+
+    @property
+    def head(self) -> Version:
+        return self.versions[-1]
+
+    @property
+    def open_turns(self) -> list[Turn]:
+        return [self.turns[turn_id] for turn_id in self._open_turn_ids]
+
+    @property
+    def pending_turns(self) -> list[Turn]:
+        """The turns that compete to become the head's child. The first one has priority."""
+        return [turn for turn in self.open_turns if turn.state is not TurnState.ACCEPTED]
+
+    @property
+    def unaudited_turns(self) -> list[Turn]:
+        return [
+            turn
+            for turn in self.open_turns
+            if turn.state is TurnState.ACCEPTED and turn.audit is None
+        ]
+
+    def get_turn(self, turn_id: int) -> Turn:
+        if turn_id not in self.turns:
+            raise RequestError(ErrorCode.NOT_FOUND, f"Turn {turn_id} does not exist.")
+        return self.turns[turn_id]
+
+    def get_open_turn(self, turn_id: int, expected_state: TurnState) -> Turn:
+        """Return the turn, or refuse the command. This check fences a late holder."""
+        turn = self.get_turn(turn_id)
+        if turn.settlement is not None:
+            raise RequestError(
+                ErrorCode.TURN_CLOSED,
+                f"Turn {turn_id} is closed as {turn.settlement.outcome}: "
+                f"{turn.settlement.explanation}",
+            )
+        if turn.state is not expected_state:
+            raise RequestError(
+                ErrorCode.STATE_CONFLICT,
+                f"Turn {turn_id} is in state {turn.state}, expected {expected_state}.",
+            )
+        return turn
+
+    def find_pending_turn(self, account_id: str) -> Turn | None:
+        return next((turn for turn in self.pending_turns if turn.account_id == account_id), None)
+
+    def find_member(self, role: Role, public_key: str) -> Member | None:
+        for member in self.members.values():
+            if member.role is role and member.public_key == public_key:
+                return member
+        return None
+
+    def get_challenges(self, turn_id: int) -> list[Challenge]:
+        return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
+
+    def is_in_lineage(self, version: int) -> bool:
+        """Return whether the head's weights still contain `version`."""
+        lineage = iterate_lineage(self.versions.__getitem__, self.head.version)
+        return next(item.version for item in lineage if item.version <= version) == version
+
+    def require_account(self, account_id: str) -> None:
+        if account_id not in self.account_turn_ids:
+            raise RequestError(
+                ErrorCode.UNKNOWN_ACCOUNT,
+                f"Account {account_id} is not registered. Redeem a voucher first.",
+            )
+
+    def apply_event(self, event: events.Event) -> None:
+        match event:
+            case events.NetworkCreated():
+                raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
+            case events.MemberReplaced(member=member):
+                self.members[member.role, member.index] = member
+            case events.PauseChanged():
+                self.is_paused = event.is_paused
+            case events.Transfer():
+                self.balances.apply_transfer(event)
+            case events.VoucherRedeemed():
+                self.account_turn_ids.setdefault(event.account_id, [])
+                self.redeemed_serials.add(event.serial)
+            case events.CreditsWithdrawn():
+                pass  # A record for the payout export. Its transfer moves the credits.
+            case events.TicketIssued():
+                self.tickets[event.account_id] = event.ticket
+                self.last_ticket_number = max(self.last_ticket_number, event.ticket.number)
+            case events.TicketCancelled():
+                del self.tickets[event.account_id]
+            case events.TurnAssigned():
+                self._open_turn(event)
+            case events.TurnSubmitted():
+                submission = Submission(event.segments, event.weights_hash, self.time_ms)
+                self._update_turn(event.turn_id, state=TurnState.SUBMITTED, submission=submission)
+            case events.VersionAccepted():
+                self._append_version(event)
+            case events.TurnAudited():
+                self._update_turn(event.turn_id, audit=event.audit)
+                self.recent_effects_micros.append(event.audit.effect_micros)
+            case events.ChallengeOpened(challenge=challenge):
+                self.open_challenges[challenge.challenge_id] = challenge
+                self.last_challenge_id = challenge.challenge_id
+            case events.ChallengeClosed():
+                del self.open_challenges[event.challenge_id]
+            case events.TurnClosed():
+                self._close_turn(event)
+            case events.RequestApplied():
+                self.receipts[event.request_id] = Receipt(event.request_id, self.index)
+            case events.CommandRefused():
+                if event.request_id is not None:
+                    receipt = Receipt(
+                        event.request_id, self.index, ErrorBody(event.code, event.message)
+                    )
+                    self.receipts.setdefault(event.request_id, receipt)
+            case _:
+                assert_never(event)
+
+    def _update_turn(self, turn_id: int, **changes: object) -> None:
+        self.turns[turn_id] = replace(self.turns[turn_id], **changes)
+
+    def _open_turn(self, event: events.TurnAssigned) -> None:
+        self.turns[event.turn_id] = Turn(
+            turn_id=event.turn_id,
+            account_id=event.account_id,
+            parent_version=event.parent_version,
+            parent_hash=event.parent_hash,
+            deposit=event.deposit,
+            sponsored_deposit=event.sponsored_deposit,
+            ticket_number=self.tickets.pop(event.account_id).number,
+            is_standby=event.is_standby,
+            assigned_ms=self.time_ms,
+            deadline_ms=event.deadline_ms,
+        )
+        self._open_turn_ids.append(event.turn_id)
+        self.account_turn_ids[event.account_id].append(event.turn_id)
+
+    def _append_version(self, event: events.VersionAccepted) -> None:
+        if (event.parent_version, event.version) != (self.head.version, self.head.version + 1):
+            raise LedgerInvariantError(f"{event} is not the child of head {self.head.version}.")
+        submission = None
+        if event.turn_id is not None:
+            submission = self.turns[event.turn_id].submission
+            self._update_turn(
+                event.turn_id,
+                state=TurnState.ACCEPTED,
+                gate_validator_index=event.validator_index,
+                version=event.version,
+                window_end_ms=event.window_end_ms,
+            )
+        self.versions.append(
+            Version(
+                version=event.version,
+                parent_version=event.parent_version,
+                weights_hash=event.weights_hash,
+                turn_id=event.turn_id,
+                segments=submission.segments if submission else (),
+                restored_version=event.restored_version,
+                effect_micros=event.effect_micros,
+            )
+        )
+
+    def _close_turn(self, event: events.TurnClosed) -> None:
+        if event.turn_id not in self._open_turn_ids:
+            raise LedgerInvariantError(f"{event} closes a turn that is not open.")
+        self._open_turn_ids.remove(event.turn_id)
+        settlement = Settlement(
+            outcome=event.outcome,
+            reason_code=event.reason_code,
+            explanation=event.explanation,
+            reward=event.reward,
+            refunded=event.refunded,
+            forfeited=event.forfeited,
+            time_ms=self.time_ms,
+        )
+        self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)

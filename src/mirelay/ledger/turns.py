@@ -1,0 +1,159 @@
+"""A turn from assignment to the gate's verdict."""
+
+from mirelay.ledger import books
+from mirelay.ledger.settlement import close_turn
+from mirelay.ledger.state import LedgerState
+from mirelay.ledger.tickets import require_ticket
+from mirelay.protocol import commands, events
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import Event
+from mirelay.protocol.records import Outcome, Turn, TurnState
+
+
+def find_assignment_obstacle(state: LedgerState) -> str | None:
+    """Return why no turn can be assigned now, or None."""
+    parameters = state.parameters
+    pool = state.balances.get_amount(books.REWARD_POOL)
+    pending_turns = state.pending_turns
+    if state.is_paused:
+        return "The operator paused the network."
+    if pool < parameters.max_reward:
+        return f"The reward pool has {pool} credits, and a turn reserves {parameters.max_reward}."
+    if len(state.unaudited_turns) >= parameters.max_audit_backlog:
+        return f"{len(state.unaudited_turns)} accepted turns await their audit."
+    if len(pending_turns) > parameters.standby_count or any(
+        turn.state is TurnState.SUBMITTED for turn in pending_turns
+    ):
+        return f"Turn {pending_turns[0].turn_id} is in progress."
+    return None
+
+
+def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]:
+    account_id, parameters = command.account_id, state.parameters
+    require_ticket(state, account_id)
+    if obstacle := find_assignment_obstacle(state):
+        raise RequestError(ErrorCode.STATE_CONFLICT, obstacle)
+    if command.parent_version != state.head.version:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"parent_version={command.parent_version} is not the head {state.head.version}.",
+        )
+    turn_id = len(state.turns) + 1
+    sponsored_account = books.get_sponsored_account(account_id)
+    sponsored_deposit = min(state.balances.get_amount(sponsored_account), parameters.deposit)
+    deposit_account = books.get_deposit_account(turn_id)
+    return [
+        events.TurnAssigned(
+            turn_id=turn_id,
+            account_id=account_id,
+            parent_version=state.head.version,
+            parent_hash=state.head.weights_hash,
+            deposit=parameters.deposit,
+            sponsored_deposit=sponsored_deposit,
+            is_standby=bool(state.pending_turns),
+            deadline_ms=state.time_ms + parameters.turn_timeout_ms,
+        ),
+        *books.create_transfers(
+            (sponsored_account, deposit_account, sponsored_deposit),
+            (account_id, deposit_account, parameters.deposit - sponsored_deposit),
+            (books.REWARD_POOL, books.get_reserve_account(turn_id), parameters.max_reward),
+        ),
+    ]
+
+
+def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
+    if state.get_turn(turn_id).account_id != account_id:
+        raise RequestError(
+            ErrorCode.UNAUTHORIZED, f"Turn {turn_id} does not belong to account {account_id}."
+        )
+    return state.get_open_turn(turn_id, TurnState.TRAINING)
+
+
+def submit_turn(state: LedgerState, account_id: str, request: commands.SubmitTurn) -> list[Event]:
+    turn = get_own_training_turn(state, account_id, request.turn_id)
+    if state.time_ms > turn.deadline_ms:
+        raise RequestError(
+            ErrorCode.DEADLINE_PASSED,
+            f"Turn {turn.turn_id} had deadline_ms={turn.deadline_ms}; it is now {state.time_ms}.",
+        )
+    size_bytes = sum(segment.size_bytes for segment in request.segments)
+    if size_bytes > state.parameters.max_upload_bytes:
+        raise RequestError(
+            ErrorCode.REQUEST_TOO_LARGE,
+            f"The segments have {size_bytes} bytes; "
+            f"max_upload_bytes={state.parameters.max_upload_bytes}.",
+        )
+    return [events.TurnSubmitted(turn.turn_id, request.segments, request.weights_hash)]
+
+
+def withdraw_turn(
+    state: LedgerState, account_id: str, request: commands.WithdrawTurn
+) -> list[Event]:
+    return close_turn(
+        state,
+        get_own_training_turn(state, account_id, request.turn_id),
+        Outcome.ABANDONED,
+        "withdrawn",
+        "The holder withdrew before submitting.",
+        forfeited=state.parameters.withdrawal_fee,
+    )
+
+
+def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]:
+    return close_turn(
+        state,
+        state.get_open_turn(command.turn_id, TurnState.TRAINING),
+        Outcome.ABANDONED,
+        "lease_expired",
+        command.explanation,
+        forfeited=state.parameters.expiry_fee,
+    )
+
+
+def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
+    turn = state.get_turn(command.turn_id)
+    if turn not in state.pending_turns:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is {turn.state} and cannot be voided."
+        )
+    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.explanation)
+
+
+def report_gate(
+    state: LedgerState, validator_index: int, report: commands.ReportGate
+) -> list[Event]:
+    turn = state.get_open_turn(report.turn_id, TurnState.SUBMITTED)
+    first_turn, *standby_turns = state.pending_turns
+    if turn is not first_turn or turn.submission is None:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Turn {first_turn.turn_id} has priority over turn {turn.turn_id}.",
+        )
+    if report.decision is GateDecision.INCONCLUSIVE:
+        return close_turn(state, turn, Outcome.VOIDED, report.reason_code, report.explanation)
+    if report.decision is GateDecision.REJECT:
+        return close_turn(
+            state,
+            turn,
+            Outcome.REJECTED,
+            report.reason_code,
+            report.explanation,
+            forfeited=turn.deposit,
+        )
+    result: list[Event] = [
+        events.VersionAccepted(
+            version=state.head.version + 1,
+            parent_version=turn.parent_version,
+            weights_hash=turn.submission.weights_hash,
+            turn_id=turn.turn_id,
+            window_end_ms=state.time_ms + state.parameters.window_ms,
+            explanation=report.explanation,
+            validator_index=validator_index,
+            effect_micros=report.effect_micros,
+        )
+    ]
+    for standby_turn in standby_turns:
+        explanation = f"Turn {turn.turn_id} on the same parent was accepted."
+        result += close_turn(state, standby_turn, Outcome.SUPERSEDED, "superseded", explanation)
+    return result

@@ -1,0 +1,105 @@
+"""Offline audit of an exported ledger: hashes, signatures, rules and balances."""
+
+import codecs
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from mirelay.ledger.books import LedgerInvariantError
+from mirelay.ledger.machine import Ledger, get_genesis
+from mirelay.protocol.api import Books
+from mirelay.protocol.entries import ENTRY_DECODER, HEAD_STATEMENT_DECODER, LedgerEntry, Proposal
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.signing import Purpose, SignedMessage
+from mirelay.protocol.types import Message, encode_canonical_json
+
+
+class LedgerVerificationError(ValueError):
+    """The file is not a complete, unaltered export."""
+
+
+class VerificationSummary(Message, frozen=True):
+    network_id: str  # Compare it with the invite: a file cannot prove which network it is from.
+    entry_count: int
+    ledger_hash: str
+    version: int
+    weights_hash: str
+    turn_count: int
+    open_turn_count: int
+    books: Books
+
+
+def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
+    """Replay every command, and require the file to equal the result."""
+    ledger: Ledger | None = None
+    is_signed = False
+    for line_number, raw_line in enumerate(lines, start=1):
+        if not (line := raw_line.removeprefix(codecs.BOM_UTF8).strip()):
+            continue
+        try:
+            entry = _decode_entry(line)
+            ledger = _replay_entry(ledger, entry)
+            if is_signed := isinstance(entry.signed_head, SignedMessage):
+                _verify_signed_head(ledger, entry.signed_head)
+        except (ValueError, RecursionError, RequestError, LedgerInvariantError) as error:
+            raise LedgerVerificationError(f"Line {line_number}: {error}") from error
+    if ledger is None:
+        raise LedgerVerificationError("The file has no entries.")
+    state = ledger.state
+    if not is_signed:
+        raise LedgerVerificationError(
+            f"The last entry, {state.index}, has no signed_head: the file is truncated."
+        )
+    return VerificationSummary(
+        network_id=state.network_id,
+        entry_count=state.index,
+        ledger_hash=ledger.last_entry.hash,
+        version=state.head.version,
+        weights_hash=state.head.weights_hash,
+        turn_count=len(state.turns),
+        open_turn_count=len(state.open_turns),
+        books=state.balances.compute_books(),
+    )
+
+
+def _decode_entry(line: bytes) -> LedgerEntry:
+    entry = ENTRY_DECODER.decode(line)
+    # The decoder fills in defaults, which would hide a removed field.
+    if encode_canonical_json(entry) != encode_canonical_json(msgspec.json.decode(line)):
+        raise LedgerVerificationError(f"Entry {entry.index} lacks a field.")
+    return entry
+
+
+def _replay_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:
+    expected_index = ledger.state.index + 1 if ledger else 1
+    if entry.index != expected_index:
+        raise LedgerVerificationError(f"Expected entry {expected_index}, got {entry.index}.")
+    if entry.hash != entry.compute_hash():
+        raise LedgerVerificationError(f"The content of entry {entry.index} differs from its hash.")
+    if ledger is None:
+        ledger = Ledger(get_genesis(entry.commands))
+    else:
+        if entry.previous_hash != ledger.last_entry.hash:
+            raise LedgerVerificationError(
+                f"previous_hash of entry {entry.index} is not the hash of the entry before it."
+            )
+        for command in entry.commands:
+            if isinstance(command, SignedMessage):
+                command.verify_signature(ledger.state.network_id, Purpose.REQUEST)
+        ledger.apply_proposal(Proposal(entry.time_ms, entry.commands, entry.format_version))
+    if replace(entry, signed_head=msgspec.UNSET) != ledger.last_entry:
+        raise LedgerVerificationError(
+            f"The events of entry {entry.index} do not follow from its commands."
+        )
+    return ledger
+
+
+def _verify_signed_head(ledger: Ledger, signed_head: SignedMessage) -> None:
+    state = ledger.state
+    if state.find_member(Role.REPLICA, signed_head.signer) is None:
+        raise LedgerVerificationError(f"The head's signer {signed_head.signer} is not a replica.")
+    statement = signed_head.open(state.network_id, Purpose.HEAD, HEAD_STATEMENT_DECODER)
+    if statement != ledger.create_head_statement():
+        raise LedgerVerificationError(f"signed_head does not describe entry {state.index}.")
