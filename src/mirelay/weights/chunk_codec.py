@@ -90,7 +90,8 @@ def encode_sparse_chunk(
     is_negative: NDArray[np.bool_],
 ) -> bytes:
     """Encode the nonzero codes at the strictly increasing `indices`."""
-    gaps = np.diff(indices.astype(np.int32), prepend=np.int32(-1)) - 1
+    gaps = indices.astype(np.int32)
+    gaps[1:] -= gaps[:-1] + 1
     skip_counts = gaps // SKIP_LENGTH
     is_large = magnitudes > 1
     symbols = (gaps - skip_counts * SKIP_LENGTH).astype(np.uint8) * 4

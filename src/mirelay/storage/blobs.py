@@ -1,0 +1,221 @@
+"""Durable content-addressed storage."""
+
+import io
+import os
+import shutil
+import tempfile
+import threading
+from pathlib import Path
+from typing import BinaryIO
+
+from blake3 import blake3
+
+from mirelay.storage.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    fsync_directory,
+    fsync_file,
+    remove_temporary_files,
+    write_file_atomically,
+)
+from mirelay.storage.hashes import check_hash, list_hash_names
+
+FORMAT_MARKER = b"mirelay blob store 1\n"
+_READ_SIZE = 1 << 20
+
+
+class BlobUnavailableError(Exception):
+    """The store cannot supply a blob, so the caller must fetch it elsewhere."""
+
+    def __init__(self, blob_hash: str) -> None:
+        super().__init__(blob_hash)
+        self.blob_hash = blob_hash
+
+
+class BlobMissingError(BlobUnavailableError):
+    def __str__(self) -> str:
+        return f"blob {self.blob_hash} is not stored"
+
+
+class BlobCorruptError(BlobUnavailableError):
+    def __str__(self) -> str:
+        return f"blob {self.blob_hash} did not match its hash and was removed"
+
+
+class BlobHashMismatchError(ValueError):
+    """The bytes of a resumable write do not have the announced hash."""
+
+    def __init__(self, blob_hash: str, actual_hash: str) -> None:
+        super().__init__(f"received bytes have hash {actual_hash}, expected {blob_hash}")
+        self.blob_hash = blob_hash
+        self.actual_hash = actual_hash
+
+
+class PartialOffsetError(ValueError):
+    """An append does not start at the end of the partial blob."""
+
+    def __init__(self, blob_hash: str, offset: int, expected_offset: int) -> None:
+        super().__init__(
+            f"append to blob {blob_hash} has offset {offset}, expected {expected_offset}"
+        )
+        self.blob_hash = blob_hash
+        self.expected_offset = expected_offset
+
+
+class BlobStore:
+    """Immutable blobs named by their BLAKE3 hash. A blob is visible only once it is durable.
+
+    Methods are thread-safe and block on the disk. A directory has one instance at a time.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._blob_directory = directory / "blobs"
+        self._partial_directory = directory / "partial"
+        # One lock per first hash byte serializes the mutations of a blob and of its partial.
+        self._hash_locks = [threading.RLock() for _ in range(256)]
+        # Never held across an fsync, so `contains` does not wait for a slow disk.
+        self._visibility_lock = threading.Lock()
+        self._unsynced_hashes: set[str] = set()
+
+        create_directory(directory)
+        _check_format_marker(directory / "format")
+        create_directory(self._blob_directory)
+        create_directory(self._partial_directory)
+        remove_temporary_files(self._partial_directory)
+        # The previous process may have crashed between a rename and the directory fsync.
+        fsync_directory(self._blob_directory)
+
+    def get_path(self, blob_hash: str) -> Path:
+        """Return the path of a blob, without checking its presence or content."""
+        return self._blob_directory / check_hash(blob_hash)
+
+    def contains(self, blob_hash: str) -> bool:
+        path = self.get_path(blob_hash)
+        with self._visibility_lock:
+            return blob_hash not in self._unsynced_hashes and path.exists()
+
+    def list_hashes(self) -> list[str]:
+        return list(filter(self.contains, list_hash_names(self._blob_directory)))
+
+    def put(self, data: bytes) -> str:
+        """Durably store `data` and return its hash. A corrupt stored copy is replaced."""
+        return self._put_stream(io.BytesIO(data))
+
+    def put_file(self, path: Path) -> str:
+        """Durably store a copy of the file at `path` and return its hash."""
+        with path.open("rb") as source:
+            return self._put_stream(source)
+
+    def read(self, blob_hash: str) -> bytes:
+        """Return the verified content of a blob, or raise a BlobUnavailableError."""
+        with self._get_lock(blob_hash):
+            if not self.contains(blob_hash):
+                raise BlobMissingError(blob_hash)
+            data = self.get_path(blob_hash).read_bytes()
+            if blake3(data).hexdigest() != blob_hash:
+                self.delete(blob_hash)
+                raise BlobCorruptError(blob_hash)
+            return data
+
+    def verify(self, blob_hash: str) -> bool:
+        """Return whether an intact copy is stored. A corrupt copy is removed."""
+        with self._get_lock(blob_hash):
+            if not self.contains(blob_hash):
+                return False
+            is_intact = _hash_file(self.get_path(blob_hash)) == blob_hash
+            if not is_intact:
+                self.delete(blob_hash)
+            return is_intact
+
+    def delete(self, blob_hash: str) -> None:
+        """Remove a blob if it is stored. It may reappear after a power loss."""
+        with self._get_lock(blob_hash):
+            self.get_path(blob_hash).unlink(missing_ok=True)
+
+    def get_partial_size(self, blob_hash: str) -> int:
+        """Return the offset of the next append, which is 0 if no write has started."""
+        try:
+            return self._get_partial_path(blob_hash).stat().st_size
+        except FileNotFoundError:
+            return 0
+
+    def list_partial_hashes(self) -> list[str]:
+        return list_hash_names(self._partial_directory)
+
+    def append_partial(self, blob_hash: str, offset: int, data: bytes) -> None:
+        """Append without an fsync: `commit_partial` detects any damage from a power loss."""
+        with self._get_lock(blob_hash):
+            if offset != (expected_offset := self.get_partial_size(blob_hash)):
+                raise PartialOffsetError(blob_hash, offset, expected_offset)
+            with self._get_partial_path(blob_hash).open("ab") as file:
+                file.write(data)
+
+    def commit_partial(self, blob_hash: str) -> None:
+        """Verify the partial and make it a durable blob. Repeating a successful call is a no-op.
+
+        The partial is gone afterwards in every case. A failed fsync may drop the dirty pages and
+        report success on a retry, so the bytes must be written again.
+        """
+        path = self._get_partial_path(blob_hash)
+        with self._get_lock(blob_hash):
+            if not path.exists() and self.verify(blob_hash):
+                return
+            try:
+                path.touch()  # An empty blob needs no append.
+                if (actual_hash := _hash_file(path)) != blob_hash:
+                    raise BlobHashMismatchError(blob_hash, actual_hash)
+                self._publish_file(path, blob_hash)
+            finally:
+                path.unlink(missing_ok=True)
+
+    def discard_partial(self, blob_hash: str) -> None:
+        with self._get_lock(blob_hash):
+            self._get_partial_path(blob_hash).unlink(missing_ok=True)
+
+    def _get_partial_path(self, blob_hash: str) -> Path:
+        return self._partial_directory / check_hash(blob_hash)
+
+    def _get_lock(self, blob_hash: str) -> threading.RLock:
+        return self._hash_locks[int(check_hash(blob_hash)[:2], 16)]
+
+    def _put_stream(self, source: BinaryIO) -> str:
+        descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._partial_directory)
+        path = Path(name)
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                shutil.copyfileobj(source, file)
+            blob_hash = _hash_file(path)
+            self._publish_file(path, blob_hash)
+        finally:
+            path.unlink(missing_ok=True)
+        return blob_hash
+
+    def _publish_file(self, path: Path, blob_hash: str) -> None:
+        """Move the verified file at `path` into the store, unless an intact copy is there."""
+        with self._get_lock(blob_hash):
+            if self.verify(blob_hash):
+                return
+            with path.open("r+b") as file:
+                fsync_file(file.fileno())
+            with self._visibility_lock:
+                self._unsynced_hashes.add(blob_hash)
+            path.replace(self.get_path(blob_hash))
+            # If this fails, the hash stays unsynced, and so invisible, until a later write.
+            fsync_directory(self._blob_directory)
+            with self._visibility_lock:
+                self._unsynced_hashes.remove(blob_hash)
+
+
+def _hash_file(path: Path) -> str:
+    hasher = blake3()
+    with path.open("rb") as file:
+        while block := file.read(_READ_SIZE):
+            hasher.update(block)
+    return hasher.hexdigest()
+
+
+def _check_format_marker(path: Path) -> None:
+    if not path.exists():
+        write_file_atomically(path, FORMAT_MARKER)
+    elif (marker := path.read_bytes()) != FORMAT_MARKER:
+        raise ValueError(f"{path} has format marker {marker[:80]!r}, expected {FORMAT_MARKER!r}")

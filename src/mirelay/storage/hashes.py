@@ -1,0 +1,22 @@
+"""Content hashes as file names."""
+
+import re
+from pathlib import Path
+
+_HASH_PATTERN = re.compile("[0-9a-f]{64}")
+
+
+def check_hash(value: str) -> str:
+    """Return `value` if it is a well-formed hash, which cannot name a path outside a directory."""
+    if not _HASH_PATTERN.fullmatch(value):
+        raise ValueError(f"invalid hash {value[:80]!r}: expected 64 lowercase hex digits")
+    return value
+
+
+def list_hash_names(directory: Path, suffix: str = "") -> list[str]:
+    """Return the sorted hashes for which `directory` has a file named `<hash><suffix>`."""
+    return sorted(
+        path.stem
+        for path in directory.iterdir()
+        if path.suffix == suffix and _HASH_PATTERN.fullmatch(path.stem)
+    )

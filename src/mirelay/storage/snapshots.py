@@ -1,0 +1,91 @@
+"""A bounded cache of full weights. Every entry can be rebuilt from segments."""
+
+import threading
+from collections import OrderedDict
+from pathlib import Path
+
+from mirelay.storage.files import create_directory, open_atomically, remove_temporary_files
+from mirelay.storage.hashes import check_hash, list_hash_names
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.snapshot import SnapshotError, load_weights, write_weights
+
+_SUFFIX = ".safetensors"
+
+
+class SnapshotCache:
+    """Snapshots by weights hash, with least-recently-used eviction above `max_count`.
+
+    Methods are thread-safe. A later `save` may evict a returned path, but a file that is already
+    open stays readable. A directory has one instance at a time.
+    """
+
+    def __init__(self, directory: Path, max_count: int) -> None:
+        if max_count < 1:
+            raise ValueError(f"max_count is {max_count}, expected at least 1")
+        self._directory = directory
+        self._max_count = max_count
+        self._lock = threading.Lock()
+        create_directory(directory)
+        remove_temporary_files(directory)
+        # Recency is kept in memory, so a clock jump cannot evict the newest entry. Modification
+        # times only order the entries of an earlier process.
+        hashes = list_hash_names(directory, _SUFFIX)
+        hashes.sort(key=lambda weights_hash: self._build_path(weights_hash).stat().st_mtime_ns)
+        self._recency = OrderedDict.fromkeys(hashes)
+        self._evict_excess()
+
+    def save(self, weights: Weights, weights_hash: str) -> Path:
+        """Atomically store `weights` and return the path of the snapshot."""
+        path = self._build_path(weights_hash)
+        if (actual_hash := weights.compute_hash()) != weights_hash:
+            raise ValueError(f"weights have hash {actual_hash}, expected {weights_hash}")
+        with open_atomically(path) as file:
+            write_weights(weights, file)
+        with self._lock:
+            self._recency[weights_hash] = None
+            self._recency.move_to_end(weights_hash)
+            self._evict_excess()
+        return path
+
+    def load(self, weights_hash: str) -> Weights | None:
+        """Return verified weights, or None if the snapshot is absent or was corrupt."""
+        path = self.get_path(weights_hash)
+        if path is None:
+            return None
+        try:
+            weights = load_weights(path)
+        except (SnapshotError, FileNotFoundError):
+            weights = None
+        if weights is not None and weights.compute_hash() == weights_hash:
+            return weights
+        with self._lock:
+            self._remove_entry(weights_hash)
+        return None
+
+    def get_path(self, weights_hash: str) -> Path | None:
+        """Return the path of a cached snapshot without verifying it. This counts as a use."""
+        path = self._build_path(weights_hash)
+        with self._lock:
+            if weights_hash not in self._recency:
+                return None
+            if not path.exists():
+                del self._recency[weights_hash]
+                return None
+            self._recency.move_to_end(weights_hash)
+        return path
+
+    def list_hashes(self) -> list[str]:
+        """Return the cached hashes, least recently used first."""
+        with self._lock:
+            return [name for name in self._recency if self._build_path(name).exists()]
+
+    def _build_path(self, weights_hash: str) -> Path:
+        return self._directory / f"{check_hash(weights_hash)}{_SUFFIX}"
+
+    def _evict_excess(self) -> None:
+        while len(self._recency) > self._max_count:
+            self._remove_entry(next(iter(self._recency)))
+
+    def _remove_entry(self, weights_hash: str) -> None:
+        self._build_path(weights_hash).unlink(missing_ok=True)
+        self._recency.pop(weights_hash, None)

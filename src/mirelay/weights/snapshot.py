@@ -1,0 +1,101 @@
+"""Full weights as a safetensors file that plain PyTorch loads."""
+
+import struct
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import msgspec
+import numpy as np
+from safetensors import SafetensorError, safe_open
+
+from mirelay.weights.manifest import SAFETENSORS_DTYPES, Manifest
+from mirelay.weights.model_weights import Weights, get_little_endian_bytes
+
+SNAPSHOT_FORMAT_VERSION = "1"
+_FORMAT_VERSION_KEY = "mirelay.format_version"
+_MANIFEST_KEY = "mirelay.manifest"
+
+
+class SnapshotError(ValueError):
+    """A file is not a valid snapshot."""
+
+
+def save_weights(weights: Weights, path: Path) -> None:
+    """Write a snapshot to `path`. For an atomic write, use `write_weights` on a temporary file."""
+    with path.open("wb") as file:
+        write_weights(weights, file)
+
+
+def write_weights(weights: Weights, file: BinaryIO) -> None:
+    """Write a snapshot whose bytes depend only on `weights`.
+
+    The safetensors writer is not used because it orders metadata keys randomly, and a download
+    can only resume on another replica if both replicas serve the same bytes.
+    """
+    # Descending item size keeps every tensor aligned without padding, which the format forbids.
+    specs = sorted(weights.manifest.tensors, key=lambda spec: -np.dtype(spec.dtype).itemsize)
+    entries = [(name, spec) for spec in specs for name in (spec.name, *spec.aliases)]
+    header: dict[str, object] = {
+        "__metadata__": {
+            "format": "pt",
+            _FORMAT_VERSION_KEY: SNAPSHOT_FORMAT_VERSION,
+            _MANIFEST_KEY: msgspec.json.encode(weights.manifest).decode(),
+        }
+    }
+    offset = 0
+    for name, spec in entries:
+        header[name] = {
+            "dtype": SAFETENSORS_DTYPES[spec.dtype],
+            "shape": spec.shape,
+            "data_offsets": (offset, offset + spec.byte_count),
+        }
+        offset += spec.byte_count
+    header_bytes = msgspec.json.encode(header)
+    header_bytes += b" " * (-len(header_bytes) % 8)
+    file.write(struct.pack("<Q", len(header_bytes)) + header_bytes)
+    tensors = weights.get_tensors()
+    for _, spec in entries:
+        file.write(get_little_endian_bytes(tensors[spec.name]))
+
+
+def load_weights(path: Path) -> Weights:
+    """Read an untrusted snapshot. The caller compares `compute_hash()` with the expected hash."""
+    try:
+        with safe_open(path, framework="numpy") as file:
+            manifest = _read_manifest(file.metadata() or {})
+            _check_layout(file, manifest)
+            return _read_tensors(file, manifest)
+    except (SafetensorError, msgspec.DecodeError, ValueError) as error:
+        raise SnapshotError(f"{path} is not a valid weights file: {error}") from error
+
+
+def _read_manifest(metadata: dict[str, str]) -> Manifest:
+    if _MANIFEST_KEY not in metadata:
+        raise SnapshotError(f"its metadata has no {_MANIFEST_KEY!r} entry")
+    if (version := metadata.get(_FORMAT_VERSION_KEY)) != SNAPSHOT_FORMAT_VERSION:
+        raise SnapshotError(f"format version is {version!r}, expected {SNAPSHOT_FORMAT_VERSION!r}")
+    return msgspec.json.decode(metadata[_MANIFEST_KEY], type=Manifest)
+
+
+def _check_layout(file: Any, manifest: Manifest) -> None:
+    """Compare the manifest with the stored tensors, which bounds allocation by the file size."""
+    specs = {name: spec for spec in manifest.tensors for name in (spec.name, *spec.aliases)}
+    if names := sorted(specs.keys() ^ file.keys()):
+        raise SnapshotError(f"tensors {names} are in only one of the file and its manifest")
+    for name, spec in specs.items():
+        stored = file.get_slice(name)
+        actual = (stored.get_dtype(), tuple(stored.get_shape()))
+        expected = (SAFETENSORS_DTYPES[spec.dtype], spec.shape)
+        if actual != expected:
+            raise SnapshotError(f"tensor {name!r} is stored as {actual}, expected {expected}")
+
+
+def _read_tensors(file: Any, manifest: Manifest) -> Weights:
+    weights = Weights.allocate(manifest)
+    for spec, tensor in zip(manifest.tensors, weights.get_tensors().values(), strict=True):
+        tensor[...] = file.get_tensor(spec.name)
+        # The weights hash covers only canonical tensors, but PyTorch also loads the aliases.
+        for alias in spec.aliases:
+            if get_little_endian_bytes(file.get_tensor(alias)) != get_little_endian_bytes(tensor):
+                raise SnapshotError(f"alias {alias!r} differs from tensor {spec.name!r}")
+    return weights
