@@ -1,0 +1,59 @@
+"""The files of an initialized network."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from mirelay.protocol.network import Role
+from mirelay.protocol.tokens import Invite, decode_invite
+from mirelay.protocol.types import Message, Natural
+
+CA_FILE = "ca.pem"
+CA_KEY_FILE = "ca.key"
+CERTIFICATE_FILE = "certificate.pem"
+CONFIG_FILE = "config.toml"
+DATA_DIRECTORY = "data"
+INVITE_FILE = "invite.txt"
+OPERATOR_DIRECTORY = "operator"
+SECRET_DATA_NAME = "secret-data"
+SIGNING_KEY_FILE = "signing-key.json"
+TLS_KEY_FILE = "tls.key"
+
+
+class OperatorConfig(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    pool_funding: Natural
+
+
+def load_invite(operator_directory: Path) -> Invite:
+    return decode_invite((operator_directory / INVITE_FILE).read_text(encoding="utf-8-sig"))
+
+
+@dataclass(frozen=True)
+class NetworkLayout:
+    """One directory per process and one for the operator. Each can move to its own machine."""
+
+    directory: Path
+
+    @property
+    def operator_directory(self) -> Path:
+        return self.directory / OPERATOR_DIRECTORY
+
+    @property
+    def ca_file(self) -> Path:
+        return self.operator_directory / CA_FILE
+
+    def load_invite(self) -> Invite:
+        return load_invite(self.operator_directory)
+
+    def get_node_directory(self, role: Role, index: int) -> Path:
+        return self.directory / f"{role}-{index}"
+
+    def get_config_path(self, role: Role, index: int) -> Path:
+        return self.get_node_directory(role, index) / CONFIG_FILE
+
+    def get_data_directory(self, role: Role, index: int) -> Path:
+        return self.get_node_directory(role, index) / DATA_DIRECTORY
+
+    def count_nodes(self, role: Role) -> int:
+        return len(list(self.directory.glob(f"{role}-*/{CONFIG_FILE}")))

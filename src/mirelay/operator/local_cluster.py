@@ -1,0 +1,114 @@
+"""Runs the replicas and validators of one network as child processes on this machine."""
+
+import asyncio
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Self
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.health import fetch_replica_health, find_common_leader
+from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.processes import ProcessGroup, reserve_ports
+from mirelay.operator.specification import ReplicaSpecification
+from mirelay.protocol.network import Role
+
+START_TIMEOUT_S = 90.0
+_POLL_INTERVAL_S = 0.05
+_LOG_TAIL_LENGTH = 2000
+# The processes share the cores of one machine.
+_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+
+
+@contextmanager
+def reserve_replicas(replica_count: int) -> Iterator[tuple[ReplicaSpecification, ...]]:
+    """Yield loopback addresses whose ports stay reserved until the block ends."""
+    with reserve_ports(2 * replica_count) as ports:
+        yield tuple(
+            ReplicaSpecification(port=port, internal_port=internal_port)
+            for port, internal_port in zip(ports[::2], ports[1::2], strict=True)
+        )
+
+
+class LocalCluster:
+    """A context manager. No child outlives it or this process, even after SIGKILL."""
+
+    def __init__(self, layout: NetworkLayout, log_directory: Path | None = None) -> None:
+        self.layout = layout
+        self.invite = layout.load_invite()
+        self.log_directory = log_directory or layout.directory / "logs"
+        # The newest process of each node that was started and not ended with `kill_node`.
+        self.processes: dict[tuple[Role, int], subprocess.Popen[bytes]] = {}
+        self.process_group = ProcessGroup()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.process_group.close()
+
+    def get_command(self, role: Role, index: int) -> list[str]:
+        config_path = self.layout.get_config_path(role, index)
+        return [sys.executable, "-m", "mirelay", role.value, str(config_path)]
+
+    def get_log_path(self, role: Role, index: int) -> Path:
+        return self.log_directory / f"{role}-{index}.log"
+
+    def start_node(
+        self,
+        role: Role,
+        index: int,
+        arguments: Iterable[str] = (),
+        environment: Mapping[str, str] | None = None,
+    ) -> subprocess.Popen[bytes]:
+        if (previous := self.processes.get((role, index))) and previous.poll() is None:
+            raise RuntimeError(f"{role} {index} is already running as process {previous.pid}")
+        process = self.process_group.start_process(
+            [*self.get_command(role, index), *arguments],
+            self.get_log_path(role, index),
+            {**_ENVIRONMENT, **(environment or {})},
+        )
+        self.processes[role, index] = process
+        return process
+
+    def start_nodes(self, role: Role) -> None:
+        for index in range(self.layout.count_nodes(role)):
+            self.start_node(role, index)
+
+    def kill_node(self, role: Role, index: int) -> None:
+        """Send SIGKILL, and return once the process has released its ports and locks."""
+        process = self.processes.pop((role, index))
+        process.kill()
+        process.wait()
+
+    async def wait_until_serving(self, timeout_s: float = START_TIMEOUT_S) -> int:
+        """Wait until every started replica serves and follows one leader, and return its id.
+
+        Raises `ChildProcessError`, with the end of the log, if a started process has exited.
+        """
+        replica_ids = [index for role, index in self.processes if role is Role.REPLICA]
+        deadline = time.monotonic() + timeout_s
+        async with NetworkClient(self.invite) as client:
+            while True:
+                self.check_processes()
+                replicas = await fetch_replica_health(client, replica_ids)
+                if (leader_id := find_common_leader(replicas)) is not None:
+                    return leader_id
+                if time.monotonic() > deadline:
+                    raise TimeoutError(
+                        f"The replicas are not serving after timeout_s={timeout_s}: {replicas}. "
+                        f"Their logs are in {self.log_directory}."
+                    )
+                await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def check_processes(self) -> None:
+        for (role, index), process in self.processes.items():
+            if process.poll() is not None:
+                log = self.get_log_path(role, index).read_text(errors="replace")
+                raise ChildProcessError(
+                    f"{role} {index} exited with code {process.returncode}:\n"
+                    f"{log[-_LOG_TAIL_LENGTH:]}"
+                )

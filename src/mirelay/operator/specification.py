@@ -1,0 +1,140 @@
+"""The operator's description of a new network, and the ledger parameters derived from it."""
+
+import ipaddress
+import re
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.protocol.network import REPLICA_COUNTS, Parameters
+from mirelay.protocol.node_config import ConfigError
+from mirelay.protocol.types import Message, Natural, Positive
+
+LOOPBACK_HOST = "127.0.0.1"
+MAX_VALIDATOR_COUNT = 64
+
+_Port = Annotated[int, Meta(ge=1, le=65535)]
+_HOST_NAME_PATTERN = re.compile(r"[a-z0-9-]{1,63}(\.[a-z0-9-]{1,63})*", re.IGNORECASE | re.ASCII)
+
+
+class ReplicaSpecification(Message, frozen=True, kw_only=True):
+    host: str = LOOPBACK_HOST  # The DNS name or IP address that clients and peers connect to.
+    bind_host: str | None = None  # The interface to listen on. Default: `host`.
+    port: _Port
+    internal_port: _Port
+
+    def __post_init__(self) -> None:
+        _check_host("host", self.host)
+        if self.bind_host is not None:
+            _check_host("bind_host", self.bind_host)
+        if self.host in ("0.0.0.0", "::"):
+            raise ValueError(f"host={self.host!r} is not reachable; use it as bind_host instead")
+
+    @property
+    def url(self) -> str:
+        return self._format_url(self.port)
+
+    @property
+    def internal_url(self) -> str:
+        return self._format_url(self.internal_port)
+
+    def _format_url(self, port: int) -> str:
+        return (
+            f"https://[{self.host}]:{port}" if ":" in self.host else f"https://{self.host}:{port}"
+        )
+
+
+class NetworkSpecification(Message, frozen=True, kw_only=True):
+    """The input of `network init`. Paths in a file are relative to that file."""
+
+    format_version: Literal[1] = 1
+    name: Annotated[str, Meta(min_length=1, max_length=100)]
+    task: str
+    task_options: dict[str, Any] = msgspec.field(default_factory=dict)
+    training_data: Path  # Trains version 0 and the calibration turns. It is not distributed.
+    secret_data: Path  # Copied to every validator.
+    public_data: Path  # Published to every contributor.
+    turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)]
+    step_count: Positive | None = None  # Of a calibration turn. Default: fill `turn_seconds`.
+    seed: Natural = 0
+    replicas: tuple[ReplicaSpecification, ...]
+    validator_count: Annotated[int, Meta(ge=1, le=MAX_VALIDATOR_COUNT)] | None = None
+    pool_funding: Natural = 0
+    parameters: dict[str, int] = msgspec.field(default_factory=dict)  # Fields of `Parameters`.
+
+    def __post_init__(self) -> None:
+        if len(self.replicas) not in REPLICA_COUNTS:
+            raise ValueError(
+                f"replicas has {len(self.replicas)} entries, expected one of {REPLICA_COUNTS}"
+            )
+        self._check_ports()
+        self.create_uncalibrated_parameters()
+
+    def get_validator_count(self) -> int:
+        return self.validator_count or len(self.replicas)
+
+    def check_data_paths(self) -> None:
+        """Refuse missing data, and secret data that is also used for another purpose."""
+        for key in ("training_data", "secret_data", "public_data"):
+            if not getattr(self, key).exists():
+                raise ConfigError(f"{key} does not exist: {getattr(self, key)}")
+        if not self.public_data.is_file():
+            raise ConfigError(f"public_data must be a single file: {self.public_data}")
+        for key in ("training_data", "public_data"):
+            if self.secret_data.samefile(getattr(self, key)):
+                raise ConfigError(f"secret_data and {key} are the same file: {self.secret_data}")
+
+    def create_uncalibrated_parameters(self) -> Parameters:
+        """Validate the overrides, with placeholders for the values that calibration provides."""
+        return self.create_parameters(max_upload_bytes=1, reference_effect_micros=1)
+
+    def create_parameters(
+        self, *, max_upload_bytes: int, reference_effect_micros: int
+    ) -> Parameters:
+        """Combine the calibrated values, the derived durations and the overrides."""
+        turn_ms = self.parameters.get("turn_duration_ms", round(self.turn_seconds * 1000))
+        fields = {
+            **_derive_durations(turn_ms),
+            "max_upload_bytes": max_upload_bytes,
+            "reference_effect_micros": reference_effect_micros,
+            **self.parameters,
+        }
+        try:
+            return msgspec.convert(fields, Parameters)
+        except msgspec.ValidationError as error:
+            raise ValueError(f"parameters is invalid: {error}") from error
+
+    def _check_ports(self) -> None:
+        keys_by_address: dict[tuple[str, int], str] = {}
+        for index, replica in enumerate(self.replicas):
+            host = LOOPBACK_HOST if replica.host.lower() == "localhost" else replica.host.lower()
+            for name, port in (("port", replica.port), ("internal_port", replica.internal_port)):
+                key = f"replicas[{index}].{name}"
+                first_key = keys_by_address.setdefault((host, port), key)
+                if first_key != key:
+                    raise ValueError(f"{key}={port} duplicates {first_key} on host {host}")
+
+
+def _derive_durations(turn_ms: int) -> Mapping[str, int]:
+    # The constant terms are slack for process start-up and overloaded machines, which does not
+    # shrink with the turn.
+    return {
+        "turn_duration_ms": turn_ms,
+        "turn_timeout_ms": turn_ms * 3 // 2 + 20_000,
+        "lease_ms": max(3000, turn_ms // 18),
+        "call_timeout_ms": turn_ms + 20_000,
+        "gate_timeout_ms": 3 * turn_ms + 60_000,
+        "window_ms": 5 * turn_ms,
+    }
+
+
+def _check_host(key: str, host: str) -> None:
+    if _HOST_NAME_PATTERN.fullmatch(host):
+        return
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        raise ValueError(f"{key}={host!r} is not a DNS name or an IP address") from None
