@@ -1,0 +1,9 @@
+"""Failures that the client detects itself. A replica's refusal is a `RequestError` instead."""
+
+
+class NetworkUnavailableError(ConnectionError):
+    """No replica gave a usable response in time. A write may or may not have been applied."""
+
+
+class InvalidResponseError(ValueError):
+    """A response is malformed, stale or fails verification, so another replica is asked."""

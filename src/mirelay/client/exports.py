@@ -1,0 +1,79 @@
+"""Exports of the ledger and of the model. An interrupted export leaves the output unchanged."""
+
+import asyncio
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.protocol.api import MAX_PAGE_SIZE, Head
+from mirelay.protocol.entries import GENESIS_INDEX, GENESIS_PREVIOUS_HASH, LedgerEntry
+from mirelay.storage.files import open_atomically
+from mirelay.weights.model_weights import Weights, average_weights
+from mirelay.weights.snapshot import write_weights
+
+ANCHOR_VERSION_COUNT = 8
+
+
+class ModelExport(msgspec.Struct, frozen=True):
+    version: int
+    averaged_versions: tuple[int, ...]
+    weights_hash: str
+    parameter_count: int
+
+
+async def export_ledger(client: NetworkClient, path: Path) -> Head:
+    """Write the entries up to the current head as JSON lines, and return that head."""
+    head = await client.get_head()
+    index, previous_hash = GENESIS_INDEX, GENESIS_PREVIOUS_HASH
+    with open_atomically(path) as file:
+        while index <= head.ledger_index:
+            page = await client.get_ledger(index, min(MAX_PAGE_SIZE, head.ledger_index - index + 1))
+            lines = await asyncio.to_thread(_encode_page, page, index, previous_hash, head)
+            await asyncio.to_thread(file.write, lines)
+            index, previous_hash = index + len(page), page[-1].hash
+        if previous_hash != head.ledger_hash:
+            raise InvalidResponseError(
+                f"ledger ends in hash {previous_hash}, but the signed head has {head.ledger_hash}"
+            )
+    return head
+
+
+def _encode_page(page: list[LedgerEntry], start: int, previous_hash: str, head: Head) -> bytes:
+    if not page:
+        raise InvalidResponseError(f"ledger page at {start} is empty, below the signed head")
+    lines = []
+    for index, entry in enumerate(page, start):
+        if entry.previous_hash != previous_hash or entry.hash != entry.compute_hash():
+            raise InvalidResponseError(f"ledger entry {index} breaks the hash chain")
+        previous_hash = entry.hash
+        signed_head = head.signed_head if index == head.ledger_index else msgspec.UNSET
+        lines.append(msgspec.structs.replace(entry, signed_head=signed_head))
+    return msgspec.json.Encoder().encode_lines(lines)
+
+
+async def export_model(
+    client: NetworkClient, path: Path, cache_directory: Path, *, version: int | None = None
+) -> ModelExport:
+    """Write exactly `version` as safetensors or, by default, the anchor of the current head."""
+    count = 1
+    if version is None:
+        version, count = (await client.get_head()).version, ANCHOR_VERSION_COUNT
+    synchronizer = WeightsSynchronizer(client, cache_directory)
+    lineage = await synchronizer.get_lineage(version, count)
+    versions = tuple(record.version for record in reversed(lineage))
+    loop = asyncio.get_running_loop()
+
+    def iterate_weights() -> Iterator[Weights]:
+        # One version at a time, because eight copies of a large model do not fit in memory.
+        for number in versions:
+            yield asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop).result()
+
+    weights = await asyncio.to_thread(average_weights, iterate_weights())
+    with open_atomically(path) as file:
+        await asyncio.to_thread(write_weights, weights, file)
+    weights_hash = await asyncio.to_thread(weights.compute_hash)
+    return ModelExport(version, versions, weights_hash, weights.manifest.parameter_count)

@@ -1,0 +1,294 @@
+"""The typed client of the HTTP API in docs/protocol.md."""
+
+import asyncio
+import contextlib
+import re
+import ssl
+from collections.abc import Callable, Sequence
+from typing import Self
+
+import msgspec
+
+from mirelay.client.calls import Call, Observer, Response, create_json_decoder
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.failover import (
+    REPLICA_STATUS_CALL,
+    SILENCE_TIMEOUT_S,
+    CallExecution,
+    ReplicaSelector,
+)
+from mirelay.client.transport import AttemptError, Transport
+from mirelay.client.verification import verify_genesis, verify_head
+from mirelay.protocol.api import (
+    MAX_PAGE_SIZE,
+    MAX_REQUEST_BYTES,
+    UPLOAD_HEADER,
+    Account,
+    Head,
+    Job,
+    JobPoll,
+    NetworkDescription,
+    NetworkStatus,
+    Presence,
+    PresenceReply,
+    ReplicaStatus,
+    UploadStatus,
+)
+from mirelay.protocol.commands import Request
+from mirelay.protocol.entries import LedgerEntry
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Genesis, Member, Role
+from mirelay.protocol.records import Receipt, Turn, Version
+from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.tls import create_client_context
+from mirelay.protocol.tokens import Invite
+from mirelay.protocol.types import T
+
+DEFAULT_TIMEOUT_S = 30.0
+_MEMBER_REFRESH_INTERVAL_S = 2.0
+_CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
+_JOB_DECODER: msgspec.json.Decoder[Job | None] = msgspec.json.Decoder(Job | None)
+
+
+class ByteRange(msgspec.Struct, frozen=True):
+    data: bytes
+    total_bytes: int
+    replica_id: int
+
+
+class NetworkClient:
+    """Talks to all replicas of one network. Create it in a coroutine, with `async with`.
+
+    Every method retries across replicas. It raises `RequestError` for a final refusal, and
+    `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
+    No result is older than an earlier result, or than `min_index`. To extend that across restarts,
+    store the argument of `on_index_advanced` and pass it as `min_index`. With `is_internal`,
+    `invite.urls` are the mutual TLS ports and `ssl_context` holds the client certificate.
+    """
+
+    def __init__(
+        self,
+        invite: Invite,
+        *,
+        min_index: int = 0,
+        on_index_advanced: Callable[[int], None] | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        observer: Observer | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        is_internal: bool = False,
+    ) -> None:
+        if not invite.urls:
+            raise ValueError("The invite has no replica URLs.")
+        self.network_id = invite.network_id
+        self.replica_count = len(invite.urls)
+        self._timeout_s = timeout_s
+        self._is_internal = is_internal
+        self._genesis: Genesis | None = None
+        self._members: Sequence[Member] = ()
+        self._selector = ReplicaSelector(self.replica_count)
+        ssl_context = ssl_context or create_client_context(invite.ca_pem)
+        self._transport = Transport(
+            invite.urls, ssl_context, min_index, on_index_advanced, observer
+        )
+
+    async def __aenter__(self) -> Self:
+        self._refresh_task = asyncio.create_task(self._refresh_members())
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self._refresh_task.cancel()
+        await asyncio.wait([self._refresh_task])
+        await self._transport.close()
+
+    @property
+    def index(self) -> int:
+        """The highest ledger index that any response reflected."""
+        return self._transport.index
+
+    async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
+        return await self._ask_replica(REPLICA_STATUS_CALL, replica_id)
+
+    async def get_metrics(self, replica_id: int) -> str:
+        call = Call("GET", "/metrics", lambda response: response.body.decode(), is_local=True)
+        return await self._ask_replica(call, replica_id)
+
+    async def get_network(self) -> NetworkDescription:
+        """Return the verified description, and adopt the URLs of replaced replicas."""
+
+        def decode(response: Response) -> NetworkDescription:
+            description = msgspec.json.decode(response.body, type=NetworkDescription)
+            self._genesis = verify_genesis(description.genesis_entry, self.network_id)
+            return description
+
+        description = await self._execute(Call("GET", "/v1/network", decode))
+        self._members = description.members
+        for member in description.members:
+            url = member.internal_url if self._is_internal else member.url
+            # Original members keep the URL of the invite, which may name a proxy.
+            is_replacement = member.role is Role.REPLICA and member.generation > 0
+            if is_replacement and url is not None and member.index < self.replica_count:
+                self._transport.urls[member.index] = url
+        return description
+
+    async def get_genesis(self) -> Genesis:
+        while self._genesis is None or not self._members:
+            await self.get_network()
+        return self._genesis
+
+    async def get_status(self) -> NetworkStatus:
+        return await self._read("/v1/status", NetworkStatus)
+
+    async def get_head(self, *, min_index: int = 0, timeout_s: float | None = None) -> Head:
+        """Return the verified head. A `min_index` above `index` waits for that ledger entry."""
+        await self.get_genesis()
+
+        def decode(response: Response) -> Head:
+            head = msgspec.json.decode(response.body, type=Head)
+            verify_head(head, self.network_id, self._members)
+            return head
+
+        return await self._execute(Call("GET", "/v1/head", decode, min_index=min_index), timeout_s)
+
+    async def get_ledger(self, start: int, count: int = MAX_PAGE_SIZE) -> list[LedgerEntry]:
+        path = f"/v1/ledger?start={start}&count={count}"
+        return await self._read(path, list[LedgerEntry], is_immutable=True)
+
+    async def get_versions(self, start: int, count: int = MAX_PAGE_SIZE) -> list[Version]:
+        return await self._read(f"/v1/versions?start={start}&count={count}", list[Version])
+
+    async def get_account(self, account_id: str) -> Account:
+        return await self._read(f"/v1/accounts/{account_id}", Account)
+
+    async def get_turn(self, turn_id: int) -> Turn:
+        return await self._read(f"/v1/turns/{turn_id}", Turn)
+
+    async def get_receipt(self, request_id: str) -> Receipt:
+        return await self._read(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
+
+    async def get_byte_range(
+        self, path: str, offset: int, byte_count: int, preferred_replica_id: int | None = None
+    ) -> ByteRange:
+        """Return unverified bytes of a blob or weights route. `client.transfers` verifies them."""
+
+        def decode(response: Response) -> ByteRange:
+            content_range = response.headers.get("Content-Range", "")
+            match = _CONTENT_RANGE_PATTERN.fullmatch(content_range)
+            end = offset + len(response.body)
+            if not match or int(match[1]) != offset or not offset < end <= int(match[3]):
+                raise InvalidResponseError(
+                    f"{len(response.body)} bytes with Content-Range {content_range!r} do not "
+                    f"answer the request for offset {offset}"
+                )
+            return ByteRange(response.body, int(match[3]), response.replica_id)
+
+        call = Call(
+            "GET",
+            path,
+            decode,
+            headers={"Range": f"bytes={offset}-{offset + byte_count - 1}"},
+            is_immutable=True,
+            preferred_replica_id=preferred_replica_id,
+            # A replica that is repairing its disk lacks blobs that the others have.
+            extra_retry_codes=frozenset({ErrorCode.NOT_FOUND}),
+            max_response_bytes=max(byte_count, MAX_REQUEST_BYTES),
+        )
+        return await self._execute(call)
+
+    async def submit_request(
+        self, key: SigningKey, request: Request, *, timeout_s: float | None = None
+    ) -> Receipt:
+        """Sign and commit `request`. Submitting the same object again is also idempotent."""
+        message = key.sign(self.network_id, Purpose.REQUEST, request)
+        return await self.submit_signed(message, timeout_s=timeout_s)
+
+    async def submit_signed(
+        self, message: SignedMessage, *, timeout_s: float | None = None
+    ) -> Receipt:
+        """Commit `message` at most once. A refusal is raised, also one that the ledger recorded."""
+        call = Call(
+            "POST",
+            "/v1/requests",
+            create_json_decoder(Receipt),
+            create_request=lambda: message,
+            needs_leader=True,
+            is_immutable=True,
+        )
+        try:
+            receipt = await self._execute(call, timeout_s)
+        except RequestError as error:
+            if error.code is not ErrorCode.REQUEST_REPLAYED or error.body.ledger_index is None:
+                raise
+            return Receipt(message.compute_id(), error.body.ledger_index)
+        if receipt.refusal is not None:
+            raise RequestError.from_body(receipt.refusal)
+        return receipt
+
+    async def send_presence(
+        self,
+        key: SigningKey,
+        create_presence: Callable[[], Presence],
+        *,
+        timeout_s: float | None = None,
+    ) -> PresenceReply:
+        """Poll the leader. Each attempt calls `create_presence`, as it needs a new sequence."""
+        call = Call(
+            "POST",
+            "/v1/presence",
+            create_json_decoder(PresenceReply),
+            create_request=lambda: key.sign(self.network_id, Purpose.PRESENCE, create_presence()),
+            needs_leader=True,
+            # A delayed attempt can arrive after its own retry, or before it.
+            extra_retry_codes=frozenset({ErrorCode.STALE_SEQUENCE}),
+        )
+        return await self._execute(call, timeout_s)
+
+    async def upload_chunk(
+        self, declaration: SignedMessage, offset: int, data: bytes
+    ) -> UploadStatus:
+        call = Call(
+            "PUT",
+            f"/v1/segments?offset={offset}",
+            create_json_decoder(UploadStatus),
+            data=data,
+            headers={UPLOAD_HEADER: msgspec.json.encode(declaration).decode()},
+            needs_leader=True,
+            is_immutable=True,
+        )
+        return await self._execute(call)
+
+    async def poll_job(self, job_id: str | None = None) -> Job | None:
+        """Wait briefly for a validator job or, with `job_id`, renew its lease."""
+        call = Call(
+            "POST",
+            "/internal/jobs",
+            lambda response: _JOB_DECODER.decode(response.body),
+            create_request=lambda: JobPoll(job_id),
+            needs_leader=True,
+        )
+        return await self._execute(call)
+
+    async def _read(self, path: str, response_type: type[T], *, is_immutable: bool = False) -> T:
+        decode = create_json_decoder(response_type)
+        return await self._execute(Call("GET", path, decode, is_immutable=is_immutable))
+
+    async def _ask_replica(self, call: Call[T], replica_id: int) -> T:
+        """Make one attempt, for routes that describe the replica and not the ledger."""
+        timeout_s = min(SILENCE_TIMEOUT_S, self._timeout_s)
+        try:
+            return await self._transport.send_attempt(call, replica_id, timeout_s)
+        except AttemptError as error:
+            url = self._transport.urls[replica_id]
+            raise NetworkUnavailableError(f"Replica {replica_id} at {url}: {error}") from error
+
+    async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
+        execution = CallExecution(self._transport, self._selector, call)
+        return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
+
+    async def _refresh_members(self) -> None:
+        """A replica that fails may have been replaced by one with another URL and key."""
+        while True:
+            await self._selector.failure_event.wait()
+            with contextlib.suppress(NetworkUnavailableError, RequestError):
+                await self.get_network()
+            self._selector.failure_event.clear()
+            await asyncio.sleep(_MEMBER_REFRESH_INTERVAL_S)

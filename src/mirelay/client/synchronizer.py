@@ -1,0 +1,169 @@
+"""Obtains the verified weights of any version for the fewest downloaded bytes."""
+
+import asyncio
+import itertools
+import math
+from collections import OrderedDict
+from collections.abc import Sequence
+from pathlib import Path
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import download_blob, download_weights
+from mirelay.ledger.lineage import iterate_lineage
+from mirelay.protocol.api import SNAPSHOT_INTERVAL
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Version
+from mirelay.protocol.types import BlobReference
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import apply_segments
+
+_MAX_REPLAY_LENGTH = 4 * SNAPSHOT_INTERVAL
+_LOCAL_READ_COST = 0.1  # Of reading and decoding a local byte, relative to downloading it.
+_MAX_DISK_SNAPSHOT_COUNT = 4  # The size limit of the directory, in snapshots.
+
+
+class WeightsSynchronizer:
+    """Keeps the last `cache_size` results in memory, and recent downloads in `directory`.
+
+    The directory is a cache that one synchronizer owns. It may be deleted while none runs.
+    """
+
+    def __init__(self, client: NetworkClient, directory: Path, *, cache_size: int = 1) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._client = client
+        self._directory = directory
+        self._cache_size = cache_size
+        self._cache: OrderedDict[int, Weights] = OrderedDict()
+        self._records: dict[int, Version] = {}
+        self._lock = asyncio.Lock()
+
+    async def get_lineage(self, version: int, count: int) -> list[Version]:
+        """Return up to `count` versions of the surviving lineage of `version`, newest first."""
+        while True:
+            try:
+                lineage = iterate_lineage(self._records.__getitem__, version)
+                return list(itertools.islice(lineage, count))
+            except KeyError as error:
+                await self._fetch_records(error.args[0])
+
+    async def get_weights(self, version: int) -> Weights:
+        """Return the verified weights of `version`. They are shared, so copy before writing."""
+        lineage = await self.get_lineage(version, _MAX_REPLAY_LENGTH)
+        target = lineage[0].version
+        async with self._lock:
+            if target not in self._cache:
+                self._cache[target] = await self._build_weights(lineage)
+            self._cache.move_to_end(target)
+            while len(self._cache) > self._cache_size:
+                self._cache.popitem(last=False)
+            return self._cache[target]
+
+    async def get_segments(self, version: int, references: Sequence[BlobReference]) -> list[bytes]:
+        """Return the verified segments of `version`, which may still await the gate."""
+        async with self._lock:
+            return await self._download_segments(version, references)
+
+    async def _fetch_records(self, version: int) -> None:
+        is_successor = version - 1 in self._records
+        start = version if is_successor else max(0, version - _MAX_REPLAY_LENGTH + 1)
+        while start <= version:
+            page = await self._client.get_versions(start, version - start + 1)
+            if not page:
+                break
+            self._records.update((record.version, record) for record in page)
+            start += len(page)
+        if version not in self._records:
+            raise RequestError(ErrorCode.NOT_FOUND, f"Version {version} does not exist.")
+
+    async def _build_weights(self, lineage: list[Version]) -> Weights:
+        base_index = await self._select_base(lineage)
+        base = lineage[base_index]
+        if base.version in self._cache:
+            weights = await asyncio.to_thread(self._cache[base.version].copy)
+        else:
+            await self._evict_files(base.version)
+            weights = await download_weights(self._client, base, self._get_snapshot_path(base))
+        for index in reversed(range(base_index)):
+            record, parent = lineage[index], lineage[index + 1]
+            if record.turn_id is None:
+                raise InvalidResponseError(f"version {record.version} has no turn_id")
+            segments = await self._download_segments(record.version, record.segments)
+            await asyncio.to_thread(
+                apply_segments,
+                weights,
+                segments,
+                parent_hash=parent.weights_hash,
+                turn_id=record.turn_id,
+            )
+        target = lineage[0]
+        if base_index and (actual := await asyncio.to_thread(weights.compute_hash)) != (
+            target.weights_hash
+        ):
+            self._cache.clear()  # Its weights may be damaged, and would fail every later replay.
+            raise InvalidResponseError(
+                f"version {target.version} replays to hash {actual}, expected {target.weights_hash}"
+            )
+        return weights
+
+    async def _select_base(self, lineage: list[Version]) -> int:
+        """Return the index in `lineage` from which a replay is cheapest."""
+        snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
+        costs = []
+        replay_cost = 0.0
+        for record in lineage:
+            path = self._get_snapshot_path(record)
+            if record.version in self._cache:
+                base_cost = 0.0
+            elif record.version % SNAPSHOT_INTERVAL == 0 or record is lineage[-1] or path.exists():
+                base_cost = _estimate_cost(path, snapshot_bytes)
+            else:
+                base_cost = math.inf
+            costs.append(base_cost + replay_cost)
+            replay_cost += sum(
+                _estimate_cost(self._get_segment_path(record.version, blob), blob.size_bytes)
+                for blob in record.segments
+            )
+        return costs.index(min(costs))
+
+    async def _download_segments(
+        self, version: int, references: Sequence[BlobReference]
+    ) -> list[bytes]:
+        await self._evict_files(version)
+        return [
+            await download_blob(self._client, blob, self._get_segment_path(version, blob))
+            for blob in references
+        ]
+
+    async def _evict_files(self, protected_version: int) -> None:
+        """Delete the files of the oldest versions, so that one more snapshot fits the limit."""
+        snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
+        await asyncio.to_thread(
+            _delete_first_files,
+            self._directory,
+            (_MAX_DISK_SNAPSHOT_COUNT - 1) * snapshot_bytes,
+            _format_prefix(protected_version),
+        )
+
+    def _get_snapshot_path(self, record: Version) -> Path:
+        return self._directory / f"{_format_prefix(record.version)}weights.safetensors"
+
+    def _get_segment_path(self, version: int, blob: BlobReference) -> Path:
+        return self._directory / f"{_format_prefix(version)}{blob.hash}.segment"
+
+
+def _format_prefix(version: int) -> str:
+    return f"{version:010d}-"
+
+
+def _estimate_cost(path: Path, size_bytes: int) -> float:
+    return size_bytes * (_LOCAL_READ_COST + (not path.exists()))
+
+
+def _delete_first_files(directory: Path, max_bytes: int, protected_prefix: str) -> None:
+    sizes = {path: path.stat().st_size for path in sorted(directory.iterdir())}
+    excess_bytes = sum(sizes.values()) - max_bytes
+    for path, size in sizes.items():
+        if excess_bytes > 0 and not path.name.startswith(protected_prefix):
+            path.unlink()
+            excess_bytes -= size

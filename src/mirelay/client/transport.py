@@ -1,0 +1,143 @@
+"""Single HTTP exchanges with one replica, and the client's monotonic ledger index."""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Callable, Sequence
+
+import aiohttp
+import msgspec
+
+from mirelay.client.calls import Attempt, Call, Observer, Response
+from mirelay.client.errors import InvalidResponseError
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
+from mirelay.protocol.errors import ErrorBody, RequestError
+from mirelay.protocol.types import T
+
+# Upload progress is not observable, so a request body extends the timeout at this rate.
+_MIN_UPLOAD_BYTES_PER_S = 64 * 1024
+_ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
+
+
+class AttemptError(Exception):
+    """An attempt ended without a usable response. `__cause__` is the original error."""
+
+
+class Transport:
+    def __init__(
+        self,
+        urls: Sequence[str],
+        ssl_context: ssl.SSLContext,
+        min_index: int,
+        on_index_advanced: Callable[[int], None] | None,
+        observer: Observer | None,
+    ) -> None:
+        self.urls = list(urls)
+        self.index = min_index
+        self._on_index_advanced = on_index_advanced
+        self._observer = observer
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            auto_decompress=False,
+            skip_auto_headers=("Accept-Encoding",),
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def send_attempt(
+        self,
+        call: Call[T],
+        replica_id: int,
+        silence_timeout_s: float,
+        on_progress: Callable[[], None] = lambda: None,
+    ) -> T:
+        """Return the decoded response, or raise `RequestError` or `AttemptError`."""
+        attempt = Attempt(
+            method=call.method,
+            path=call.path,
+            replica_id=replica_id,
+            start_time=time.monotonic(),
+            min_index=0 if call.is_local else max(self.index, call.min_index),
+            request=call.create_request() if call.create_request else None,
+        )
+        try:
+            try:
+                response = await self._exchange(call, attempt, silence_timeout_s, on_progress)
+                result = self._decode_response(call, attempt, response)
+            except (aiohttp.ClientError, OSError, ValueError) as error:
+                attempt.failure = str(error) or type(error).__name__
+                raise AttemptError(attempt.failure) from error
+            self._advance_index(attempt.index or 0)
+            if isinstance(result, ErrorBody):
+                raise RequestError.from_body(result)
+            return result
+        except asyncio.CancelledError:
+            attempt.failure = "cancelled"
+            raise
+        finally:
+            attempt.end_time = time.monotonic()
+            if self._observer is not None:
+                self._observer(attempt)
+
+    async def _exchange(
+        self,
+        call: Call[T],
+        attempt: Attempt,
+        silence_timeout_s: float,
+        on_progress: Callable[[], None],
+    ) -> Response:
+        headers = {**call.headers, MIN_INDEX_HEADER: str(attempt.min_index)}
+        data = call.data
+        if attempt.request is not None:
+            data = msgspec.json.encode(attempt.request)
+            headers["Content-Type"] = "application/json"
+        url = self.urls[attempt.replica_id].rstrip("/") + call.path
+        body = bytearray()
+        async with (
+            asyncio.timeout(silence_timeout_s + len(data) / _MIN_UPLOAD_BYTES_PER_S) as timeout,
+            self._session.request(
+                call.method, url, data=data or None, headers=headers, allow_redirects=False
+            ) as response,
+        ):
+            attempt.status = response.status
+            if INDEX_HEADER in response.headers:
+                attempt.index = int(response.headers[INDEX_HEADER])
+            async for block in response.content.iter_any():
+                body += block
+                if len(body) > call.max_response_bytes:
+                    raise InvalidResponseError(f"body exceeds {call.max_response_bytes} bytes")
+                if not timeout.expired():
+                    timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
+                if response.ok and not response.content.at_eof():
+                    on_progress()
+        return Response(attempt.replica_id, response.headers, bytes(body))
+
+    def _decode_response(
+        self, call: Call[T], attempt: Attempt, response: Response
+    ) -> T | ErrorBody:
+        if attempt.status not in (200, 206):
+            attempt.error = _ERROR_DECODER.decode(response.body)
+            if attempt.index is not None and not attempt.error.code.is_retryable:
+                self._check_index(call, attempt)
+            return attempt.error
+        result = call.decode(response)
+        attempt.response = result
+        if not call.is_local:
+            self._check_index(call, attempt)
+        return result
+
+    def _check_index(self, call: Call[T], attempt: Attempt) -> None:
+        required = attempt.min_index if call.is_immutable else max(attempt.min_index, self.index)
+        if attempt.index is None:
+            raise InvalidResponseError(f"response has no {INDEX_HEADER} header")
+        if attempt.index < required:
+            raise InvalidResponseError(f"ledger index {attempt.index} is below {required}")
+
+    def _advance_index(self, index: int) -> None:
+        if index > self.index:
+            # The callback persists the index before any caller sees the response.
+            if self._on_index_advanced is not None:
+                self._on_index_advanced(index)
+            self.index = index
