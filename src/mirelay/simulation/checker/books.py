@@ -1,0 +1,99 @@
+"""Promise 5: every turn settles once, as its outcome requires, and the books always balance."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from mirelay.simulation.checker.ledger_view import Event, LedgerView
+from mirelay.simulation.history import History
+
+_ACCEPTED_OUTCOMES = ("paid", "overturned")
+
+
+def check_single_settlement(ledger: LedgerView, history: History) -> Iterator[str]:
+    events = ledger.get_events("turn_assigned") + ledger.get_events("turn_closed")
+    for turn_id in sorted({event["turn_id"] for event in events}):
+        assigned_count = len(ledger.get_turn_events("turn_assigned", turn_id))
+        closed_count = len(ledger.get_turn_events("turn_closed", turn_id))
+        if (assigned_count, closed_count) != (1, 1):
+            yield f"turn {turn_id} was assigned {assigned_count} and closed {closed_count} times"
+
+
+def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]:
+    parameters = ledger.parameters
+    for assigned, closed in _iterate_settlements(ledger):
+        outcome, deposit = closed["outcome"], assigned["deposit"]
+        label = f"turn {closed['turn_id']} closed as {outcome}"
+        allowed_forfeits = {
+            "paid": [0],
+            "superseded": [0],
+            "voided": [0],
+            "rejected": [deposit],
+            "overturned": [deposit],
+            "abandoned": [parameters["withdrawal_fee"], parameters["expiry_fee"]],
+        }.get(outcome, [])
+        if closed["forfeited"] not in allowed_forfeits:
+            yield f"{label} with forfeited={closed['forfeited']}, expected {allowed_forfeits}"
+        if closed["refunded"] + closed["forfeited"] != deposit:
+            yield f"{label}, but refunded plus forfeited differs from deposit={deposit}"
+        max_reward = parameters["max_reward"] if outcome == "paid" else 0
+        if not 0 <= closed["reward"] <= max_reward:
+            yield f"{label} with reward={closed['reward']}, expected 0 to {max_reward}"
+        version_count = len(ledger.get_turn_events("version_accepted", closed["turn_id"]))
+        if version_count != (outcome in _ACCEPTED_OUTCOMES):
+            yield f"{label} with {version_count} accepted versions"
+
+
+def check_settlement_transfers(ledger: LedgerView, history: History) -> Iterator[str]:
+    flows: Counter[tuple[str, str]] = Counter()
+    for transfer in ledger.get_events("transfer"):
+        source, destination = (
+            transfer[name].removeprefix("sponsored:") for name in ("source", "destination")
+        )
+        flows[source, destination] += transfer["amount"]
+    for assigned, closed in _iterate_settlements(ledger):
+        turn_id, holder = closed["turn_id"], assigned["account_id"]
+        deposit, reserved = f"deposit:{turn_id}", f"reserved:{turn_id}"
+        comparisons = {
+            "the deposit from the holder": (flows[holder, deposit], assigned["deposit"]),
+            "the refund": (flows[deposit, holder], closed["refunded"]),
+            "the forfeiture": (flows[deposit, "forfeited_pool"], closed["forfeited"]),
+            "the reward": (flows[reserved, holder], closed["reward"]),
+            "the remaining deposit": (ledger.get_balance(deposit, closed.index), 0),
+            "the remaining reservation": (ledger.get_balance(reserved, closed.index), 0),
+        }
+        for label, (transferred, expected) in comparisons.items():
+            if transferred != expected:
+                yield f"turn {turn_id}: {label} is {transferred} by transfers, expected {expected}"
+
+
+def check_balances(ledger: LedgerView, history: History) -> Iterator[str]:
+    for transfer in ledger.get_events("transfer"):
+        source, amount = transfer["source"], transfer["amount"]
+        if type(amount) is not int or amount < 0:
+            yield f"index {transfer.index} transfers {amount!r}, expected a non-negative integer"
+        balance = ledger.get_balance(source, transfer.index)
+        if source != "external" and balance < 0:
+            yield f"account {source} has balance {balance} at index {transfer.index}"
+
+
+def check_funding(ledger: LedgerView, history: History) -> Iterator[str]:
+    """At each index, credits enter and leave exactly as the applied signed requests authorize.
+
+    Transfers conserve credits by construction, so only these boundaries can unbalance the books.
+    """
+    authorized = defaultdict(Counter[str], ledger.sum_applied_requests())
+    funded = withdrawn = 0
+    for index in range(1, ledger.last_index + 1):
+        funded += authorized[index]["redeem_voucher"] + authorized[index]["fund_pool"]
+        withdrawn += authorized[index]["withdraw_credits"]
+        for term, expected in (("funded", funded), ("withdrawn", withdrawn)):
+            total = ledger.get_book_term(term, index)
+            if total != expected:
+                yield f"{term} is {total} at index {index}, but requests authorize {expected}"
+                return
+
+
+def _iterate_settlements(ledger: LedgerView) -> Iterator[tuple[Event, Event]]:
+    for assigned in ledger.get_events("turn_assigned"):
+        for closed in ledger.get_turn_events("turn_closed", assigned["turn_id"]):
+            yield assigned, closed

@@ -1,0 +1,135 @@
+"""The record of a run: one append-only JSON-lines file for each process that observed it.
+
+Times are `time.monotonic()` values, which all processes of one machine share.
+"""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+
+HISTORY_DIRECTORY_NAME = "history"
+LEDGER_FILE_NAME = "ledger.jsonl"
+
+_Record = TypeVar("_Record", bound="Record")
+
+
+class HistoryError(ValueError):
+    """A history or ledger file that is missing or cannot be parsed."""
+
+
+class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One line of a history file."""
+
+
+class _Header(Record, frozen=True, tag="header"):
+    format_version: Literal[1]
+
+
+class Exchange(Record, frozen=True, tag="exchange"):
+    """One HTTP attempt. A retry is a separate exchange."""
+
+    client_id: str  # Stable across restarts of the client.
+    method: str
+    path: str
+    sent_s: float
+    received_s: float
+    request: Any = None
+    status: int | None = None  # None: no response arrived, so the outcome is unknown.
+    ledger_index: int | None = None
+    response: Any = None
+
+
+class Outage(Record, frozen=True, tag="outage"):
+    """An interval throughout which a replica could not communicate with any other replica."""
+
+    replica_id: int
+    cause: str
+    start_s: float
+    end_s: float
+
+
+class ReplicaObservation(Record, frozen=True, tag="replica_observation"):
+    """What one live replica served at the end of the run."""
+
+    replica_id: int
+    entry_hashes: tuple[str, ...]
+    # Indexed by version. Computed from the downloaded file, or None if the download failed.
+    weights_hashes: tuple[str | None, ...]
+
+
+class TurnStarted(Record, frozen=True, tag="turn_started"):
+    """The ground truth of what an actor does with a turn, recorded before the actor does it."""
+
+    turn_id: int
+    behavior: str
+
+
+class TurnTrained(Record, frozen=True, tag="turn_trained"):
+    """The interval from the start of the first training step to the end of the last."""
+
+    turn_id: int
+    start_s: float
+    end_s: float
+    step_count: int
+
+
+class LateSubmission(Record, frozen=True, tag="late_submission"):
+    """A submission that a former holder sent after the turn was reassigned."""
+
+    turn_id: int
+    error_code: str | None  # None: the network accepted the request.
+
+
+_DECODER = msgspec.json.Decoder(
+    _Header | Exchange | Outage | ReplicaObservation | TurnStarted | TurnTrained | LateSubmission
+)
+
+
+class HistoryWriter:
+    """Appends to a new file with one write(2) per line, so SIGKILL can tear only the last line."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        # A restarted process must not append to a torn line, so the name includes the process id.
+        self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("ab", buffering=0)
+        self.write_record(_Header(format_version=1))
+
+    def write_record(self, record: Record) -> None:
+        self._file.write(msgspec.json.encode(record) + b"\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class History:
+    """The records of all processes of one run."""
+
+    def __init__(self, records: list[Record]) -> None:
+        self.records = records
+
+    @classmethod
+    def load(cls, directory: Path) -> "History":
+        paths = sorted(directory.glob("*.jsonl"))
+        if not paths:
+            raise HistoryError(f"Found no history files in {directory}.")
+        return cls([record for path in paths for record in _read_records(path)])
+
+    def select_records(self, record_type: type[_Record]) -> list[_Record]:
+        return [record for record in self.records if isinstance(record, record_type)]
+
+
+def _read_records(path: Path) -> Iterator[Record]:
+    *lines, _torn_line = path.read_bytes().split(b"\n")
+    for line_number, line in enumerate(lines, start=1):
+        try:
+            record = _DECODER.decode(line)
+        except msgspec.DecodeError as error:
+            raise HistoryError(f"Cannot parse line {line_number} of {path}: {error}") from error
+        if isinstance(record, _Header):
+            continue
+        if line_number == 1:
+            raise HistoryError(f"Line 1 of {path} is not a header with format_version.")
+        yield record

@@ -1,0 +1,277 @@
+"""Each check passes a correct run, and fails on a run that is doctored to break it."""
+
+import pytest
+
+from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE, find_violations
+from mirelay.simulation.history import Outage
+from tests.simulation.sample_run import HOLDER, create_sample_run
+
+CASES = []
+
+
+def expect_violation(check_name, message):
+    def register_case(doctor):
+        CASES.append(pytest.param(doctor, check_name, message, id=doctor.__name__))
+        return doctor
+
+    return register_case
+
+
+def remove_event(run, event):
+    run.find_entry(event)["events"].remove(event)
+
+
+def duplicate_event(run, event):
+    run.find_entry(event)["events"].append(dict(event))
+
+
+def append_transfer(run, source, destination, amount):
+    transfer = {"type": "transfer", "source": source, "destination": destination, "amount": amount}
+    run.entries[-1]["events"].append(transfer)
+
+
+@expect_violation("check_acknowledged_requests", "final ledger is None")
+def lose_acknowledged_entry(run):
+    run.entries.pop()
+
+
+@expect_violation("check_observed_versions", "saw version 2")
+def replace_observed_version(run):
+    run.find_events("version_accepted")[1]["weights_hash"] = "f" * 64
+
+
+@expect_violation("check_stored_weights", "replica 1 rebuilt version 1 with hash None")
+def lose_old_version(run):
+    run.replace_record(run.records[-1], weights_hashes=("0" * 64, None, "4" * 64))
+
+
+@expect_violation("check_stored_weights", "only 1 of 3")
+def observe_minority(run):
+    run.records.pop()
+
+
+@expect_violation("check_hash_chain", "does not match its content")
+def alter_entry(run):
+    run.entries[3]["time_ms"] += 1
+
+
+@expect_violation("check_hash_chain", "does not follow")
+def remove_entry(run):
+    del run.entries[3]
+
+
+@expect_violation("check_single_child", "child of 0")
+def fork_lineage(run):
+    run.find_events("version_accepted")[1]["parent_version"] = 0
+
+
+@expect_violation("check_fencing", "already closed")
+def accept_expired_turn(run):
+    run.find_events("version_accepted")[1]["turn_id"] = 3
+
+
+@expect_violation("check_fencing", "assigned on parents [0]")
+def accept_turn_on_old_parent(run):
+    run.find_events("turn_assigned", turn_id=4)[0]["parent_version"] = 0
+
+
+@expect_violation("check_fencing", "submitted the hashes")
+def accept_other_weights(run):
+    run.find_events("turn_submitted", turn_id=4)[0]["weights_hash"] = "f" * 64
+
+
+@expect_violation("check_monotonic_reads", "saw version 0 after version 2")
+def read_stale_head_after_restart(run):
+    run.replace_record(run.find_exchanges("/v1/head")[0], sent_s=1000.0, received_s=1001.0)
+
+
+@expect_violation("check_prefix_reads", "ledger_hash")
+def read_forked_head(run):
+    run.find_exchanges("/v1/head")[5].response["ledger_hash"] = "f" * 64
+
+
+@expect_violation("check_prefix_reads", "the hash of entry")
+def read_forked_entry(run):
+    run.find_exchanges("/v1/ledger")[5].response[0]["events"] = []
+
+
+@expect_violation("check_prefix_reads", "books.reward_pool")
+def read_wrong_books(run):
+    run.find_exchanges("/v1/status")[5].response["books"]["reward_pool"] += 1
+
+
+@expect_violation("check_prefix_reads", "balance is")
+def read_wrong_balance(run):
+    run.find_exchanges("/v1/accounts")[5].response["balance"] += 1
+
+
+@expect_violation("check_prefix_reads", "version of turn 1")
+def read_uncommitted_acceptance(run):
+    run.find_exchanges("/v1/turns/1")[0].response["version"] = 1
+
+
+@expect_violation("check_prefix_reads", "final ledger ends")
+def read_uncommitted_index(run):
+    run.replace_record(run.find_exchanges("/v1/head")[-1], ledger_index=len(run.entries) + 1)
+
+
+@expect_violation("check_replica_agreement", "replica 1")
+def fork_replica(run):
+    hashes = run.records[-1].entry_hashes
+    run.replace_record(run.records[-1], entry_hashes=(*hashes[:-1], "f" * 64))
+
+
+@expect_violation("check_refusals", "was refused, but it was applied")
+def apply_refused_request(run):
+    exchange = run.find_exchanges("/v1/requests")[-1]
+    run.replace_record(exchange, status=503, response={"code": "not_leader"})
+
+
+@expect_violation("check_refusals", "no submission")
+def reject_refused_submission(run):
+    remove_event(run, run.find_events("turn_submitted", turn_id=2)[0])
+
+
+@expect_violation("check_idempotence", "applied 2 times")
+def apply_request_twice(run):
+    duplicate_event(run, run.find_events("request_applied")[0])
+
+
+@expect_violation("check_single_reward", "rewarded again")
+def pay_twice(run):
+    duplicate_event(run, run.find_events("transfer", source="reserved:1")[0])
+
+
+@expect_violation("check_single_reward", "without closing it as paid")
+def reward_rejected_turn(run):
+    run.find_events("transfer", source="reserved:2")[0]["destination"] = HOLDER.public_key
+
+
+@expect_violation("check_single_reward", "without a reservation")
+def pay_from_pool(run):
+    append_transfer(run, "reward_pool", HOLDER.public_key, 1)
+
+
+@expect_violation("check_payment_conditions", "its window ends")
+def pay_before_window_end(run):
+    run.find_events("version_accepted")[1]["window_end_ms"] += 60_000
+
+
+@expect_violation("check_payment_conditions", "its window ends")
+def shorten_window(run):
+    run.entries[0]["events"][0]["genesis"]["parameters"]["window_ms"] += 60_000
+
+
+@expect_violation("check_payment_conditions", "no audit")
+def pay_without_audit(run):
+    remove_event(run, run.find_events("turn_audited")[0])
+
+
+@expect_violation("check_payment_conditions", "challenge 1")
+def pay_with_open_challenge(run):
+    remove_event(run, run.find_events("challenge_closed")[0])
+
+
+@expect_violation("check_ledger_time", "more than real time")
+def run_clock_fast(run):
+    for entry in run.entries:
+        entry["time_ms"] = round(1.05 * entry["time_ms"])
+
+
+@expect_violation("check_ledger_time", "more than real time")
+def count_time_without_majority(run):
+    run.records += [Outage(0, "kill", 5.0, 15.0), Outage(2, "kill", 10.0, 13.0)]
+
+
+@expect_violation("check_ledger_time", "decreases")
+def reverse_clock(run):
+    run.entries[5]["time_ms"] = 0
+
+
+@expect_violation("check_single_settlement", "closed 0 times")
+def leave_turn_open(run):
+    remove_event(run, run.find_events("turn_closed", turn_id=3)[0])
+
+
+@expect_violation("check_single_settlement", "closed 2 times")
+def close_turn_twice(run):
+    duplicate_event(run, run.find_events("turn_closed", turn_id=3)[0])
+
+
+@expect_violation("check_outcome_amounts", "forfeited=0")
+def refund_rejected_turn(run):
+    run.find_events("turn_closed", turn_id=2)[0].update(forfeited=0, refunded=400)
+
+
+@expect_violation("check_outcome_amounts", "reward=101")
+def exceed_reward_cap(run):
+    run.find_events("turn_closed", turn_id=1)[0]["reward"] = 101
+
+
+@expect_violation("check_outcome_amounts", "differs from deposit")
+def refund_too_little(run):
+    run.find_events("turn_closed", turn_id=1)[0]["refunded"] -= 1
+
+
+@expect_violation("check_outcome_amounts", "1 accepted versions")
+def void_accepted_turn(run):
+    run.find_events("turn_closed", turn_id=1)[0]["outcome"] = "voided"
+
+
+@expect_violation("check_settlement_transfers", "the forfeiture is 0")
+def divert_forfeiture(run):
+    run.find_events("transfer", source="deposit:2")[0]["destination"] = HOLDER.public_key
+
+
+@expect_violation("check_balances", "has balance -1")
+def overdraw_account(run):
+    append_transfer(run, "e" * 64, HOLDER.public_key, 1)
+
+
+@expect_violation("check_balances", "transfers 0.5")
+def transfer_fraction(run):
+    append_transfer(run, HOLDER.public_key, "forfeited_pool", 0.5)
+
+
+@expect_violation("check_funding", "funded is")
+def mint_credits(run):
+    append_transfer(run, "external", HOLDER.public_key, 1)
+
+
+@expect_violation("check_funding", "withdrawn is")
+def withdraw_without_request(run):
+    append_transfer(run, HOLDER.public_key, "withdrawn", 1)
+
+
+def test_correct_run_has_no_violation():
+    run = create_sample_run()
+    outcomes = {event["turn_id"]: event["outcome"] for event in run.find_events("turn_closed")}
+    assert outcomes == {1: "paid", 2: "rejected", 3: "abandoned", 4: "paid"}
+    assert find_violations(*run.create_views()) == []
+
+
+@pytest.mark.parametrize(("doctor", "check_name", "message"), CASES)
+def test_doctored_run_is_detected(doctor, check_name, message):
+    run = create_sample_run()
+    doctor(run)
+    messages = [v.message for v in find_violations(*run.create_views()) if v.check == check_name]
+    assert any(message in text for text in messages), messages
+
+
+def test_every_check_has_a_doctored_run():
+    names = {check.__name__ for checks in CHECKS_BY_PROMISE.values() for check in checks}
+    assert {case.values[1] for case in CASES} == names
+
+
+def test_concurrent_reads_and_minority_outages_are_not_violations():
+    run = create_sample_run()
+    run.replace_record(run.find_exchanges("/v1/head")[0], received_s=1000.0)
+    run.records += [Outage(0, "kill", 5.0, 15.0), Outage(1, "kill", 15.0, 25.0)]
+    assert find_violations(*run.create_views()) == []
+
+
+def test_request_with_unknown_outcome_may_be_applied():
+    run = create_sample_run()
+    exchange = run.find_exchanges("/v1/requests")[-1]
+    run.replace_record(exchange, status=None, response=None, ledger_index=None)
+    assert find_violations(*run.create_views()) == []

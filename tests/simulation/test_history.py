@@ -1,0 +1,37 @@
+import pytest
+
+from mirelay.simulation.history import History, HistoryError, HistoryWriter, TurnStarted
+
+
+def write_history(directory):
+    writer = HistoryWriter(directory, "actor")
+    writer.write_record(TurnStarted(1, "honest"))
+    writer.write_record(TurnStarted(2, "noise"))
+    writer.close()
+    return next(directory.iterdir())
+
+
+def test_torn_last_line_is_ignored(tmp_path):
+    path = write_history(tmp_path)
+    path.write_bytes(path.read_bytes()[:-5])
+    assert History.load(tmp_path).records == [TurnStarted(1, "honest")]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        (b'"honest"}', b'"hon', "line 2"),
+        (b'"format_version":1', b'"format_version":2', "format_version"),
+        (b'{"type":"header","format_version":1}\n', b"", "not a header"),
+    ],
+)
+def test_damaged_file_is_an_error(tmp_path, old, new, message):
+    path = write_history(tmp_path)
+    path.write_bytes(path.read_bytes().replace(old, new))
+    with pytest.raises(HistoryError, match=message):
+        History.load(tmp_path)
+
+
+def test_empty_directory_is_an_error(tmp_path):
+    with pytest.raises(HistoryError, match="no history files"):
+        History.load(tmp_path)
