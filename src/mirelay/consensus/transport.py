@@ -1,0 +1,152 @@
+"""Consensus messages over WebSockets with mutual TLS, one connection for each direction."""
+
+import asyncio
+import contextlib
+import logging
+import ssl
+from collections import deque
+from collections.abc import Callable, Sequence
+
+import aiohttp
+from aiohttp import web
+
+from mirelay.consensus.errors import InvalidMessageError
+from mirelay.consensus.messages import MAX_MESSAGE_BYTES, Message, decode_message, encode_message
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.node_config import Peer
+from mirelay.protocol.tls import NodeIdentity
+
+CONSENSUS_PATH = "/internal/consensus"
+_URL_HEADER = "Mirelay-Internal-Url"
+_PING_INTERVAL_S = 2.0
+_CONNECT_TIMEOUT_S = 2.0
+_RECONNECT_DELAY_S = 0.1
+_MAX_OUTBOX_LENGTH = 64  # Raft tolerates loss, so a slow peer loses the oldest messages.
+
+_logger = logging.getLogger(__name__)
+
+
+class PeerDirectory:
+    """The newest known generation and address of each replica."""
+
+    def __init__(self, replica_id: int, peers: Sequence[Peer]) -> None:
+        self.replica_id = replica_id
+        self._peers = list(peers)
+
+    @property
+    def peer_ids(self) -> list[int]:
+        return [index for index in range(len(self._peers)) if index != self.replica_id]
+
+    def get_peer(self, replica_id: int) -> Peer:
+        return self._peers[replica_id]
+
+    def update_peer(self, replica_id: int, peer: Peer) -> None:
+        if peer.generation > self._peers[replica_id].generation:
+            self._peers[replica_id] = peer
+
+    def is_current(self, identity: NodeIdentity) -> bool:
+        """Whether `identity` is a replica that has not been replaced."""
+        return (
+            identity.role == "replica"
+            and identity.index < len(self._peers)
+            and identity.generation >= self._peers[identity.index].generation
+        )
+
+
+class PeerTransport:
+    """Blobs use other connections, so they never queue ahead of a heartbeat."""
+
+    def __init__(
+        self,
+        peers: PeerDirectory,
+        ssl_context: ssl.SSLContext,
+        deliver: Callable[[NodeIdentity, Message], None],
+    ) -> None:
+        self._peers = peers
+        self._ssl_context = ssl_context
+        self._deliver = deliver
+        self._own_url = peers.get_peer(peers.replica_id).internal_url
+        self._outboxes: dict[int, deque[Message]] = {
+            peer_id: deque(maxlen=_MAX_OUTBOX_LENGTH) for peer_id in peers.peer_ids
+        }
+        self._wakeups = {peer_id: asyncio.Event() for peer_id in peers.peer_ids}
+
+    def send_message(self, message: Message) -> None:
+        self._outboxes[message.target].append(message)
+        self._wakeups[message.target].set()
+
+    async def run(self) -> None:
+        """Keep a connection to every peer until cancelled."""
+        connector = aiohttp.TCPConnector(ssl=self._ssl_context)
+        async with aiohttp.ClientSession(connector=connector) as session:
+            await asyncio.gather(*(self._keep_connection(session, id_) for id_ in self._outboxes))
+
+    async def accept_connection(
+        self, request: web.Request, identity: NodeIdentity
+    ) -> web.WebSocketResponse:
+        if not self._peers.is_current(identity) or identity.index not in self._outboxes:
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current peer.")
+        # A replica with an empty disk and an old configuration learns of a replacement this way.
+        if url := request.headers.get(_URL_HEADER):
+            self._peers.update_peer(identity.index, Peer(url, identity.generation))
+        socket = web.WebSocketResponse(
+            heartbeat=_PING_INTERVAL_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
+        )
+        await socket.prepare(request)
+        async for frame in socket:
+            if frame.type is not aiohttp.WSMsgType.BINARY or not self._peers.is_current(identity):
+                break
+            try:
+                self._deliver(identity, self._decode_frame(frame.data, identity))
+            except InvalidMessageError as error:
+                _logger.warning("Closing the connection of %s: %s", identity, error)
+                break
+        return socket
+
+    def _decode_frame(self, data: bytes, identity: NodeIdentity) -> Message:
+        message = decode_message(data)
+        if (message.source, message.target) != (identity.index, self._peers.replica_id):
+            raise InvalidMessageError(
+                f"message has source {message.source} and target {message.target}"
+            )
+        return message
+
+    async def _keep_connection(self, session: aiohttp.ClientSession, peer_id: int) -> None:
+        while True:
+            peer = self._peers.get_peer(peer_id)
+            try:
+                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                    socket = await session.ws_connect(
+                        peer.internal_url + CONSENSUS_PATH,
+                        headers={_URL_HEADER: self._own_url},
+                        heartbeat=_PING_INTERVAL_S,
+                        timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
+                    )
+                async with socket:
+                    await self._use_connection(socket, peer_id, peer)
+            except (aiohttp.ClientError, OSError) as error:
+                _logger.debug("No connection to replica %d: %r", peer_id, error)
+            await asyncio.sleep(_RECONNECT_DELAY_S)
+
+    async def _use_connection(
+        self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer
+    ) -> None:
+        sender = asyncio.create_task(self._send_outbox(socket, peer_id, peer))
+        try:
+            # The peer sends no data. This handles its pongs, and returns when the socket closes.
+            await socket.receive()
+        finally:
+            sender.cancel()
+
+    async def _send_outbox(
+        self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer
+    ) -> None:
+        outbox, wakeup = self._outboxes[peer_id], self._wakeups[peer_id]
+        with contextlib.suppress(aiohttp.ClientError, OSError):
+            while self._peers.get_peer(peer_id) == peer:
+                if outbox:
+                    await socket.send_bytes(encode_message(outbox.popleft()))
+                else:
+                    wakeup.clear()
+                    await wakeup.wait()
+        await socket.close()

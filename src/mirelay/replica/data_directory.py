@@ -1,0 +1,49 @@
+"""The layout of a replica's data directory."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from mirelay.consensus.log import make_genesis_write
+from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.ledger.machine import create_genesis_proposal
+from mirelay.protocol.network import Genesis
+from mirelay.protocol.types import encode_canonical_json
+from mirelay.storage.blobs import BlobStore
+from mirelay.storage.files import create_directory
+
+
+@dataclass(frozen=True)
+class DataDirectory:
+    root: Path
+
+    @property
+    def log_path(self) -> Path:
+        return self.root / "log.sqlite"
+
+    @property
+    def blob_directory(self) -> Path:
+        return self.root / "store"
+
+    @property
+    def snapshot_directory(self) -> Path:
+        return self.root / "snapshots"
+
+
+def initialize_data_directory(
+    directory: Path, genesis: Genesis, blob_paths: Iterable[Path]
+) -> None:
+    """Write entry 1 and its blobs. Nothing else creates a ledger: an empty replica only follows."""
+    layout = DataDirectory(directory)
+    if layout.log_path.exists():
+        raise FileExistsError(f"{layout.log_path} already holds a ledger.")
+    create_directory(directory)
+    blobs = BlobStore(layout.blob_directory)
+    stored_hashes = {blobs.put_file(path) for path in blob_paths}
+    if absent_hashes := {blob.hash for blob in genesis.blobs} - stored_hashes:
+        raise ValueError(f"blob_paths lacks the genesis blobs {sorted(absent_hashes)}.")
+    log = SqliteLogStore(layout.log_path)
+    try:
+        log.write(make_genesis_write(encode_canonical_json(create_genesis_proposal(genesis))))
+    finally:
+        log.close()

@@ -1,0 +1,73 @@
+"""Routes for operator processes, which mutual TLS identifies."""
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from mirelay.consensus.transport import CONSENSUS_PATH
+from mirelay.protocol.api import MAX_REQUEST_BYTES, Job, JobPoll
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.tls import NodeIdentity, get_peer_identity
+from mirelay.protocol.types import decode_json
+from mirelay.replica.http import create_json_response, read_body, wait_until
+from mirelay.replica.runtime import ReplicaRuntime
+
+_JOB_POLL_DECODER = msgspec.json.Decoder(JobPoll)
+
+
+class InternalApi:
+    def __init__(self, runtime: ReplicaRuntime) -> None:
+        self._runtime = runtime
+        self._core = runtime.core
+
+    @property
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(CONSENSUS_PATH, self.accept_peer),
+            web.post("/internal/jobs", self.poll_jobs),
+        ]
+
+    @web.middleware
+    async def refuse_replaced_nodes(
+        self, request: web.Request, handler: Handler
+    ) -> web.StreamResponse:
+        identity = _get_identity(request)
+        if identity.role == "replica":
+            is_current = self._core.peers.is_current(identity)
+        else:
+            member = self._core.get_ledger().state.members.get((Role.VALIDATOR, identity.index))
+            is_current = member is not None and identity.generation >= member.generation
+        if not is_current:
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
+        return await handler(request)
+
+    async def accept_peer(self, request: web.Request) -> web.StreamResponse:
+        return await self._runtime.transport.accept_connection(request, _get_identity(request))
+
+    async def poll_jobs(self, request: web.Request) -> web.Response:
+        identity = _get_identity(request)
+        if identity.role != "validator":
+            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a validator.")
+        poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
+        scheduler = self._core.get_proposer().scheduler
+        job: Job | None = scheduler.jobs.record_poll(
+            identity.index, poll.job_id, scheduler.clock.time_ms
+        )
+
+        def take_job() -> bool:
+            nonlocal job
+            scheduler = self._core.get_proposer().scheduler
+            job = scheduler.jobs.take_job(identity.index, scheduler.clock.time_ms)
+            return job is not None
+
+        if poll.job_id is None:
+            await wait_until(self._runtime, take_job)
+        return create_json_response(job)
+
+
+def _get_identity(request: web.Request) -> NodeIdentity:
+    try:
+        return get_peer_identity(request.get_extra_info("peercert"))
+    except ValueError as error:
+        raise RequestError(ErrorCode.UNAUTHORIZED, f"Unusable certificate: {error}") from error

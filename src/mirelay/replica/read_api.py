@@ -1,0 +1,157 @@
+"""Routes that any serving replica answers from its committed ledger."""
+
+from aiohttp import web
+from msgspec.structs import asdict
+
+from mirelay.ledger.books import get_sponsored_account
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import api
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.types import HASH_PATTERN
+from mirelay.replica.http import create_json_response, parse_integer
+from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.served_files import ServedFiles
+
+BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
+
+
+class ReadApi:
+    def __init__(self, runtime: ReplicaRuntime, files: ServedFiles, key: SigningKey) -> None:
+        self._runtime = runtime
+        self._core = runtime.core
+        self._files = files
+        self._key = key
+        self._head: api.Head | None = None
+
+    @property
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/replica", self.get_replica),
+            web.get("/v1/network", self.get_network),
+            web.get("/v1/status", self.get_status),
+            web.get("/v1/head", self.get_head),
+            web.get("/v1/ledger", self.get_entries),
+            web.get("/v1/versions", self.get_versions),
+            web.get("/v1/versions/{version}/weights", self.get_weights),
+            web.get(BLOB_PATH, self.get_blob),
+            web.get(f"/v1/accounts/{{id:{HASH_PATTERN}}}", self.get_account),
+            web.get("/v1/turns/{id}", self.get_turn),
+            web.get(f"/v1/requests/{{id:{HASH_PATTERN}}}", self.get_receipt),
+        ]
+
+    @property
+    def _state(self) -> LedgerState:
+        return self._core.get_ledger().state
+
+    async def get_replica(self, request: web.Request) -> web.Response:
+        core = self._core
+        return create_json_response(
+            api.ReplicaStatus(
+                replica_id=core.peers.replica_id,
+                is_serving=core.is_serving,
+                is_leader=core.proposer is not None,
+                leader_id=core.node.leader_id,
+                term=core.node.term,
+                last_index=core.node.last_index,
+                applied_index=core.applied_index,
+                missing_blob_count=len(core.needed_blobs),
+            )
+        )
+
+    async def get_network(self, request: web.Request) -> web.Response:
+        ledger = self._core.get_ledger()
+        members = tuple(ledger.state.members.values())
+        return create_json_response(api.NetworkDescription(ledger.genesis_entry, members))
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        state = self._state
+        return create_json_response(
+            api.NetworkStatus(
+                name=state.genesis.name,
+                version=state.head.version,
+                time_ms=state.time_ms,
+                is_paused=state.is_paused,
+                account_count=len(state.account_turn_ids),
+                ticket_count=len(state.tickets),
+                audit_backlog=len(state.unaudited_turns),
+                open_turns=tuple(state.open_turns),
+                books=state.balances.compute_books(),
+            )
+        )
+
+    async def get_head(self, request: web.Request) -> web.Response:
+        ledger = self._core.get_ledger()
+        if self._head is None or self._head.ledger_index != ledger.state.index:
+            statement = ledger.create_head_statement()
+            signed_head = self._key.sign(self._core.network_id, Purpose.HEAD, statement)
+            self._head = api.Head(**asdict(statement), signed_head=signed_head)
+        return create_json_response(self._head)
+
+    async def get_entries(self, request: web.Request) -> web.Response:
+        self._core.get_ledger()
+        page = self._runtime.entry_cache.read_page(*_parse_page(request, first_index=1))
+        return web.Response(body=page, content_type="application/json")
+
+    async def get_versions(self, request: web.Request) -> web.Response:
+        start, count = _parse_page(request, first_index=0)
+        return create_json_response(self._state.versions[start : start + count])
+
+    async def get_weights(self, request: web.Request) -> web.FileResponse:
+        state, version = self._state, parse_integer("version", request.match_info["version"])
+        if version > state.head.version:
+            raise RequestError(
+                ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
+            )
+        return web.FileResponse(await self._files.get_version_path(state, version))
+
+    async def get_blob(self, request: web.Request) -> web.FileResponse:
+        blob_hash = request.match_info["hash"]
+        if not self._files.is_public(self._state, blob_hash):
+            raise RequestError(ErrorCode.NOT_FOUND, f"No accepted version has blob {blob_hash}.")
+        return await self.get_any_blob(request)
+
+    async def get_any_blob(self, request: web.Request) -> web.FileResponse:
+        """For operator processes. It also answers during recovery, since peers may need it."""
+        blob_hash = request.match_info["hash"]
+        path = await self._files.find_blob_path(blob_hash)
+        if path is None:
+            raise RequestError(
+                ErrorCode.STORAGE_UNAVAILABLE, f"This replica has no intact copy of {blob_hash}."
+            )
+        return web.FileResponse(path)
+
+    async def get_account(self, request: web.Request) -> web.Response:
+        state, account_id = self._state, request.match_info["id"]
+        state.require_account(account_id)
+        return create_json_response(
+            api.Account(
+                account_id=account_id,
+                balance=state.balances.get_amount(account_id),
+                sponsored_balance=state.balances.get_amount(get_sponsored_account(account_id)),
+                ticket=state.tickets.get(account_id),
+                turn_ids=tuple(state.account_turn_ids[account_id][-api.MAX_PAGE_SIZE :]),
+            )
+        )
+
+    async def get_turn(self, request: web.Request) -> web.Response:
+        turn_id = parse_integer("turn_id", request.match_info["id"])
+        return create_json_response(self._state.get_turn(turn_id))
+
+    async def get_receipt(self, request: web.Request) -> web.Response:
+        state, request_id = self._state, request.match_info["id"]
+        if request_id not in state.receipts:
+            raise RequestError(
+                ErrorCode.NOT_FOUND,
+                f"Request {request_id} is not in the ledger up to index {state.index}.",
+            )
+        return create_json_response(state.receipts[request_id])
+
+
+def _parse_page(request: web.Request, first_index: int) -> tuple[int, int]:
+    start = request.query.get("start", str(first_index))
+    count = request.query.get("count", str(api.MAX_PAGE_SIZE))
+    return (
+        parse_integer("start", start, first_index),
+        parse_integer("count", count, 1, api.MAX_PAGE_SIZE),
+    )

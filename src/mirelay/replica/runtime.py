@@ -1,0 +1,145 @@
+"""Drives a `ReplicaCore` with a real clock, disk and network."""
+
+import asyncio
+import contextlib
+import logging
+import ssl
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+
+from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.messages import Message
+from mirelay.consensus.transport import PeerTransport
+from mirelay.consensus.write_counter import WriteCounter
+from mirelay.protocol.api import MAX_WAIT_MS
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Receipt
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.tls import NodeIdentity
+from mirelay.protocol.types import BlobReference
+from mirelay.replica.core import Effects, ReplicaCore
+from mirelay.replica.entry_cache import EntryCache
+
+_TICK_INTERVAL_S = 0.02
+
+_logger = logging.getLogger(__name__)
+
+
+def get_monotonic_ms() -> int:
+    return time.monotonic_ns() // 1_000_000
+
+
+class ReplicaRuntime:
+    """Only `run` advances the core, so a broken invariant or a failed write ends the process."""
+
+    def __init__(
+        self,
+        core: ReplicaCore,
+        log: SqliteLogStore,
+        counter: WriteCounter,
+        entry_cache: EntryCache,
+        ssl_context: ssl.SSLContext,
+    ) -> None:
+        self.core = core
+        self.entry_cache = entry_cache
+        self.transport = PeerTransport(core.peers, ssl_context, self._enqueue_message)
+        self.are_blobs_needed = asyncio.Event()
+        self._log = log
+        self._counter = counter
+        self._inbox: deque[tuple[NodeIdentity, Message]] = deque()
+        self._write: asyncio.Future[None] | None = None
+        self._outcomes: dict[str, asyncio.Future[Receipt | RequestError]] = {}
+        self._wakeup = asyncio.Event()
+        self._changed = asyncio.Event()
+        self._role = ""
+
+    async def run(self) -> None:
+        # A thread of its own, so that blob writes and hashing never delay the log.
+        with ThreadPoolExecutor(1, "log") as log_thread:
+            while True:
+                self._wakeup.clear()
+                self._deliver_inputs()
+                self._carry_out(self.core.advance(get_monotonic_ms()), log_thread)
+                timer = asyncio.get_running_loop().call_later(_TICK_INTERVAL_S, self.wake)
+                await asyncio.sleep(0)  # `wait` does not yield if the event is already set.
+                await self._wakeup.wait()
+                timer.cancel()
+
+    def wake(self) -> None:
+        """Advance the core without waiting for the next tick."""
+        self._wakeup.set()
+
+    async def wait_for_change(self) -> None:
+        """Return after the next applied entry or change of role."""
+        await self._changed.wait()
+
+    async def commit_request(self, message: SignedMessage) -> Receipt:
+        """Return the receipt of a request whose signature is verified, or raise its refusal."""
+        self.core.get_proposer().enqueue_request(message)
+        self.wake()
+        future = self._outcomes.setdefault(message.compute_id(), asyncio.Future())
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(asyncio.shield(future), MAX_WAIT_MS / 1000)
+        if not future.done():
+            raise RequestError(
+                ErrorCode.OUTCOME_UNKNOWN,
+                f"No commit within {MAX_WAIT_MS} ms. Send the same request again.",
+            )
+        outcome = future.result()
+        if isinstance(outcome, RequestError):
+            raise RequestError.from_body(outcome.body)
+        if outcome.refusal is not None:
+            raise RequestError.from_body(outcome.refusal)
+        return outcome
+
+    def record_stored_blob(self, blob: BlobReference) -> None:
+        self.core.record_stored_blob(blob, get_monotonic_ms())
+        self.wake()
+
+    def record_lost_blob(self, blob_hash: str) -> None:
+        self.core.record_lost_blob(blob_hash)
+        self.wake()
+
+    def _enqueue_message(self, identity: NodeIdentity, message: Message) -> None:
+        self._inbox.append((identity, message))
+        self.wake()
+
+    def _deliver_inputs(self) -> None:
+        if self._write is not None and self._write.done():
+            self._write.result()
+            self._write = None
+            self.core.node.complete_write()
+        while self._inbox:
+            identity, message = self._inbox.popleft()
+            if self.core.peers.is_current(identity):
+                self.core.receive_message(message, get_monotonic_ms())
+
+    def _carry_out(self, effects: Effects, log_thread: ThreadPoolExecutor) -> None:
+        core = self.core
+        if core.node.is_active:
+            self._counter.record(core.node.durable_hard_state)
+        if effects.write is not None:
+            self._write = asyncio.wrap_future(log_thread.submit(self._log.write, effects.write))
+            self._write.add_done_callback(lambda _: self.wake())
+        for message in effects.messages:
+            self.transport.send_message(message)
+        self.entry_cache.append_entries(effects.entries)
+        for request_id, outcome in effects.outcomes:
+            if future := self._outcomes.pop(request_id, None):
+                future.set_result(outcome)
+        if core.needed_blobs:
+            self.are_blobs_needed.set()
+        if self._update_role() or effects.entries:
+            self._changed.set()
+            self._changed = asyncio.Event()
+            self.wake()  # More entries may be committed than one step applies.
+
+    def _update_role(self) -> bool:
+        core = self.core
+        role = "leader" if core.proposer else "follower" if core.is_serving else "recovering"
+        if role == self._role:
+            return False
+        self._role = role
+        _logger.info("Role %s in term %d at index %d", role, core.node.term, core.applied_index)
+        return True

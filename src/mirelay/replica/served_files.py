@@ -1,0 +1,151 @@
+"""Verified files for downloads: blobs, and versions rebuilt from this replica's own disk."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import OrderedDict
+from pathlib import Path
+
+from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.api import SNAPSHOT_INTERVAL
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Version
+from mirelay.replica.repair import BlobRepair
+from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
+from mirelay.storage.snapshots import SnapshotCache
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import apply_segments
+from mirelay.weights.snapshot import load_weights
+
+_VERIFICATION_LIFETIME_S = 60.0
+_MAX_VERIFIED_FILE_COUNT = 1024
+_MAX_WAITING_REBUILDS = 64
+_SNAPSHOT_CHECK_INTERVAL_S = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+class _VerifiedFiles:
+    """Files that were hashed recently and are unmodified, so that each range is served at once."""
+
+    def __init__(self) -> None:
+        self._records: OrderedDict[Path, tuple[int, float]] = OrderedDict()
+
+    def __contains__(self, path: Path) -> bool:
+        with contextlib.suppress(KeyError, FileNotFoundError):
+            change_time_ns, expiry_s = self._records[path]
+            return time.monotonic() < expiry_s and path.stat().st_ctime_ns == change_time_ns
+        return False
+
+    def add(self, path: Path) -> None:
+        self._records.pop(path, None)
+        self._records[path] = (path.stat().st_ctime_ns, time.monotonic() + _VERIFICATION_LIFETIME_S)
+        if len(self._records) > _MAX_VERIFIED_FILE_COUNT:
+            self._records.popitem(last=False)
+
+
+class ServedFiles:
+    def __init__(
+        self,
+        runtime: ReplicaRuntime,
+        blobs: BlobStore,
+        snapshots: SnapshotCache,
+        repair: BlobRepair,
+    ) -> None:
+        self._core = runtime.core
+        self._blobs = blobs
+        self._snapshots = snapshots
+        self._repair = repair
+        self._verified_files = _VerifiedFiles()
+        self._rebuild_lock = asyncio.Lock()  # One copy of the weights in memory at a time.
+        self._waiting_count = 0
+        self._public_hashes: set[str] = set()
+        self._published_version_count = 0
+
+    def is_public(self, state: LedgerState, blob_hash: str) -> bool:
+        """Work in flight, and work that was rejected or superseded, is never public."""
+        for version in state.versions[self._published_version_count :]:
+            self._public_hashes.update(
+                blob.hash for blob in (version.segments if version.version else state.genesis.blobs)
+            )
+        self._published_version_count = len(state.versions)
+        return blob_hash in self._public_hashes
+
+    async def find_blob_path(self, blob_hash: str) -> Path | None:
+        path = self._blobs.get_path(blob_hash)
+        if path not in self._verified_files:
+            if not await self._repair.verify_blob(blob_hash):
+                return None
+            self._verified_files.add(path)
+        return path
+
+    async def get_version_path(self, state: LedgerState, version: int) -> Path:
+        if path := self._find_verified_snapshot(state.versions[version]):
+            return path
+        if self._waiting_count >= _MAX_WAITING_REBUILDS:
+            raise RequestError(
+                ErrorCode.OVERLOADED, f"{self._waiting_count} requests are waiting for a rebuild."
+            )
+        self._waiting_count += 1
+        try:
+            async with self._rebuild_lock:
+                path = self._find_verified_snapshot(state.versions[version])
+                return path or await self._rebuild_version(state, version)
+        finally:
+            self._waiting_count -= 1
+
+    async def keep_recent_snapshot(self) -> None:
+        """Keep the snapshot that newcomers start from ready, in the background."""
+        while True:
+            await asyncio.sleep(_SNAPSHOT_CHECK_INTERVAL_S)
+            if not self._core.is_serving:
+                continue
+            state = self._core.get_ledger().state
+            version = state.head.version - state.head.version % SNAPSHOT_INTERVAL
+            if self._snapshots.get_path(state.versions[version].weights_hash) is None:
+                try:
+                    await self.get_version_path(state, version)
+                except RequestError as error:
+                    _logger.warning("No snapshot of version %d: %s", version, error)
+
+    def _find_verified_snapshot(self, version: Version) -> Path | None:
+        path = self._snapshots.get_path(version.weights_hash)
+        return path if path is not None and path in self._verified_files else None
+
+    async def _rebuild_version(self, state: LedgerState, version: int) -> Path:
+        try:
+            path = await asyncio.to_thread(self._write_snapshot, state, version)
+        except (BlobUnavailableError, OSError) as error:
+            if isinstance(error, BlobUnavailableError):
+                await self._repair.verify_blob(error.blob_hash)
+            raise RequestError(
+                ErrorCode.STORAGE_UNAVAILABLE, f"Cannot rebuild version {version} now: {error}"
+            ) from error
+        self._verified_files.add(path)
+        return path
+
+    def _write_snapshot(self, state: LedgerState, version: int) -> Path:
+        """Runs in a thread. It reads only `versions`, whose existing items never change."""
+        later_versions: list[Version] = []
+        for base in iterate_lineage(state.versions.__getitem__, version):
+            if weights := self._snapshots.load(base.weights_hash):
+                break
+            if base.version:
+                later_versions.append(base)
+        else:
+            weights = self._load_genesis_weights(state)
+        parent_hash = base.weights_hash
+        for item in reversed(later_versions):
+            segments = (self._blobs.read(segment.hash) for segment in item.segments)
+            apply_segments(weights, segments, parent_hash=parent_hash, turn_id=item.turn_id or 0)
+            parent_hash = item.weights_hash
+        return self._snapshots.get_path(parent_hash) or self._snapshots.save(weights, parent_hash)
+
+    def _load_genesis_weights(self, state: LedgerState) -> Weights:
+        blob_hash = state.genesis.weights.hash
+        if not self._blobs.verify(blob_hash):
+            raise BlobCorruptError(blob_hash)
+        return load_weights(self._blobs.get_path(blob_hash))

@@ -1,0 +1,97 @@
+"""Calls: the few contributors who prefetch the head, and which of them is next."""
+
+import heapq
+import random
+from dataclasses import dataclass
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.commands import RequeueTicket
+from mirelay.scheduling.presence import PresenceTable
+
+# Calls are drawn among this many senior tickets, so that accounts that joined together do not
+# get consecutive turns.
+DRAW_SIZE = 256
+_DRAW_INTERVAL_MS = 100
+
+
+@dataclass(slots=True)
+class _Call:
+    called_ms: int
+    ready_ms: int | None = None  # The last time at which the device held the head.
+
+
+class CallList:
+    def __init__(self, state: LedgerState, presence: PresenceTable, random: random.Random) -> None:
+        self._state = state
+        self._presence = presence
+        self._random = random
+        self._calls: dict[str, _Call] = {}  # In the order of the calls.
+        self._missed_ids: set[str] = set()  # Accounts that missed their last call.
+        self._drawn_ms = -_DRAW_INTERVAL_MS
+
+    def __contains__(self, account_id: str) -> bool:
+        return account_id in self._calls
+
+    def update_calls(self, time_ms: int) -> list[RequeueTicket]:
+        """End the calls that are over, and draw new ones. Return the tickets to requeue."""
+        commands = []
+        for account_id, call in list(self._calls.items()):
+            is_online = self._presence.find_online_device(account_id, time_ms) is not None
+            if account_id not in self._state.tickets or not is_online:
+                del self._calls[account_id]
+            elif self._is_ready(account_id, time_ms):
+                call.ready_ms = time_ms
+                self._missed_ids.discard(account_id)
+            elif (
+                time_ms - (call.ready_ms or call.called_ms) > self._state.parameters.call_timeout_ms
+            ):
+                del self._calls[account_id]
+                if account_id in self._missed_ids:
+                    commands.append(RequeueTicket(account_id))
+                self._missed_ids ^= {account_id}
+        # A ticket that is about to be requeued must not be drawn with its old seniority.
+        if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
+            self._drawn_ms = time_ms
+            self._draw_calls(time_ms)
+        return commands
+
+    def call_first(self, account_id: str, time_ms: int) -> None:
+        """Call the holder of a priority ticket ahead of the others, unless she missed a call."""
+        if account_id not in self._calls and account_id not in self._missed_ids:
+            self._calls = {account_id: _Call(time_ms), **self._calls}
+
+    def select_holder(self, time_ms: int) -> str | None:
+        """Return the first called account that holds the head.
+
+        An earlier one that held the previous head gets a short time to catch up. Otherwise the
+        fastest link would win every handoff.
+        """
+        grace_ms = self._state.parameters.turn_duration_ms // 10
+        for account_id, call in self._calls.items():
+            if self._is_ready(account_id, time_ms):
+                return account_id
+            if call.ready_ms is not None and time_ms - call.ready_ms < grace_ms:
+                return None
+        return None
+
+    def _is_ready(self, account_id: str, time_ms: int) -> bool:
+        device = self._presence.find_online_device(account_id, time_ms)
+        return (
+            device is not None
+            and device.presence.weights_hash == self._state.head.weights_hash
+            # An assignment locks a deposit, so it needs recent evidence that the device is there.
+            and time_ms - device.heard_ms <= 2 * self._state.parameters.heartbeat_interval_ms
+        )
+
+    def _draw_calls(self, time_ms: int) -> None:
+        vacancy_count = self._state.parameters.call_count - len(self._calls)
+        if vacancy_count <= 0:
+            return
+        senior_ids = heapq.nsmallest(
+            DRAW_SIZE,
+            self._presence.list_queued_accounts(time_ms),
+            key=lambda account_id: self._state.tickets[account_id].number,
+        )
+        candidates = [account_id for account_id in senior_ids if account_id not in self._calls]
+        for account_id in self._random.sample(candidates, min(vacancy_count, len(candidates))):
+            self._calls[account_id] = _Call(time_ms)

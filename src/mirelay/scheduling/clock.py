@@ -1,0 +1,33 @@
+"""Ledger time. No wall clock decides anything."""
+
+# Longer than the interval between two quorum contacts, and far shorter than any window.
+MAX_STEP_MS = 250
+# A longer gap between quorum contacts may have cost a holder her heartbeats.
+DISRUPTION_MS = 600
+
+
+class LedgerClock:
+    """Advances with the leader's monotonic clock, only while a quorum answers and commits.
+
+    A new leader resumes from the last entry, so an election never counts toward a deadline.
+    """
+
+    def __init__(self, time_ms: int, quorum_contact_ms: int) -> None:
+        self.time_ms = time_ms
+        # Taking over is a disruption for the turns that are already open.
+        self.disrupted_ms = time_ms
+        self._contact_ms = quorum_contact_ms
+
+    def advance(self, quorum_contact_ms: int, *, can_commit: bool) -> None:
+        elapsed_ms = quorum_contact_ms - self._contact_ms
+        if elapsed_ms <= 0:
+            return
+        self._contact_ms = quorum_contact_ms
+        if not can_commit or elapsed_ms > DISRUPTION_MS:
+            self.record_disruption()
+        else:
+            self.time_ms += min(elapsed_ms, MAX_STEP_MS)
+
+    def record_disruption(self) -> None:
+        """Note that the network failed its holders at the current time."""
+        self.disrupted_ms = self.time_ms

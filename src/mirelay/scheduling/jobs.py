@@ -1,0 +1,105 @@
+"""Distribution of gates, challenges and audits over the validators."""
+
+from dataclasses import dataclass, field
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
+from mirelay.protocol.records import TurnState
+
+_VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
+
+
+@dataclass(slots=True)
+class _Posting:
+    job: Job
+    changed_ms: int  # When the job was posted, taken or released.
+    validator_index: int | None = None
+    # Validators that gated this turn, or that took this job and did not finish it.
+    earlier_indexes: set[int] = field(default_factory=set)
+
+
+class JobBoard:
+    """A job may run twice, for example after a leader change. The ledger takes one verdict."""
+
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        self._postings: dict[str, _Posting] = {}
+        self._heard_ms: dict[int, int] = {}
+
+    def list_online_validators(self, time_ms: int) -> set[int]:
+        return {
+            index
+            for index, heard_ms in self._heard_ms.items()
+            if time_ms - heard_ms < _VALIDATOR_TIMEOUT_MS
+        }
+
+    def record_poll(self, validator_index: int, job_id: str | None, time_ms: int) -> Job | None:
+        """Renew the validator's claim on `job_id` and return that job, or release its claim."""
+        self._heard_ms[validator_index] = time_ms
+        self._update_postings(time_ms)
+        for posting in self._postings.values():
+            if posting.validator_index == validator_index and posting.job.job_id != job_id:
+                _release_posting(posting, time_ms)
+        claimed = self._postings.get(job_id or "")
+        if claimed is None:
+            return None
+        # After a leader change, a validator keeps the job that it is working on.
+        if claimed.validator_index is None and validator_index not in claimed.earlier_indexes:
+            _claim_posting(claimed, validator_index, time_ms)
+        return claimed.job if claimed.validator_index == validator_index else None
+
+    def take_job(self, validator_index: int, time_ms: int) -> Job | None:
+        """Return the most urgent free job, leaving a job to a second validator if there is one."""
+        self._update_postings(time_ms)
+        online_indexes = self.list_online_validators(time_ms)
+        for posting in self._postings.values():
+            is_left_to_others = (
+                validator_index in posting.earlier_indexes
+                and not online_indexes <= posting.earlier_indexes
+                and time_ms - posting.changed_ms < self._state.parameters.gate_timeout_ms // 2
+            )
+            if posting.validator_index is None and not is_left_to_others:
+                _claim_posting(posting, validator_index, time_ms)
+                return posting.job
+        return None
+
+    def _update_postings(self, time_ms: int) -> None:
+        self._postings = {
+            job.job_id: self._postings.get(job.job_id) or _create_posting(job, time_ms)
+            for job in _list_jobs(self._state)
+        }
+        online_indexes = self.list_online_validators(time_ms)
+        for posting in self._postings.values():
+            is_overdue = time_ms - posting.changed_ms > self._state.parameters.gate_timeout_ms
+            is_claimed = posting.validator_index is not None
+            if is_claimed and (is_overdue or posting.validator_index not in online_indexes):
+                _release_posting(posting, time_ms)
+
+
+def _list_jobs(state: LedgerState) -> list[Job]:
+    """Return the open jobs, most urgent first."""
+    gates = [
+        Job(f"gate-{turn.turn_id}", JobKind.GATE, turn)
+        for turn in state.pending_turns[:1]
+        if turn.state is TurnState.SUBMITTED
+    ]
+    audits = [Job(f"audit-{turn.turn_id}", JobKind.AUDIT, turn) for turn in state.unaudited_turns]
+    challenges = [
+        Job(f"challenge-{item.challenge_id}", JobKind.CHALLENGE, state.turns[item.turn_id], item)
+        for item in state.open_challenges.values()
+    ]
+    return gates + audits + challenges
+
+
+def _create_posting(job: Job, time_ms: int) -> _Posting:
+    gate_index = job.turn.gate_validator_index
+    return _Posting(job, time_ms, earlier_indexes=set() if gate_index is None else {gate_index})
+
+
+def _claim_posting(posting: _Posting, validator_index: int, time_ms: int) -> None:
+    posting.validator_index, posting.changed_ms = validator_index, time_ms
+    posting.earlier_indexes.add(validator_index)
+
+
+def _release_posting(posting: _Posting, time_ms: int) -> None:
+    posting.validator_index, posting.changed_ms = None, time_ms

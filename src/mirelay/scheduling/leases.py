@@ -1,0 +1,94 @@
+"""Leases, upload quotas and gate timeouts of the pending turns."""
+
+from dataclasses import dataclass, field
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.commands import MAX_SEGMENT_COUNT, ExpireTurn, VoidTurn
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Turn, TurnState
+from mirelay.protocol.types import BlobReference
+from mirelay.scheduling.clock import LedgerClock
+
+# A holder who restarts and trains again uploads a second set of segments.
+_UPLOAD_ATTEMPT_COUNT = 2
+
+
+@dataclass(slots=True)
+class _Lease:
+    renewed_ms: int
+    segments: list[BlobReference] = field(default_factory=list)
+    gate_started_ms: int | None = None
+
+
+class LeaseTable:
+    def __init__(self, state: LedgerState, clock: LedgerClock) -> None:
+        self._state = state
+        self._clock = clock
+        self._leases: dict[int, _Lease] = {}
+
+    @property
+    def reserved_hashes(self) -> set[str]:
+        return {segment.hash for lease in self._leases.values() for segment in lease.segments}
+
+    def renew_lease(self, turn: Turn) -> None:
+        self._get_lease(turn).renewed_ms = self._clock.time_ms
+
+    def reserve_upload(self, turn: Turn, segment: BlobReference) -> None:
+        """Count a segment against the turn's quota, which bounds the disk that uploads use."""
+        segments = self._get_lease(turn).segments
+        if segment in segments:
+            return
+        max_count = _UPLOAD_ATTEMPT_COUNT * MAX_SEGMENT_COUNT
+        max_bytes = self._state.parameters.max_upload_bytes
+        total_bytes = segment.size_bytes + sum(item.size_bytes for item in segments)
+        if (
+            len(segments) >= max_count
+            or segment.size_bytes > max_bytes
+            or total_bytes > _UPLOAD_ATTEMPT_COUNT * max_bytes
+        ):
+            raise RequestError(
+                ErrorCode.REQUEST_TOO_LARGE,
+                f"Turn {turn.turn_id} would have uploaded {len(segments) + 1} segments of "
+                f"{total_bytes} bytes. A submission may have {MAX_SEGMENT_COUNT} segments of "
+                f"{max_bytes} bytes, and a turn may upload {_UPLOAD_ATTEMPT_COUNT} times that.",
+            )
+        segments.append(segment)
+
+    def find_expired_turns(self, last_poll_ms: int) -> list[ExpireTurn | VoidTurn]:
+        """`last_poll_ms` is when the leader last heard from any contributor."""
+        turns = self._state.pending_turns
+        self._leases = {turn.turn_id: self._get_lease(turn) for turn in turns}
+        commands: list[ExpireTurn | VoidTurn | None] = [
+            self._check_lease(turn, last_poll_ms)
+            for turn in turns
+            if turn.state is TurnState.TRAINING
+        ]
+        if turns and turns[0].state is TurnState.SUBMITTED:
+            commands.append(self._check_gate_timeout(turns[0]))
+        return [command for command in commands if command is not None]
+
+    def _get_lease(self, turn: Turn) -> _Lease:
+        # A turn that this leader has not seen yet starts with a full lease.
+        return self._leases.setdefault(turn.turn_id, _Lease(self._clock.time_ms))
+
+    def _check_lease(self, turn: Turn, last_poll_ms: int) -> ExpireTurn | VoidTurn | None:
+        time_ms, lease_ms = self._clock.time_ms, self._state.parameters.lease_ms
+        if time_ms > turn.deadline_ms:
+            cause = f"No submission arrived within {turn.deadline_ms - turn.assigned_ms} ms"
+        elif time_ms - self._get_lease(turn).renewed_ms > lease_ms:
+            cause = f"No heartbeat arrived for {lease_ms} ms"
+        else:
+            return None
+        if self._clock.disrupted_ms >= turn.assigned_ms:
+            return VoidTurn(turn.turn_id, f"{cause}, across a leader change or an outage.")
+        if time_ms - last_poll_ms > lease_ms // 2:
+            return VoidTurn(turn.turn_id, f"{cause}, while no contributor reached the leader.")
+        return ExpireTurn(turn.turn_id, f"{cause}.")
+
+    def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:
+        lease, timeout_ms = self._get_lease(turn), self._state.parameters.gate_timeout_ms
+        if lease.gate_started_ms is None:
+            lease.gate_started_ms = self._clock.time_ms
+        if self._clock.time_ms - lease.gate_started_ms <= timeout_ms:
+            return None
+        return VoidTurn(turn.turn_id, f"No validator gave a verdict within {timeout_ms} ms.")
