@@ -1,0 +1,33 @@
+# Ledger time, and who pays for an expired lease
+
+## Problem
+
+Windows and deadlines need a clock. Wall clocks can be hours wrong, a paused leader wakes up with a large
+monotonic jump, and time without a majority must not count, because nobody can challenge during it.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Count committed ticks | An idle network grows its log for ever, and the resolution is the tick interval. |
+| The leader's monotonic clock while it believes that it leads | A cut-off leader counts up to an election timeout, and a paused one counts the whole pause. |
+| Advance when a majority's replies arrive | Replies that waited in a socket buffer during a pause look fresh. |
+| **Advance by the send times of requests that a quorum answered, at most 250 ms per step** | Chosen. |
+
+Answered heartbeats do not prove that a challenge could commit: a majority's disks may hang while their
+heartbeats flow. So the clock also stops while a proposal has been uncommitted for over a second.
+
+A new leader resumes from the last entry and loses the time since then, which only lengthens windows.
+While turns are open, the leader records the time eight times per window, so that frequent elections
+cannot postpone pay for ever. An idle network writes nothing.
+
+## Abandoned or voided
+
+An expiry costs a fee only if the network was demonstrably working. The turn is voided instead if, since
+its assignment, the leader changed, the clock stopped or the leader could not store an upload, or if no
+contributor at all reached the leader in the second half of the lease. The last case is a leader that is
+cut off from clients but not from its peers.
+
+Voiding a turn that the holder never acknowledged was considered and dropped. A voided turn keeps the front
+of the queue, so one account could stall the chain for a lease at a time, for free and for ever. Instead,
+assignment requires a poll within the last two heartbeat intervals.
