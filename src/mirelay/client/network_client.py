@@ -237,8 +237,6 @@ class NetworkClient:
             create_json_decoder(PresenceReply),
             create_request=lambda: key.sign(self.network_id, Purpose.PRESENCE, create_presence()),
             needs_leader=True,
-            # A delayed attempt can arrive after its own retry, or before it.
-            extra_retry_codes=frozenset({ErrorCode.STALE_SEQUENCE}),
         )
         return await self._execute(call, timeout_s)
 

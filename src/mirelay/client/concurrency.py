@@ -1,0 +1,22 @@
+"""Runs work beside the loop that keeps its lease."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any
+
+from mirelay.protocol.types import T
+
+
+async def run_until_first_exit(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Return or raise the outcome of the first coroutine to end, after cancelling the others.
+
+    Unlike `asyncio.TaskGroup`, this does not wrap an error in an exception group.
+    """
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task in done).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

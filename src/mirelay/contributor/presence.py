@@ -1,0 +1,98 @@
+"""The poll loop: it keeps the device online and renews the lease of its turn."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+from mirelay.contributor.state import Device
+from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.errors import ErrorCode, RequestError
+
+_MAX_STALE_COUNT = 3
+_REFUSAL_RETRY_S = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+class PresenceLoop:
+    """Polls independently of downloads and training, which only read and set its attributes."""
+
+    def __init__(self, device: Device, send_poll: Callable[[], Awaitable[PresenceReply]]) -> None:
+        self.weights_hash: str | None = None
+        self.progress = 0.0
+        self.reply: PresenceReply | None = None
+        self._device = device
+        self._send_poll = send_poll
+        self._reply_time = 0.0
+        self._reply_event = asyncio.Event()
+        self._poll_event = asyncio.Event()
+        self._refusal_count = 0
+
+    @property
+    def turn_id(self) -> int | None:
+        return self.reply.turn.turn_id if self.reply and self.reply.turn else None
+
+    def create_presence(self) -> Presence:
+        sequence = self._device.allocate_sequence()
+        return Presence(
+            self._device.device_id, sequence, self.weights_hash, self.turn_id, self.progress
+        )
+
+    def request_poll(self) -> None:
+        self._poll_event.set()
+
+    def announce_weights(self, weights_hash: str) -> None:
+        """Tell the leader that the device can start a turn on these weights at once."""
+        if weights_hash != self.weights_hash:
+            self.weights_hash = weights_hash
+            self.request_poll()
+
+    def estimate_time_ms(self) -> float:
+        """Return an upper estimate of ledger time, which stands still during an outage."""
+        reply_ms = self.reply.time_ms if self.reply else 0
+        return reply_ms + (time.monotonic() - self._reply_time) * 1000
+
+    async def wait_for_reply(self, previous: PresenceReply | None) -> PresenceReply:
+        """Return the newest reply, once it is not the object `previous`."""
+        while self.reply is None or self.reply is previous:
+            self._reply_event.clear()
+            await self._reply_event.wait()
+        return self.reply
+
+    async def run(self) -> NoReturn:
+        while True:
+            self._poll_event.clear()
+            start_time = time.monotonic()
+            interval_s = await self._poll_once()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(start_time + interval_s - time.monotonic()):
+                    await self._poll_event.wait()
+
+    async def _poll_once(self) -> float:
+        """Return the seconds from the start of this poll to the start of the next."""
+        previous_turn_id = self.turn_id
+        try:
+            self.reply = await self._send_poll()
+        except RequestError as error:
+            self._handle_refusal(error)
+            return _REFUSAL_RETRY_S
+        self._reply_time, self._refusal_count = time.monotonic(), 0
+        self._reply_event.set()
+        # Only a poll that names the turn renews its lease, and after a restart little is left.
+        is_new_turn = self.turn_id not in (None, previous_turn_id)
+        return 0.0 if is_new_turn else self.reply.poll_interval_ms / 1000
+
+    def _handle_refusal(self, error: RequestError) -> None:
+        if error.code not in (ErrorCode.ACCOUNT_IN_USE, ErrorCode.STALE_SEQUENCE):
+            raise error
+        self._refusal_count += 1
+        if error.code is ErrorCode.STALE_SEQUENCE:
+            if self._refusal_count >= _MAX_STALE_COUNT:
+                _logger.warning("The state directory is a copy, so it takes a new device id.")
+                self._device.replace_device_id()
+                self._refusal_count = 0
+        elif self._refusal_count == 1:
+            _logger.warning("%s This device waits until that one stops.", error.body.message)

@@ -1,0 +1,169 @@
+"""The files of one installation: its key, its invite and what must survive a restart."""
+
+import fcntl
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+import platformdirs
+
+from mirelay.client.calls import Observer
+from mirelay.client.network_client import DEFAULT_TIMEOUT_S, NetworkClient
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tokens import Invite
+from mirelay.protocol.types import Identifier, Message, Natural
+from mirelay.storage.files import create_directory, lock_directory, write_file_atomically
+from mirelay.storage.keys import load_key, save_key
+
+# Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
+_SEQUENCE_BLOCK_SIZE = 4096
+
+
+class StateError(ValueError):
+    """The state directory is missing, damaged or belongs to another network."""
+
+
+class StateFile(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+
+
+class _InviteFile(StateFile, frozen=True):
+    invite: Invite
+
+
+class _IndexFile(StateFile, frozen=True):
+    ledger_index: Natural = 0
+
+
+class _DeviceFile(StateFile, frozen=True):
+    device_id: Identifier = msgspec.field(default_factory=lambda: secrets.token_hex(16))
+    sequence_limit: Natural = 0  # No poll has used this sequence number or a higher one.
+    used_example_counts: dict[str, Natural] = {}  # By dataset fingerprint.
+
+
+_File = TypeVar("_File", bound=StateFile)
+
+
+def get_default_directory() -> Path:
+    return platformdirs.user_data_path("mirelay")
+
+
+class StateDirectory:
+    """Any number of processes may use it, but only one may hold `lock_device`."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.weights_directory = path / "weights"
+        self.public_data_path = path / "public-data"
+        self.submission_path = path / "submission.msgpack"
+        self.key_path = path / "key.json"
+
+    def initialize(self, invite: Invite) -> None:
+        """Store `invite`, and create a key unless one exists."""
+        create_directory(self.path)
+        with self._lock_files():
+            existing = self.find_invite()
+            if existing is not None and existing.network_id != invite.network_id:
+                raise StateError(
+                    f"{self.path} belongs to network {existing.network_id}, not to "
+                    f"{invite.network_id}. Select another directory with --directory."
+                )
+            if not self.key_path.exists():
+                save_key(SigningKey.generate(), self.key_path)
+            self.write_file("invite.json", _InviteFile(invite))
+
+    def find_invite(self) -> Invite | None:
+        content = self.read_file("invite.json", _InviteFile)
+        return None if content is None else content.invite
+
+    def load_invite(self) -> Invite:
+        if (invite := self.find_invite()) is None:
+            raise StateError(f"{self.path} has no invite. Run `mirelay join INVITE` first.")
+        return invite
+
+    def load_key(self) -> SigningKey:
+        return load_key(self.key_path)
+
+    def create_client(
+        self, *, timeout_s: float = DEFAULT_TIMEOUT_S, observer: Observer | None = None
+    ) -> NetworkClient:
+        """Return a client whose reads are monotonic across all runs with this directory."""
+        return NetworkClient(
+            self.load_invite(),
+            min_index=self.load_index(),
+            on_index_advanced=self.save_index,
+            observer=observer,
+            timeout_s=timeout_s,
+        )
+
+    def load_index(self) -> int:
+        return (self.read_file("index.json", _IndexFile) or _IndexFile()).ledger_index
+
+    def save_index(self, ledger_index: int) -> None:
+        with self._lock_files():
+            if ledger_index > self.load_index():
+                self.write_file("index.json", _IndexFile(ledger_index))
+
+    @contextmanager
+    def lock_device(self) -> Iterator["Device"]:
+        """Raise `DirectoryLockedError` if another process trains with this directory."""
+        self.load_invite()
+        with lock_directory(self.path):
+            yield Device(self)
+
+    def read_file(self, name: str, content_type: type[_File]) -> _File | None:
+        try:
+            return msgspec.json.decode((self.path / name).read_bytes(), type=content_type)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise StateError(f"Cannot read {self.path / name}: {error}") from error
+
+    def write_file(self, name: str, content: StateFile) -> None:
+        write_file_atomically(self.path / name, msgspec.json.encode(content) + b"\n")
+
+    @contextmanager
+    def _lock_files(self) -> Iterator[None]:
+        with (self.path / "files.lock").open("ab") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
+
+
+class Device:
+    """The state that only the holder of the directory lock may change."""
+
+    def __init__(self, directory: StateDirectory) -> None:
+        self.directory = directory
+        self._content = directory.read_file("device.json", _DeviceFile) or _DeviceFile()
+        self._next_sequence = self._content.sequence_limit
+
+    @property
+    def device_id(self) -> str:
+        return self._content.device_id
+
+    def allocate_sequence(self) -> int:
+        sequence = self._next_sequence
+        if sequence >= self._content.sequence_limit:
+            self._save_fields(sequence_limit=sequence + _SEQUENCE_BLOCK_SIZE)
+        self._next_sequence += 1
+        return sequence
+
+    def replace_device_id(self) -> None:
+        self._save_fields(device_id=_DeviceFile().device_id)
+
+    def get_used_example_count(self, fingerprint: str) -> int:
+        return self._content.used_example_counts.get(fingerprint, 0)
+
+    def record_used_examples(self, fingerprint: str, example_count: int) -> None:
+        total = self.get_used_example_count(fingerprint) + example_count
+        self._save_fields(
+            used_example_counts=self._content.used_example_counts | {fingerprint: total}
+        )
+
+    def _save_fields(self, **fields: object) -> None:
+        content = msgspec.structs.replace(self._content, **fields)
+        self.directory.write_file("device.json", content)
+        self._content = content
