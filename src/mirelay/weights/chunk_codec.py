@@ -1,11 +1,12 @@
 """The byte format and the bit-exact arithmetic of one chunk of parameters (docs/weights.md).
 
-A code has at most 8 significant bits and so has a scale, so their float32 product is exact and
+A code has at most 16 significant bits and a scale has 8, so their float32 product is exact and
 the addition to the weight is the only rounding. Fused multiply-add cannot change the result.
 """
 
 import struct
 from dataclasses import dataclass
+from itertools import accumulate, pairwise
 
 import numpy as np
 import zstandard
@@ -23,14 +24,16 @@ MAX_DENSE_VECTOR_SIZE = 1 << 14
 MIN_SCALE = 2.0**-60
 MAX_SCALE = 2.0**60
 MAX_DENSE_MAGNITUDE = 127
-MAX_SPARSE_MAGNITUDE = 255
+MAX_SPARSE_MAGNITUDE = 65535
 
 # An update symbol is 4 * gap + 2 * (magnitude > 1) + (code < 0), for a gap below SKIP_LENGTH.
 SKIP_LENGTH = 63
 SKIP_SYMBOL = 4 * SKIP_LENGTH
+# This byte in the magnitude stream stands for the next 16-bit value of the outlier list.
+OUTLIER_MAGNITUDE = 255
 
 _SCALE = struct.Struct("<H")
-_STREAM_LENGTHS = struct.Struct("<II")
+_STREAM_LENGTHS = struct.Struct("<III")
 EMPTY_SPARSE_CHUNK_SIZE = _SCALE.size + _STREAM_LENGTHS.size
 
 # The streams have no repeated substrings except runs, so these parameters leave nearly all of
@@ -86,7 +89,7 @@ def encode_dense_chunk(scale: float, codes: NDArray[np.int8]) -> bytes:
 def encode_sparse_chunk(
     scale: float,
     indices: NDArray[np.intp],
-    magnitudes: NDArray[np.uint8],
+    magnitudes: NDArray[np.uint16],
     is_negative: NDArray[np.bool_],
 ) -> bytes:
     """Encode the nonzero codes at the strictly increasing `indices`."""
@@ -98,7 +101,12 @@ def encode_sparse_chunk(
     symbols += is_large.view(np.uint8) * 2 + is_negative.view(np.uint8)
     if len(skipping := np.flatnonzero(skip_counts != 0)):
         symbols = np.insert(symbols, np.repeat(skipping, skip_counts[skipping]), SKIP_SYMBOL)
-    streams = [_compress_stream(symbols), _compress_stream(magnitudes.compress(is_large))]
+    magnitudes = magnitudes.compress(is_large)
+    streams = [
+        _compress_stream(symbols),
+        _compress_stream(np.minimum(magnitudes, OUTLIER_MAGNITUDE).astype(np.uint8)),
+        magnitudes[magnitudes >= OUTLIER_MAGNITUDE].astype("<u2").tobytes(),
+    ]
     return b"".join([_encode_scale(scale), _STREAM_LENGTHS.pack(*map(len, streams)), *streams])
 
 
@@ -150,9 +158,12 @@ def _decode_dense_codes(data: memoryview) -> tuple[NDArray[np.intp], FloatArray]
 def _decode_sparse_codes(
     data: memoryview, element_count: int
 ) -> tuple[NDArray[np.intp], FloatArray]:
-    boundary = _STREAM_LENGTHS.size + _STREAM_LENGTHS.unpack_from(data)[0]
-    symbols = _decompress_stream(data[_STREAM_LENGTHS.size : boundary], element_count)
-    magnitudes = _decompress_stream(data[boundary:], len(symbols))
+    offsets = accumulate(_STREAM_LENGTHS.unpack_from(data), initial=_STREAM_LENGTHS.size)
+    symbol_frame, magnitude_frame, outliers = (
+        data[start:stop] for start, stop in pairwise(offsets)
+    )
+    symbols = _decompress_stream(symbol_frame, element_count)
+    magnitudes = _decode_magnitudes(_decompress_stream(magnitude_frame, len(symbols)), outliers)
     if symbols.max(initial=0) > SKIP_SYMBOL:
         raise ChunkError(f"symbol {symbols.max()} is above {SKIP_SYMBOL}")
 
@@ -169,10 +180,19 @@ def _decode_sparse_codes(
     if len(large_indices) != len(magnitudes):
         raise ChunkError(f"has {len(magnitudes)} magnitudes, expected {len(large_indices)}")
     if magnitudes.min(initial=2) < 2:
-        raise ChunkError(f"magnitude {magnitudes.min()} is below 2")
+        raise ChunkError(f"magnitude {magnitudes.min():.0f} is below 2")
     codes = (1 - 2 * (symbols & 1).view(np.int8)).astype(np.float32)
     codes[large_indices] *= magnitudes
     return indices, codes
+
+
+def _decode_magnitudes(values: NDArray[np.uint8], outliers: memoryview) -> FloatArray:
+    indices = np.flatnonzero(values == OUTLIER_MAGNITUDE)
+    if len(outliers) != 2 * len(indices):
+        raise ChunkError(f"outlier list has {len(outliers)} bytes, expected {2 * len(indices)}")
+    magnitudes = values.astype(np.float32)
+    magnitudes[indices] = np.frombuffer(outliers, "<u2")
+    return magnitudes
 
 
 def _compress_stream(values: NDArray[np.uint8]) -> bytes:

@@ -12,6 +12,7 @@ from mirelay.weights.chunk_codec import (
     MAX_SCALE,
     MAX_SPARSE_MAGNITUDE,
     MIN_SCALE,
+    OUTLIER_MAGNITUDE,
     Chunk,
     encode_dense_chunk,
     encode_sparse_chunk,
@@ -20,17 +21,18 @@ from mirelay.weights.chunk_codec import (
 from mirelay.weights.model_weights import FloatArray
 from mirelay.weights.parallel import map_in_threads
 
-# Rounding toward zero by 0.15 steps saves more bits than it adds error.
-ROUNDING_OFFSET = 0.35
-DEAD_ZONE = 1 - ROUNDING_OFFSET
+# Both are in steps. A slight bias toward zero saves more bits than it adds error.
+DEAD_ZONE = 0.6
+ROUNDING_OFFSET = 0.45
 MAX_RESIDUAL = MAX_SCALE * MAX_SPARSE_MAGNITUDE
 
 # The search aims at TARGET_FILL of the budget and stops between MIN_FILL and 1.
 TARGET_FILL = 0.985
 MIN_FILL = 0.97
-MIN_STEP_RATIO = 1.0005
-# Encoded size divided by entropy, as the first guess (journal/segment-codec.md).
-CODING_OVERHEAD = 1.025
+MIN_STEP_RATIO = 1.00002
+# The first guess of encoded size divided by entropy, by bits per parameter, as measured in
+# journal/segment-codec.md. With it, the first pass over a large model usually fits.
+CODING_OVERHEADS = {0.25: 1.015, 1.0: 1.02, 2.0: 1.045}
 # After this many passes the sample is evidently unrepresentative, and the search bisects.
 ESTIMATED_PASS_COUNT = 4
 # A prime, so that the sample covers every column of a matrix of any usual width.
@@ -100,7 +102,7 @@ def _quantize_sparse(residual: _Residual, step: float) -> bytes:
     # The least-squares scale. einsum, unlike dot, starts no BLAS threads.
     correlation = float(np.einsum("i,i", magnitudes, in_steps))
     scale = step * correlation / max(float(np.einsum("i,i", magnitudes, magnitudes)), 1)
-    return encode_sparse_chunk(scale, indices, magnitudes.astype(np.uint8), values < 0)
+    return encode_sparse_chunk(scale, indices, magnitudes.astype(np.uint16), values < 0)
 
 
 def _dither_magnitudes(values: FloatArray) -> FloatArray:
@@ -135,7 +137,8 @@ def _search_step(pairs: Sequence[tuple[_Residual, float]], byte_budget: int) -> 
     low = _get_finest_step(min((peak for peak in peaks if peak > 0), default=0))
     high = 2 * max(*peaks, MIN_SCALE)  # Every code is 0 at this step.
     best = None
-    overhead = CODING_OVERHEAD
+    bit_rate = 8 * byte_budget / element_count
+    overhead = float(np.interp(bit_rate, list(CODING_OVERHEADS), list(CODING_OVERHEADS.values())))
     pass_count = 0
     while high > low * MIN_STEP_RATIO:
         step = math.sqrt(low * high)
@@ -171,13 +174,16 @@ class _EntropyEstimator:
         self._element_counts = np.array([residual.chunk.element_count for residual, _ in pairs])
 
     def estimate_byte_count(self, step: float) -> float:
-        lower_edges = np.r_[0, np.arange(MAX_SPARSE_MAGNITUDE) + DEAD_ZONE, np.inf]
+        lower_edges = np.r_[
+            0, DEAD_ZONE, np.arange(2, OUTLIER_MAGNITUDE + 1) - ROUNDING_OFFSET, np.inf
+        ]
         edges = (lower_edges * np.maximum(step, self._finest_steps)).astype(np.float32)
         counts = np.diff(np.searchsorted(self._keys, self._prefixes | edges.view(np.int32)))
         probabilities = counts / counts.sum(axis=1, keepdims=True)
         magnitude_bits = -(probabilities * np.log2(probabilities + (counts == 0))).sum(axis=1)
         sign_bits = 1 - probabilities[:, 0]
-        return float(((magnitude_bits + sign_bits) * self._element_counts).sum()) / 8
+        outlier_bits = 16 * probabilities[:, -1]
+        return float(((magnitude_bits + sign_bits + outlier_bits) * self._element_counts).sum()) / 8
 
     def find_step(self, byte_count: float, low: float, high: float) -> float:
         """Return the step between `low` and `high` whose estimate is nearest to `byte_count`."""

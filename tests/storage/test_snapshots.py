@@ -1,0 +1,56 @@
+import pytest
+
+from mirelay.storage.snapshots import SnapshotCache
+from tests.weights.models import create_weights
+
+
+def save_version(cache, seed):
+    weights = create_weights(seed)
+    cache.save(weights, weights.compute_hash())
+    return weights.compute_hash()
+
+
+def test_least_recently_used_snapshot_is_evicted(tmp_path):
+    cache = SnapshotCache(tmp_path, 2)
+    first, second = save_version(cache, 0), save_version(cache, 1)
+    assert cache.load(first).compute_hash() == first
+    third = save_version(cache, 2)
+    assert cache.list_hashes() == [first, third]
+    assert cache.load(second) is None
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+def test_restart_keeps_snapshots_up_to_max_count(tmp_path):
+    cache = SnapshotCache(tmp_path, 3)
+    hashes = {save_version(cache, seed) for seed in range(3)}
+    (tmp_path / ".crashed.tmp").touch()
+    assert set(SnapshotCache(tmp_path, 3).list_hashes()) == hashes
+    assert len(SnapshotCache(tmp_path, 1).list_hashes()) == len(list(tmp_path.iterdir())) == 1
+
+
+@pytest.mark.parametrize("offset", [0, 20, -5])
+def test_corrupt_snapshot_is_removed(tmp_path, offset):
+    cache = SnapshotCache(tmp_path, 1)
+    weights_hash = save_version(cache, 0)
+    path = cache.get_path(weights_hash)
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 0x40
+    path.write_bytes(content)
+    assert cache.load(weights_hash) is None
+    assert not path.exists()
+
+
+def test_lost_file_is_a_cache_miss(tmp_path):
+    cache = SnapshotCache(tmp_path, 1)
+    weights_hash = save_version(cache, 0)
+    cache.get_path(weights_hash).unlink()
+    assert cache.list_hashes() == []
+    assert cache.get_path(weights_hash) is None
+
+
+def test_wrong_or_malformed_hash_is_refused(tmp_path):
+    cache = SnapshotCache(tmp_path, 1)
+    with pytest.raises(ValueError, match="weights have hash"):
+        cache.save(create_weights(0), "0" * 64)
+    with pytest.raises(ValueError, match="invalid hash"):
+        cache.load("../weights")

@@ -1,0 +1,148 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from mirelay.weights import parallel
+from mirelay.weights.segment import (
+    SegmentEncoder,
+    SegmentError,
+    encode_turn,
+    get_minimum_segment_size,
+    get_turn_byte_budget,
+)
+from tests.weights.models import (
+    MANIFEST,
+    PARENT_HASH,
+    TURN_ID,
+    compute_relative_error,
+    create_manifest,
+    create_weights,
+    decode_segments,
+)
+
+UPDATES = {
+    "gaussian": lambda generator, size: generator.standard_normal(size),
+    "heavy_tailed": lambda generator, size: generator.standard_t(2.5, size),
+    "equal_magnitudes": lambda generator, size: generator.choice([-1, 1], size),
+    # The strided sample sees only the zeros of this update.
+    "unsampled": lambda generator, size: generator.normal(size=size) * (np.arange(size) % 251 > 0),
+}
+
+
+def create_turn(update_name, shape=(400, 500)):
+    parent = create_weights(0, create_manifest(shape))
+    trained = parent.copy()
+    trained.parameters += UPDATES[update_name](np.random.default_rng(1), len(parent.parameters))
+    return parent, trained
+
+
+@settings(max_examples=100)
+@given(st.data())
+def test_decoder_reproduces_published_weights_within_budget(data):
+    shapes = data.draw(st.lists(st.lists(st.integers(0, 45), max_size=2).map(tuple), max_size=3))
+    manifest = create_manifest(*shapes, (40, 30))
+    values = arrays(
+        np.float32, manifest.parameter_count, elements=st.floats(-(2.0**66), 2.0**66, width=32)
+    )
+    parent, current = create_weights(0, manifest), create_weights(0, manifest)
+    parent.parameters[:] = data.draw(values)
+    encoder = SegmentEncoder(parent, PARENT_HASH, TURN_ID)
+    segments = []
+    for spare_byte_count in data.draw(st.lists(st.integers(0, 3000), min_size=1, max_size=3)):
+        current.parameters[:] = data.draw(values)
+        byte_budget = get_minimum_segment_size(manifest) + spare_byte_count
+        segments.append(encoder.encode_segment(current, byte_budget))
+        assert len(segments[-1]) <= byte_budget
+    assert decode_segments(parent, segments).compute_hash() == encoder.published.compute_hash()
+
+
+@pytest.mark.parametrize(
+    ("update_name", "bits"),
+    [(name, bits) for name in UPDATES for bits in (0.25, 0.9)] + [("gaussian", 4)],
+)
+def test_turn_fills_its_budget(update_name, bits):
+    parent, trained = create_turn(update_name)
+    segments, _ = encode_turn(parent, PARENT_HASH, TURN_ID, trained, bits)
+    assert 0.96 <= sum(map(len, segments)) / get_turn_byte_budget(parent.manifest, bits) <= 1
+
+
+@pytest.mark.parametrize(("bits", "max_lost_bits"), [(0.25, 0.1), (1, 0.3), (2, 0.5), (6, 1)])
+def test_gaussian_error_is_near_the_rate_distortion_bound(bits, max_lost_bits):
+    parent, trained = create_turn("gaussian")
+    _, published = encode_turn(parent, PARENT_HASH, TURN_ID, trained, bits)
+    error = compute_relative_error(parent, trained, published)
+    assert 4.0**-bits < error < 4.0 ** (max_lost_bits - bits)
+
+
+def test_each_segment_sends_what_earlier_ones_left():
+    parent, trained = create_turn("heavy_tailed")
+    encoder = SegmentEncoder(parent, PARENT_HASH, TURN_ID)
+    previous_error = 1
+    for _ in range(4):
+        encoder.encode_segment(trained, get_turn_byte_budget(parent.manifest, 1))
+        error = compute_relative_error(parent, trained, encoder.published)
+        assert error < previous_error / 2
+        previous_error = error
+
+
+def test_outlier_is_not_clipped_and_does_not_coarsen_its_chunk():
+    parent, trained = create_turn("gaussian")
+    trained.parameters[123] = 1e4
+    _, published = encode_turn(parent, PARENT_HASH, TURN_ID, trained, 2)
+    assert published.parameters[123] == pytest.approx(1e4, rel=0.01)
+    assert np.square(published.parameters - trained.parameters)[124:].mean() < 0.125
+
+
+def test_buffers_are_exact_and_small_tensors_precise_at_the_minimum_budget():
+    parent, trained = create_weights(0), create_weights(1)
+    segments, _ = encode_turn(parent, PARENT_HASH, TURN_ID, trained, 0)
+    assert len(segments[0]) == get_minimum_segment_size(MANIFEST)
+    decoded = decode_segments(parent, segments).get_tensors()
+    for name, buffer in trained.buffers.items():
+        np.testing.assert_array_equal(decoded[name], buffer)
+    np.testing.assert_allclose(decoded["bias"], trained.get_tensors()["bias"], atol=0.02)
+
+
+def test_unchanged_weights_keep_their_hash():
+    parent = create_weights(0)
+    parent.parameters[[0, 1, -2, -1]] = [-0.0, 1e-42, -0.0, 1e-42]
+    _, published = encode_turn(parent, PARENT_HASH, TURN_ID, parent, 2)
+    assert published.compute_hash() == parent.compute_hash()
+
+
+def test_threads_do_not_change_a_tensor_of_several_chunks(monkeypatch):
+    parent, trained = create_turn("gaussian", (1100, 1000))
+    segments, published = encode_turn(parent, PARENT_HASH, TURN_ID, trained, 2)
+    assert compute_relative_error(parent, trained, published) < 0.125
+    monkeypatch.setattr(parallel, "MIN_THREADED_ELEMENT_COUNT", 0)
+    assert encode_turn(parent, PARENT_HASH, TURN_ID, trained, 2)[0] == segments
+    assert decode_segments(parent, segments).compute_hash() == published.compute_hash()
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "message"),
+    [
+        ("embedding", np.nan, "'embedding' is not finite"),
+        ("bias", -np.inf, "'bias' is not finite"),
+        ("embedding", 1e30, "diverged"),
+        ("variance", np.inf, "'variance' is not finite"),
+        ("variance", -1, "must be non-negative"),
+    ],
+)
+def test_invalid_weights_leave_the_encoder_usable(name, value, message):
+    parent, invalid = create_weights(0), create_weights(1)
+    invalid.get_tensors()[name].flat[1] = value
+    encoder = SegmentEncoder(parent, PARENT_HASH, TURN_ID)
+    with pytest.raises(SegmentError, match=message):
+        encoder.encode_segment(invalid, 1000)
+    segment = encoder.encode_segment(create_weights(2), 1000)
+    assert decode_segments(parent, [segment]).compute_hash() == encoder.published.compute_hash()
+
+
+def test_budget_below_the_minimum_is_refused():
+    minimum_size = get_minimum_segment_size(MANIFEST)
+    encoder = SegmentEncoder(create_weights(0), PARENT_HASH, TURN_ID)
+    with pytest.raises(SegmentError, match=f"minimum of {minimum_size} bytes"):
+        encoder.encode_segment(create_weights(1), minimum_size - 1)
