@@ -5,7 +5,7 @@ import logging
 import sqlite3
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from mirelay.consensus import log_format
@@ -157,8 +157,8 @@ def backup_log(source_path: Path, destination_path: Path) -> None:
     with _read_snapshot(source_path) as connection:
         hard_state, tail = log_format.read_state(connection)
         _check_tail(log_format.read_tail(connection, tail.index), tail)
-        entries = log_format.read_entries(connection, 1, tail.index + 1)
-        temporary_path = _build_database(destination_path, hard_state, entries)
+        with closing(log_format.read_entries(connection, 1, tail.index + 1)) as entries:
+            temporary_path = _build_database(destination_path, hard_state, entries)
     _install_database(temporary_path, destination_path)
 
 
@@ -207,15 +207,18 @@ def _build_database(path: Path, hard_state: HardState, entries: Iterable[Entry])
     """Durably write a complete log beside `path`, and return its temporary path."""
     temporary_path = _append_suffix(path, ".new")
     _remove_database(temporary_path)
-    try:
-        with closing(log_format.open_connection(temporary_path, mode="rwc")) as connection:
-            connection.execute("BEGIN")
-            log_format.create_tables(connection)
-            tail = log_format.append_entries(connection, LogTail(), entries)
-            log_format.write_state(connection, hard_state, tail)
-            connection.execute("COMMIT")
-    except sqlite3.Error as error:
-        raise LogWriteError(f"cannot write log {temporary_path}: {error}") from error
+    with ExitStack() as cleanup:
+        cleanup.callback(_remove_database, temporary_path)
+        try:
+            with closing(log_format.open_connection(temporary_path, mode="rwc")) as connection:
+                connection.execute("BEGIN")
+                log_format.create_tables(connection)
+                tail = log_format.append_entries(connection, LogTail(), entries)
+                log_format.write_state(connection, hard_state, tail)
+                connection.execute("COMMIT")
+        except sqlite3.Error as error:
+            raise LogWriteError(f"cannot create log {path}: {error}") from error
+        cleanup.pop_all()
     return temporary_path
 
 

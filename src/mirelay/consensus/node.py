@@ -93,8 +93,7 @@ class RaftNode:
         self._leader: Leader | None = None
         self._leader_id: int | None = None
         self._outbox: list[Message] = []
-        # Granted votes by candidate id, until the vote is durable.
-        self._held_votes: dict[int, VoteReply] = {}
+        self._held_vote: VoteReply | None = None
         # A single replica has no leader to wait for.
         self._election_deadline_ms = now_ms
         if config.replica_count > 1:
@@ -208,8 +207,9 @@ class RaftNode:
             # A request promises nothing, so the candidate's and the voters' writes can overlap.
             messages += self._election.take_requests()
         if self._is_vote_durable:
-            messages += self._held_votes.values()
-            self._held_votes.clear()
+            if self._held_vote:
+                messages.append(self._held_vote)
+                self._held_vote = None
             if self._follower and (reply := self._follower.take_reply()):
                 messages.append(reply)
         return messages
@@ -292,7 +292,7 @@ class RaftNode:
         )
         if reply.is_granted and not request.is_pre_vote:
             state.voted_for = Vote(request.source, request.boot_nonce)
-            self._held_votes[request.source] = reply
+            self._held_vote = reply
             self._election = None
             self._reset_election_timer()
         else:
@@ -322,8 +322,10 @@ class RaftNode:
     def _apply_transitions(self) -> None:
         """Make the role and status changes whose conditions now hold."""
         state = self._state
-        if state.is_limited and (self._leader or self._election):
-            self._become_follower()
+        if state.is_limited:
+            self._held_vote = None
+            if self._leader or self._election:
+                self._become_follower()
         if self._election and (contact_ms := self._election.get_quorum_contact_ms()) is not None:
             if self._election.is_pre_vote:
                 self._enter_term(state.term + 1)
@@ -347,8 +349,7 @@ class RaftNode:
     def _enter_term(self, term: int) -> None:
         self._state.term = term
         self._state.voted_for = None
-        self._follower = self._leader_id = None
-        self._held_votes.clear()
+        self._follower = self._leader_id = self._held_vote = None
 
     def _become_follower(self) -> None:
         self._leader = self._election = self._leader_id = None

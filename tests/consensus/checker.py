@@ -1,0 +1,105 @@
+"""Safety checks that use only the public interface of the nodes and their messages."""
+
+from collections import defaultdict
+
+from mirelay.consensus.log import MemoryLogStore
+from mirelay.consensus.messages import AppendReply, Request, VoteReply, VoteRequest
+
+
+class ViolationError(AssertionError):
+    def __init__(self, kind, detail):
+        super().__init__(f"{kind}: {detail}")
+        self.kind = kind
+
+
+def read_entries(node, start_index, stop_index):
+    entries = []
+    while start_index + len(entries) < stop_index:
+        entries += node.get_entries(start_index + len(entries), stop_index)
+    return entries
+
+
+class GuardedLogStore(MemoryLogStore):
+    """Fails a read of an entry that the outstanding write may be changing."""
+
+    outstanding_write = None
+
+    def get_term(self, index):
+        self._check_read(index)
+        return super().get_term(index)
+
+    def get_entries(self, start_index, stop_index, max_bytes):
+        self._check_read(stop_index - 1)
+        return super().get_entries(start_index, stop_index, max_bytes)
+
+    def _check_read(self, index):
+        write = self.outstanding_write
+        if write and write.entries and index >= write.entries[0].index:
+            raise ViolationError("racing_read", f"entry {index} is being written")
+
+
+class Checker:
+    def __init__(self, replica_count, genesis_entry):
+        self.majority = replica_count // 2 + 1
+        self.history = [genesis_entry]
+        self.leaders = {}
+        # The term in which each prefix length of `history` was first seen committed.
+        self._commit_terms = {1: 1}
+        self._writers = defaultdict(set)
+        self._checked_indexes = defaultdict(int)
+        self._request_times = defaultdict(dict)
+
+    def record_write(self, replica_id, write):
+        for entry in write.entries:
+            self._writers[entry].add(replica_id)
+
+    def record_delivery(self, message):
+        if isinstance(message, Request):
+            times = self._request_times[message.boot_nonce, message.term]
+            times[message.target] = max(message.sent_ms, times.get(message.target, 0))
+
+    def check_process(self, process, messages):
+        if process.node.commit_index != self._checked_indexes[process.boot_nonce]:
+            self._check_commits(process)
+        if process.node.is_leader:
+            self._check_leader(process)
+        if process.limit is not None:
+            self._check_limit(process, messages)
+
+    def _check_commits(self, process):
+        node, checked_index = process.node, self._checked_indexes[process.boot_nonce]
+        if not checked_index <= node.commit_index <= node.last_index:
+            raise ViolationError("lost_entry", f"commit index {checked_index} was not retained")
+        for entry in read_entries(node, checked_index + 1, node.commit_index + 1):
+            if entry.index > len(self.history):
+                if len(self._writers[entry]) < self.majority:
+                    raise ViolationError("not_durable", f"only a minority has stored {entry}")
+                self.history.append(entry)
+                self._commit_terms[entry.index] = node.term
+            elif entry != self.history[entry.index - 1]:
+                raise ViolationError("lost_entry", f"{entry} replaces a committed entry")
+        self._checked_indexes[process.boot_nonce] = node.commit_index
+
+    def _check_leader(self, process):
+        node = process.node
+        if node.term not in self.leaders:
+            self.leaders[node.term] = process.boot_nonce
+            index = max(index for index, term in self._commit_terms.items() if term < node.term)
+            if node.last_index < index or read_entries(node, 1, index + 1) != self.history[:index]:
+                raise ViolationError("lost_entry", f"leader of term {node.term} lacks a commit")
+        if self.leaders[node.term] != process.boot_nonce:
+            raise ViolationError("two_leaders", f"term {node.term}")
+        times = self._request_times[process.boot_nonce, node.term].values()
+        if 1 + sum(time >= node.quorum_contact_ms for time in times) < self.majority:
+            raise ViolationError("false_contact", f"no majority at {node.quorum_contact_ms} ms")
+
+    def _check_limit(self, process, messages):
+        if process.node.is_leader:
+            raise ViolationError("limit_ignored", f"replica {process.replica_id} leads")
+        for message in messages:
+            if (
+                isinstance(message, VoteRequest)
+                or (isinstance(message, VoteReply) and message.is_granted)
+                or (isinstance(message, AppendReply) and message.acknowledged_index > process.limit)
+            ):
+                raise ViolationError("limit_ignored", f"limit {process.limit}: {message}")

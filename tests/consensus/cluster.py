@@ -1,0 +1,257 @@
+"""A deterministic cluster: production nodes on a simulated clock, network and disk."""
+
+import heapq
+import itertools
+import random
+from collections import Counter
+from dataclasses import dataclass, field
+
+import msgspec
+
+from mirelay.consensus.log import WriteId, make_genesis_write
+from mirelay.consensus.messages import AppendRequest
+from mirelay.consensus.node import RaftConfig, RaftNode
+from mirelay.consensus.write_counter import is_state_current
+from tests.consensus.checker import Checker, GuardedLogStore, ViolationError, read_entries
+
+GENESIS_WRITE = make_genesis_write(b"genesis")
+BLOB_PREFIX = b"blob"
+MAX_EVENT_COUNT = 500_000
+
+
+def needs_blob(entry):
+    return isinstance(entry.payload, bytes) and entry.payload.startswith(BLOB_PREFIX)
+
+
+@dataclass
+class Machine:
+    """What outlives a process. `counter` is the write counter, which a reboot clears."""
+
+    store: GuardedLogStore = field(default_factory=GuardedLogStore)
+    blobs: set[bytes] = field(default_factory=set)
+    counter: WriteId | None = None
+    write_delay_ms: int = 1
+    fetch_delay_ms: int = 1
+
+
+class Process:
+    """The host of one node, which meets the obligations of a real replica."""
+
+    def __init__(self, cluster, replica_id, *, is_override):
+        self.cluster, self.replica_id = cluster, replica_id
+        self.machine = machine = cluster.machines[replica_id]
+        self.boot_nonce = cluster.random.getrandbits(64)
+        self.limit = None
+        self.resume_ms = 0
+        self._clock_offset_ms = cluster.random.randrange(100_000)
+        self._fetching = set()
+        hard_state = machine.store.load_hard_state()
+        is_trusted = is_override or is_state_current(hard_state, machine.counter)
+        if not is_trusted:
+            machine.counter = None
+        cluster.statistics["trusted_starts" if is_trusted else "recovering_starts"] += 1
+        self.node = cluster.node_type(
+            RaftConfig(replica_id, len(cluster.machines), **cluster.config),
+            machine.store,
+            hard_state,
+            boot_nonce=self.boot_nonce,
+            is_disk_trusted=is_trusted,
+            random=cluster.random,
+            now_ms=self.now_ms,
+        )
+        self.update_limit()
+        self._schedule_step(cluster.random.randrange(cluster.tick_interval_ms), self._handle_tick)
+
+    @property
+    def now_ms(self):
+        return self.cluster.now_ms + self._clock_offset_ms
+
+    def run_step(self, action, *arguments):
+        """Run `action` and its effects, unless the process has ended. A pause defers it."""
+        cluster, node = self.cluster, self.node
+        if cluster.processes[self.replica_id] is not self:
+            return None
+        if cluster.now_ms < self.resume_ms:
+            return self._schedule_step(self.resume_ms - cluster.now_ms, action, *arguments)
+        result = action(*arguments)
+        if write := node.take_write():
+            self.machine.store.outstanding_write = write
+            delay_ms = self.machine.write_delay_ms
+            self._schedule_step(cluster.random.randint(delay_ms // 2, delay_ms), self._finish_write)
+        if node.is_active:
+            self.machine.counter = node.durable_hard_state.write_id
+            cluster.damaged_ids.discard(self.replica_id)
+        messages = node.take_messages()
+        cluster.checker.check_process(self, messages)
+        for message in messages:
+            cluster.send_message(message)
+        return result
+
+    def receive_message(self, message):
+        self.cluster.checker.record_delivery(message)
+        entries = message.entries if isinstance(message, AppendRequest) else ()
+        if missing := self._find_missing_blobs(entries):
+            self.cluster.statistics["cut_appends"] += 1
+            self._fetch_blobs(missing)
+            self._schedule_step(self.machine.fetch_delay_ms, self.receive_message, message)
+            prefix = entries[: missing[0].index - entries[0].index]
+            message = msgspec.structs.replace(message, entries=prefix)
+        self.node.receive(message, self.now_ms)
+        if entries and self.limit is not None:
+            self.update_limit()
+
+    def update_limit(self):
+        missing = self._find_missing_blobs(read_entries(self.node, 1, self.node.last_index + 1))
+        self.limit = missing[0].index - 1 if missing else None
+        self.node.set_acknowledgment_limit(self.limit)
+        self._fetch_blobs(missing)
+
+    def _find_missing_blobs(self, entries):
+        blobs = self.machine.blobs
+        return [entry for entry in entries if needs_blob(entry) and entry.payload not in blobs]
+
+    def _fetch_blobs(self, entries):
+        if payloads := {entry.payload for entry in entries} - self._fetching:
+            self._fetching |= payloads
+            self._schedule_step(self.machine.fetch_delay_ms, self._store_blobs, payloads)
+
+    def _store_blobs(self, payloads):
+        self._fetching -= payloads
+        self.machine.blobs |= payloads
+        if self.limit is not None:
+            self.update_limit()
+
+    def _handle_tick(self):
+        if self.replica_id not in self.cluster.timerless_ids:
+            self.node.tick(self.now_ms)
+        self._schedule_step(self.cluster.tick_interval_ms, self._handle_tick)
+
+    def _finish_write(self):
+        self.cluster.apply_write(self.replica_id)
+        self.node.complete_write()
+
+    def _schedule_step(self, delay_ms, action, *arguments):
+        self.cluster.schedule_event(delay_ms, self.run_step, action, *arguments)
+
+
+class Cluster:
+    """All replicas start RECOVERING on the genesis log. `config` goes to `RaftConfig`."""
+
+    def __init__(self, replica_count, *, seed=0, node_type=RaftNode, tick_interval_ms=20, **config):
+        self.random = random.Random(seed)
+        self.node_type, self.tick_interval_ms, self.config = node_type, tick_interval_ms, config
+        self.now_ms = 0
+        self.statistics = Counter()
+        self.checker = Checker(replica_count, GENESIS_WRITE.entries[0])
+        self.replica_ids = range(replica_count)
+        # Replicas that have lost disk state and have not been ACTIVE since.
+        self.damaged_ids = set()
+        # Replicas that get no ticks, so that a directed test controls who times out.
+        self.timerless_ids = set()
+        self.blocked_links = set()
+        # Maps a message to the delay of each delivered copy.
+        self.get_delays = lambda message: [1]
+        self.machines = [Machine() for _ in self.replica_ids]
+        self.processes = [None] * replica_count
+        self._events = []
+        self._event_ids = itertools.count()
+        for replica_id in self.replica_ids:
+            self.machines[replica_id].store.write(GENESIS_WRITE)
+            self.start_replica(replica_id)
+
+    def get_node(self, replica_id):
+        return self.processes[replica_id].node
+
+    def get_running_processes(self):
+        return [process for process in self.processes if process]
+
+    def schedule_event(self, delay_ms, action, *arguments):
+        event_id = next(self._event_ids)
+        if event_id > MAX_EVENT_COUNT:
+            raise ViolationError("hot_loop", f"{event_id} events in {self.now_ms} ms")
+        heapq.heappush(self._events, (self.now_ms + delay_ms, event_id, action, arguments))
+
+    def run_for(self, duration_ms):
+        end_ms, events = self.now_ms + duration_ms, self._events
+        while events and events[0][0] <= end_ms:
+            self.now_ms, _, action, arguments = heapq.heappop(events)
+            action(*arguments)
+        self.now_ms = end_ms
+
+    def run_until(self, predicate, timeout_ms=30_000, step_ms=1):
+        deadline_ms = self.now_ms + timeout_ms
+        while not (result := predicate()):
+            if self.now_ms >= deadline_ms:
+                raise ViolationError("no_progress", f"condition is false after {timeout_ms} ms")
+            self.run_for(step_ms)
+        return result
+
+    def find_ready_leader(self):
+        leaders = [p for p in self.get_running_processes() if p.node.is_ready_leader]
+        return max(leaders, key=lambda process: process.node.term, default=None)
+
+    def has_converged(self):
+        """Whether all running replicas are ACTIVE and have committed the leader's whole log."""
+        leader = self.find_ready_leader()
+        return leader is not None and all(
+            process.node.is_active and process.node.commit_index == leader.node.last_index
+            for process in self.get_running_processes()
+        )
+
+    def wait_for_convergence(self):
+        """Return the id of the leader."""
+        self.run_until(self.has_converged)
+        return self.find_ready_leader().replica_id
+
+    def propose_payload(self, replica_id, payload):
+        process = self.processes[replica_id]
+        process.machine.blobs.add(payload)
+        return process.run_step(process.node.propose, payload)
+
+    def send_message(self, message):
+        self.statistics["messages"] += 1
+        if (message.source, message.target) not in self.blocked_links:
+            for delay_ms in self.get_delays(message):
+                self.schedule_event(delay_ms, self._deliver_message, message)
+
+    def set_partition(self, *groups):
+        """Allow messages only between replicas that share a group."""
+        self.blocked_links = set(itertools.permutations(self.replica_ids, 2))
+        for group in groups:
+            self.blocked_links -= set(itertools.permutations(group, 2))
+
+    def heal_network(self):
+        self.blocked_links = set()
+
+    def apply_write(self, replica_id):
+        store = self.machines[replica_id].store
+        write, store.outstanding_write = store.outstanding_write, None
+        store.write(write)
+        self.checker.record_write(replica_id, write)
+
+    def stop_replica(self, replica_id, *, is_reboot=False):
+        """Kill the process. Its outstanding write is either complete or lost."""
+        machine = self.machines[replica_id]
+        self.processes[replica_id] = None
+        if machine.store.outstanding_write and self.random.random() < 0.5:
+            self.apply_write(replica_id)
+        elif machine.store.outstanding_write:
+            machine.store.outstanding_write = None
+            self.statistics["lost_writes"] += 1
+        if is_reboot:
+            machine.counter = None
+
+    def start_replica(self, replica_id, *, is_override=False):
+        if self.processes[replica_id] is None:
+            self.processes[replica_id] = Process(self, replica_id, is_override=is_override)
+
+    def replace_disk(self, replica_id, backup=None):
+        """Restart the replica on a copy of `backup`, or on an empty disk."""
+        self.stop_replica(replica_id)
+        self.machines[replica_id].store = backup.copy() if backup else GuardedLogStore()
+        self.damaged_ids.add(replica_id)
+        self.start_replica(replica_id)
+
+    def _deliver_message(self, message):
+        if process := self.processes[message.target]:
+            process.run_step(process.receive_message, message)

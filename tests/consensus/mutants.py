@@ -1,0 +1,96 @@
+"""Nodes that each lack one rule. They show that the tests detect the absence of that rule."""
+
+from msgspec.structs import replace
+
+from mirelay.consensus.messages import AppendReply, AppendRequest, Reply
+from mirelay.consensus.node import RaftNode
+
+
+class PlainRaftNode(RaftNode):
+    """Trusts every disk."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options | {"is_disk_trusted": True})
+
+
+class NoRejoinNode(RaftNode):
+    """Becomes ACTIVE on reaching the commit index of any leader."""
+
+    def receive(self, message, now_ms):
+        super().receive(message, now_ms)
+        is_from_leader = isinstance(message, AppendRequest) and message.term == self.term
+        if is_from_leader and self._state.log.durable_index >= self.commit_index:
+            self._state.is_active |= self.commit_index >= message.commit_index
+
+
+class NoRosterNode(RaftNode):
+    """Counts replies of all replicas as a quorum, whenever they were sent."""
+
+    def receive(self, message, now_ms):
+        if isinstance(message, Reply):
+            message = replace(message, roster=())
+        super().receive(message, now_ms)
+
+
+class EarlyAcknowledgmentNode(RaftNode):
+    """Counts entries that followers have not stored yet."""
+
+    def receive(self, message, now_ms):
+        if isinstance(message, AppendReply):
+            message = replace(message, acknowledged_index=message.matched_index)
+        super().receive(message, now_ms)
+
+
+class OldTermCommitNode(RaftNode):
+    """Commits entries of earlier terms by counting replicas."""
+
+    def _become_leader(self, quorum_contact_ms):
+        super()._become_leader(quorum_contact_ms)
+        self._leader.first_index = 0
+
+
+class DoubleVoteNode(RaftNode):
+    """Votes for several candidates in one term."""
+
+    def _handle_vote_request(self, request):
+        if not request.is_pre_vote and request.term == self.term and not self.is_leader:
+            self._state.voted_for = None
+        super()._handle_vote_request(request)
+
+
+class ArrivalTimeNode(RaftNode):
+    """Derives the quorum contact from the time at which a reply arrives."""
+
+    def receive(self, message, now_ms):
+        if isinstance(message, AppendReply):
+            message = replace(message, request_sent_ms=now_ms)
+        super().receive(message, now_ms)
+
+
+class NoLimitNode(RaftNode):
+    """Ignores the acknowledgment limit."""
+
+    def set_acknowledgment_limit(self, index):
+        super().set_acknowledgment_limit(None)
+
+
+class NoRetransmissionNode(RaftNode):
+    """Never retransmits a lost batch unless a later batch is rejected."""
+
+    def _become_leader(self, quorum_contact_ms):
+        super()._become_leader(quorum_contact_ms)
+        for progress in self._leader._progress.values():
+            progress._is_batch_overdue = lambda answered_ms: False
+
+
+MUTANTS = {
+    "plain_raft": PlainRaftNode,
+    "no_rejoin": NoRejoinNode,
+    "no_roster": NoRosterNode,
+    "early_acknowledgment": EarlyAcknowledgmentNode,
+    "old_term_commit": OldTermCommitNode,
+    "double_vote": DoubleVoteNode,
+    "arrival_time": ArrivalTimeNode,
+    "no_limit": NoLimitNode,
+    "no_retransmission": NoRetransmissionNode,
+}

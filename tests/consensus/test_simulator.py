@@ -1,0 +1,35 @@
+from collections import Counter
+
+import pytest
+
+from tests.consensus.mutants import MUTANTS
+from tests.consensus.simulator import run_seed
+
+
+def test_random_fault_schedules_are_safe_and_end_with_progress():
+    totals = Counter()
+    for seed in range(100):
+        _, kind, description, statistics = run_seed(seed)
+        assert kind is None, f"seed {seed} failed: {description}"
+        totals += statistics
+    for name in ("old_or_empty_disks", "cluster_restarts", "lost_writes", "trusted_starts"):
+        assert totals[name] >= 20, name
+
+
+def test_seed_determines_the_run():
+    assert run_seed(3) == run_seed(3) != run_seed(4)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_kind"),
+    [
+        ("plain_raft", "lost_entry"),
+        ("plain_raft", "two_leaders"),
+        ("early_acknowledgment", "not_durable"),
+        ("arrival_time", "false_contact"),
+        ("no_limit", "limit_ignored"),
+        ("no_retransmission", "no_progress"),
+    ],
+)
+def test_simulator_detects_mutant(name, expected_kind):
+    assert any(run_seed(seed, MUTANTS[name])[1] == expected_kind for seed in range(100))
