@@ -1,6 +1,7 @@
 """Exports of the ledger and of the model. An interrupted export leaves the output unchanged."""
 
 import asyncio
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,8 +15,6 @@ from mirelay.protocol.entries import GENESIS_INDEX, GENESIS_PREVIOUS_HASH, Ledge
 from mirelay.storage.files import open_atomically
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.snapshot import write_weights
-
-ANCHOR_VERSION_COUNT = 8
 
 
 class ModelExport(msgspec.Struct, frozen=True):
@@ -56,14 +55,15 @@ def _encode_page(page: list[LedgerEntry], start: int, previous_hash: str, head: 
 
 
 async def export_model(
-    client: NetworkClient, path: Path, cache_directory: Path, *, version: int | None = None
+    client: NetworkClient, path: Path, version: int, version_count: int = 1
 ) -> ModelExport:
-    """Write exactly `version` as safetensors or, by default, the anchor of the current head."""
-    count = 1
-    if version is None:
-        version, count = (await client.get_head()).version, ANCHOR_VERSION_COUNT
+    """Write the mean of the last `version_count` versions in the lineage of `version`.
+
+    Downloads stay in a directory beside `path` until the export succeeds, so a repetition resumes.
+    """
+    cache_directory = path.with_name(f".{path.name}.{client.network_id[:16]}.download")
     synchronizer = WeightsSynchronizer(client, cache_directory)
-    lineage = await synchronizer.get_lineage(version, count)
+    lineage = await synchronizer.get_lineage(version, version_count)
     versions = tuple(record.version for record in reversed(lineage))
     loop = asyncio.get_running_loop()
 
@@ -75,5 +75,6 @@ async def export_model(
     weights = await asyncio.to_thread(average_weights, iterate_weights())
     with open_atomically(path) as file:
         await asyncio.to_thread(write_weights, weights, file)
+    await asyncio.to_thread(shutil.rmtree, cache_directory)
     weights_hash = await asyncio.to_thread(weights.compute_hash)
     return ModelExport(version, versions, weights_hash, weights.manifest.parameter_count)

@@ -30,7 +30,6 @@ class WeightsSynchronizer:
     """
 
     def __init__(self, client: NetworkClient, directory: Path, *, cache_size: int = 1) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
         self._client = client
         self._directory = directory
         self._cache_size = cache_size
@@ -139,7 +138,7 @@ class WeightsSynchronizer:
         """Delete the files of the oldest versions, so that one more snapshot fits the limit."""
         snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
         await asyncio.to_thread(
-            _delete_first_files,
+            _prepare_directory,
             self._directory,
             (_MAX_DISK_SNAPSHOT_COUNT - 1) * snapshot_bytes,
             _format_prefix(protected_version),
@@ -160,7 +159,8 @@ def _estimate_cost(path: Path, size_bytes: int) -> float:
     return size_bytes * (_LOCAL_READ_COST + (not path.exists()))
 
 
-def _delete_first_files(directory: Path, max_bytes: int, protected_prefix: str) -> None:
+def _prepare_directory(directory: Path, max_bytes: int, protected_prefix: str) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
     sizes = {path: path.stat().st_size for path in sorted(directory.iterdir())}
     excess_bytes = sum(sizes.values()) - max_bytes
     for path, size in sizes.items():

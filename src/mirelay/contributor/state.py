@@ -41,7 +41,7 @@ class _IndexFile(StateFile, frozen=True):
 class _DeviceFile(StateFile, frozen=True):
     device_id: Identifier = msgspec.field(default_factory=lambda: secrets.token_hex(16))
     sequence_limit: Natural = 0  # No poll has used this sequence number or a higher one.
-    used_example_counts: dict[str, Natural] = {}  # By dataset fingerprint.
+    used_example_counts: dict[str, Natural] = msgspec.field(default_factory=dict)  # By dataset.
 
 
 _File = TypeVar("_File", bound=StateFile)

@@ -1,0 +1,48 @@
+"""Options that select a state directory or a network."""
+
+from pathlib import Path
+
+import click
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.state import StateDirectory, get_default_directory
+from mirelay.protocol.tokens import decode_invite
+
+directory_option = click.option(
+    "--directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=get_default_directory,
+    envvar="MIRELAY_DIRECTORY",
+    show_default="the user's data directory",
+    show_envvar=True,
+    callback=lambda context, parameter, path: StateDirectory(path),
+    help="The state directory, which holds the account key.",
+)
+invite_option = click.option(
+    "--invite", help="Read from this network, instead of the one that `mirelay join` stored."
+)
+
+
+def create_output_option(default: str) -> click.Option:
+    return click.Option(
+        ["-o", "--output"],
+        type=click.Path(dir_okay=False, path_type=Path),
+        default=default,
+        show_default=True,
+        callback=_check_output_path,
+        help="The file to write.",
+    )
+
+
+def _check_output_path(context: click.Context, parameter: click.Parameter, path: Path) -> Path:
+    if not path.parent.is_dir():
+        raise click.BadParameter(f"The directory {path.parent} does not exist.")
+    return path
+
+
+def create_reading_client(directory: StateDirectory, invite: str | None) -> NetworkClient:
+    if invite is not None:
+        return NetworkClient(decode_invite(invite))
+    if directory.find_invite() is None:
+        raise click.UsageError("Pass --invite, or run `mirelay join INVITE` first.")
+    return directory.create_client()

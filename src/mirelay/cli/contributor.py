@@ -1,0 +1,136 @@
+"""The contributor's commands. Those that train import NumPy and torch only when they run."""
+
+import math
+from pathlib import Path
+
+import click
+import msgspec
+
+from mirelay.cli.client_options import directory_option
+from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.contributor_text import format_practice_report, format_status, format_turn
+from mirelay.contributor.account import fetch_account_status, join_network, withdraw_credits
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.records import Outcome, Turn
+from mirelay.protocol.tokens import decode_invite, decode_voucher
+from mirelay.protocol.types import MAX_INTEGER
+
+# Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
+# account.
+MAX_CONSECUTIVE_LOSS_COUNT = 3
+
+_data_argument = click.argument("data", type=click.Path(exists=True, path_type=Path))
+_task_option = click.option(
+    "--task",
+    metavar="MODULE:ATTRIBUTE",
+    help="Trust and run this installed task code. Needed if the network's task is not built in.",
+)
+
+
+@click.command()
+@click.argument("invite")
+@click.option("--voucher", help="Redeem this voucher for credits.")
+@directory_option
+@json_option
+def join(invite: str, voucher: str | None, directory: StateDirectory, as_json: bool) -> None:
+    """Join the network of INVITE, and create an account key if there is none."""
+    signed_voucher = None if voucher is None else decode_voucher(voucher)
+    result = run_command(join_network(directory, decode_invite(invite), signed_voucher))
+    text = f"{format_status(result)}\nBack up {directory.key_path}: it controls the account."
+    print_result(result, as_json, text)
+
+
+@click.command()
+@_data_argument
+@_task_option
+@directory_option
+@json_option
+def check(data: Path, task: str | None, directory: StateDirectory, as_json: bool) -> None:
+    """Train a practice turn on DATA. Nothing is submitted, and no deposit is locked."""
+    from mirelay.contributor.practice import PracticeReport, run_practice_turn
+    from mirelay.contributor.work import WorkOptions
+
+    async def practice_turn() -> PracticeReport:
+        with directory.lock_device() as device:
+            async with directory.create_client() as client:
+                options = WorkOptions(data_path=data, trusted_task=task)
+                return await run_practice_turn(client, device, options)
+
+    report = run_command(practice_turn())
+    print_result(report, as_json, format_practice_report(report))
+    if not report.has_passed:
+        raise click.exceptions.Exit(1)
+
+
+@click.command()
+@_data_argument
+@click.option("--once", is_flag=True, help="Stop after the verdict of one turn.")
+@_task_option
+@directory_option
+@json_option
+def contribute(
+    data: Path, once: bool, task: str | None, directory: StateDirectory, as_json: bool
+) -> None:
+    """Queue for turns, train on DATA, and print a receipt for each turn.
+
+    DATA never leaves this machine. With --json, each receipt is one line.
+    """
+    from mirelay.contributor.loop import Contributor
+    from mirelay.contributor.work import WorkOptions
+
+    async def take_turns() -> None:
+        with directory.lock_device() as device:
+            async with directory.create_client() as client:
+                await client.get_genesis()  # An outage is an error only at the start.
+            async with directory.create_client(timeout_s=math.inf) as client:
+                options = WorkOptions(data_path=data, trusted_task=task)
+                contributor = Contributor(client, device, options, ReceiptPrinter(as_json))
+                await contributor.run(1 if once else None)
+
+    run_command(take_turns())
+
+
+class ReceiptPrinter:
+    """Prints each receipt, and ends the run after consecutive turns that lost credits."""
+
+    def __init__(self, as_json: bool) -> None:
+        self._as_json = as_json
+        self._loss_count = 0
+
+    def __call__(self, turn: Turn) -> None:
+        click.echo(msgspec.json.encode(turn).decode() if self._as_json else format_turn(turn))
+        if turn.settlement is None:
+            return
+        if turn.settlement.outcome is Outcome.PAID:
+            self._loss_count = 0
+        self._loss_count += turn.settlement.forfeited > 0
+        if self._loss_count >= MAX_CONSECUTIVE_LOSS_COUNT:
+            raise click.ClickException(
+                f"Stopping after {self._loss_count} consecutive turns that lost credits. "
+                "Run `mirelay check DATA` to find the cause."
+            )
+
+
+@click.command()
+@directory_option
+@json_option
+def status(directory: StateDirectory, as_json: bool) -> None:
+    """Show the balance, the queue ticket and the latest turns."""
+    result = run_command(fetch_account_status(directory))
+    print_result(result, as_json, format_status(result))
+
+
+@click.command()
+@click.argument("amount", type=click.IntRange(1, MAX_INTEGER))
+@click.option(
+    "--payout-reference",
+    default="",
+    help="Identifies you to the operator's payment system. It is public and permanent.",
+)
+@directory_option
+@json_option
+def withdraw(amount: int, payout_reference: str, directory: StateDirectory, as_json: bool) -> None:
+    """Withdraw AMOUNT credits. After a timeout, repeat the command: it is applied once."""
+    receipt = run_command(withdraw_credits(directory, amount, payout_reference))
+    text = f"Withdrew {amount} credits in ledger entry {receipt.ledger_index}."
+    print_result(receipt, as_json, text)

@@ -1,0 +1,55 @@
+"""`mirelay ledger`: export the ledger, and audit an export offline."""
+
+from pathlib import Path
+from typing import BinaryIO
+
+import click
+
+from mirelay.cli.client_options import (
+    create_output_option,
+    create_reading_client,
+    directory_option,
+    invite_option,
+)
+from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.client.exports import export_ledger
+from mirelay.contributor.state import StateDirectory
+from mirelay.ledger.verification import verify_ledger
+from mirelay.protocol.api import Head
+
+
+@click.group()
+def ledger() -> None:
+    """Export the ledger, and verify it offline."""
+
+
+@ledger.command("export", params=[create_output_option("ledger.jsonl")])
+@invite_option
+@directory_option
+@json_option
+def export_entries(
+    output: Path, invite: str | None, directory: StateDirectory, as_json: bool
+) -> None:
+    """Download every entry up to a signed head, as JSON lines."""
+
+    async def download_ledger() -> Head:
+        async with create_reading_client(directory, invite) as client:
+            return await export_ledger(client, output)
+
+    head = run_command(download_ledger())
+    text = f"Wrote {head.ledger_index} entries, up to version {head.version}, to {output}."
+    print_result(head, as_json, text)
+
+
+@ledger.command("verify")
+@click.argument("file", type=click.File("rb"))
+@json_option
+def verify_entries(file: BinaryIO, as_json: bool) -> None:
+    """Check the hashes, signatures, rules and balances of FILE, without a network."""
+    summary = verify_ledger(file)
+    text = (
+        f"Valid: {summary.entry_count} entries, {summary.turn_count} turns, version "
+        f"{summary.version}, and all {summary.books.funded} funded credits are accounted for.\n"
+        f"Network id: {summary.network_id}"
+    )
+    print_result(summary, as_json, text)

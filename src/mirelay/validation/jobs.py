@@ -1,0 +1,125 @@
+"""Turns a validator job into a verdict.
+
+A rejection forfeits a deposit, so only a property of the submission may cause one. Every failure
+of the validator itself, such as a missing blob or a full disk, is raised instead.
+"""
+
+import asyncio
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.commands import (
+    GateDecision,
+    ReportAudit,
+    ReportChallenge,
+    ReportGate,
+    ValidatorRequest,
+)
+from mirelay.protocol.records import Challenge, Turn
+from mirelay.protocol.types import to_micros
+from mirelay.validation.audit import AuditResult, audit_turn
+from mirelay.validation.context import ValidationContext
+from mirelay.validation.gate import check_submission
+from mirelay.validation.history import History
+from mirelay.validation.history_cache import HistoryCache
+from mirelay.weights.segment import SegmentError, apply_segments
+
+_MAX_EXPLANATION_LENGTH = 1000
+
+
+class JobRunner:
+    """`executor` must have one thread, because `context` holds one model."""
+
+    def __init__(
+        self,
+        context: ValidationContext,
+        synchronizer: WeightsSynchronizer,
+        histories: HistoryCache,
+        executor: ThreadPoolExecutor,
+    ) -> None:
+        self._context = context
+        self._synchronizer = synchronizer
+        self._histories = histories
+        self._executor = executor
+
+    async def run_job(self, job: Job) -> ValidatorRequest:
+        if job.challenge is not None:
+            return await self._run_challenge(job.turn, job.challenge)
+        if job.kind is JobKind.GATE:
+            return await self._run_gate(job.turn)
+        result = await self._run_audit(job.turn)
+        explanation = result.message[:_MAX_EXPLANATION_LENGTH]
+        return ReportAudit(
+            job.turn.turn_id, result.is_harmful, explanation, to_micros(result.effect)
+        )
+
+    async def _run_gate(self, turn: Turn) -> ReportGate:
+        if turn.submission is None:
+            raise InvalidResponseError(f"The gate job's turn {turn.turn_id} has no submission.")
+        segments = await self._synchronizer.get_segments(
+            turn.parent_version + 1, turn.submission.segments
+        )
+        history = await self._histories.get_history(turn.parent_version)
+        future = self._executor.submit(
+            judge_submission, self._context, history, turn, segments, turn.submission.weights_hash
+        )
+        return await asyncio.wrap_future(future)
+
+    async def _run_audit(self, turn: Turn) -> AuditResult:
+        if turn.version is None:
+            raise InvalidResponseError(f"The audit job's turn {turn.turn_id} has no version.")
+        history = await self._histories.get_history(turn.parent_version)
+        child = (await self._histories.get_history(turn.version)).head
+        future = self._executor.submit(
+            audit_turn, self._context, history, child, _create_secret_generator()
+        )
+        return await asyncio.wrap_future(future)
+
+    async def _run_challenge(self, turn: Turn, challenge: Challenge) -> ReportChallenge:
+        if challenge.evidence:
+            return ReportChallenge(
+                challenge.challenge_id,
+                is_upheld=False,
+                explanation="The task cannot evaluate evidence. A challenge with empty evidence "
+                "requests a re-evaluation on fresh examples.",
+            )
+        result = await self._run_audit(turn)
+        explanation = result.message[:_MAX_EXPLANATION_LENGTH]
+        return ReportChallenge(challenge.challenge_id, result.is_harmful, explanation)
+
+
+def judge_submission(
+    context: ValidationContext,
+    history: History,
+    turn: Turn,
+    segments: Sequence[bytes],
+    declared_hash: str,
+) -> ReportGate:
+    """Decode hash-verified `segments` onto `history.head`, and run the gate on the result."""
+    child = history.head.copy()
+    try:
+        apply_segments(child, segments, parent_hash=turn.parent_hash, turn_id=turn.turn_id)
+    except SegmentError as error:
+        explanation = f"The segments cannot be decoded: {error}"[:_MAX_EXPLANATION_LENGTH]
+        return ReportGate(turn.turn_id, GateDecision.REJECT, "invalid_segment", explanation, 0)
+    if (actual_hash := child.compute_hash()) != declared_hash:
+        explanation = f"The segments decode to {actual_hash}, but weights_hash is {declared_hash}."
+        return ReportGate(turn.turn_id, GateDecision.REJECT, "hash_mismatch", explanation, 0)
+    result = check_submission(context, history, child, _create_secret_generator())
+    return ReportGate(
+        turn.turn_id,
+        GateDecision(result.decision.value),
+        result.reason_code.value,
+        result.message[:_MAX_EXPLANATION_LENGTH],
+        to_micros(result.effect),
+    )
+
+
+def _create_secret_generator() -> np.random.Generator:
+    """Seed from the operating system, so that no contributor can predict the examples."""
+    return np.random.default_rng()

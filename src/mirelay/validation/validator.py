@@ -1,0 +1,169 @@
+"""The validator process: it takes jobs from the leader and reports signed verdicts."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import NoReturn
+
+import torch
+
+from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.transfers import download_blob
+from mirelay.protocol.api import Job
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Genesis
+from mirelay.protocol.node_config import ConfigError, ValidatorConfig
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tls import create_client_context
+from mirelay.protocol.tokens import Invite
+from mirelay.storage.files import lock_directory
+from mirelay.storage.keys import load_key
+from mirelay.validation.context import ValidationContext
+from mirelay.validation.history_cache import HistoryCache
+from mirelay.validation.jobs import JobRunner
+from mirelay.validation.network_task import load_network_task
+
+_LEASE_RENEWAL_S = 1.0
+_RETRY_DELAY_S = 1.0
+_SPARE_HISTORY_COUNT = 3  # Beyond the audit backlog: the head, a parent and a challenged turn.
+_OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
+
+_logger = logging.getLogger(__name__)
+
+
+async def run_validator(config: ValidatorConfig) -> None:
+    """Run until cancelled. All state is a cache, so the data directory may be erased."""
+    key = load_key(config.signing_key_file)
+    if not await asyncio.to_thread(config.secret_data.exists):
+        raise ConfigError(f"secret_data does not exist: {config.secret_data}")
+    with lock_directory(config.data_directory), ThreadPoolExecutor(1, "validator") as executor:
+        async with _create_client(config) as client:
+            public_data_path = config.data_directory / "public-data"
+            genesis = await _wait_for_genesis(client, public_data_path)
+            context = await asyncio.wrap_future(
+                executor.submit(_load_context, config, genesis, public_data_path)
+            )
+            synchronizer = WeightsSynchronizer(client, config.data_directory / "weights")
+            capacity = genesis.parameters.max_audit_backlog + _SPARE_HISTORY_COUNT
+            histories = HistoryCache(synchronizer, capacity)
+            runner = JobRunner(context, synchronizer, histories, executor)
+            is_ready = asyncio.Event()
+            await run_until_first_exit(
+                _follow_head(client, histories, is_ready),
+                _serve_jobs(client, key, runner, is_ready),
+            )
+
+
+def _create_client(config: ValidatorConfig) -> NetworkClient:
+    ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
+    return NetworkClient(
+        Invite(config.network_id, ca_pem, tuple(peer.internal_url for peer in config.replicas)),
+        ssl_context=create_client_context(ca_pem, config.certificate_file, config.tls_key_file),
+        is_internal=True,
+    )
+
+
+async def _wait_for_genesis(client: NetworkClient, public_data_path: Path) -> Genesis:
+    while True:
+        try:
+            genesis = await client.get_genesis()
+            await download_blob(client, genesis.task.public_data, public_data_path)
+        except NetworkUnavailableError as error:
+            _logger.warning("Waiting for the replicas: %s", error)
+            await asyncio.sleep(_RETRY_DELAY_S)
+        else:
+            return genesis
+
+
+def _load_context(
+    config: ValidatorConfig, genesis: Genesis, public_data_path: Path
+) -> ValidationContext:
+    if config.thread_count:
+        torch.set_num_threads(config.thread_count)
+    runner, calibration = load_network_task(genesis.task)
+    secret_data = runner.task.load_dataset(config.secret_data)
+    if (fingerprint := secret_data.compute_fingerprint()) != genesis.task.secret_data_hash:
+        raise ConfigError(
+            f"secret_data {config.secret_data} has hash {fingerprint}, but the network was "
+            f"calibrated on {genesis.task.secret_data_hash}."
+        )
+    public_data = runner.task.load_dataset(public_data_path)
+    return ValidationContext(runner, calibration, secret_data, public_data)
+
+
+@asynccontextmanager
+async def _survive_failure(activity: str) -> AsyncIterator[None]:
+    """Log a failure of the network or the local disk, and delay the caller's next attempt."""
+    try:
+        yield
+    except (OSError, InvalidResponseError) as error:
+        _logger.warning("%s failed: %s", activity, error)
+        await asyncio.sleep(_RETRY_DELAY_S)
+
+
+async def _follow_head(
+    client: NetworkClient, histories: HistoryCache, is_ready: asyncio.Event
+) -> NoReturn:
+    """Build the history of each new head during the next turn, so that its gate starts at once."""
+    min_index = 0
+    while True:
+        async with _survive_failure("Following the head"):
+            next_index, min_index = min_index, 0
+            try:
+                head = await client.get_head(min_index=next_index)
+            except NetworkUnavailableError:
+                if next_index:
+                    continue  # An idle ledger has no next entry. A plain read tells it from outage.
+                raise
+            await histories.get_history(head.version)
+            min_index = head.ledger_index + 1
+            is_ready.set()
+
+
+async def _serve_jobs(
+    client: NetworkClient, key: SigningKey, runner: JobRunner, is_ready: asyncio.Event
+) -> NoReturn:
+    # The leader assigns turns once a validator polls, so the first poll waits for the history.
+    await is_ready.wait()
+    _logger.info("Ready for jobs.")
+    while True:
+        async with _survive_failure("Processing a job"):
+            if (job := await client.poll_job()) is not None:
+                await run_until_first_exit(
+                    _complete_job(client, key, runner, job), _renew_lease(client, job)
+                )
+
+
+async def _renew_lease(client: NetworkClient, job: Job) -> NoReturn:
+    """Continue after the lease is lost too: the verdict counts if it is the first."""
+    while True:
+        await asyncio.sleep(_LEASE_RENEWAL_S)
+        async with _survive_failure(f"Renewing the lease of {job.job_id}"):
+            await client.poll_job(job.job_id)
+
+
+async def _complete_job(
+    client: NetworkClient, key: SigningKey, runner: JobRunner, job: Job
+) -> None:
+    start_time, start_cpu_s = time.monotonic(), time.process_time()
+    verdict = await runner.run_job(job)
+    _logger.info(
+        "Job %s took %.3f s and %.3f CPU s: %s",
+        job.job_id,
+        time.monotonic() - start_time,
+        time.process_time() - start_cpu_s,
+        verdict.explanation,
+    )
+    try:
+        await client.submit_request(key, verdict)
+    except RequestError as error:
+        if error.code not in _OBSOLETE_VERDICT_CODES:
+            raise
+        _logger.info("The verdict of job %s is obsolete: %s", job.job_id, error)
