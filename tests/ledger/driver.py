@@ -1,0 +1,176 @@
+"""Applies commands to a `Ledger` in memory, with deterministic keys and nonces."""
+
+import itertools
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from mirelay.ledger.machine import Ledger
+from mirelay.protocol import commands, events
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.entries import Proposal
+from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
+from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.types import BlobReference
+
+DEPOSIT = 400
+MAX_REWARD = 100
+BOND = 100
+WINDOW_MS = 5000
+TURN_TIMEOUT_MS = 2000
+MAX_UPLOAD_BYTES = 1000
+REFERENCE_EFFECT = 80_000
+INITIAL_BALANCE = 1000
+INITIAL_POOL = 10_000
+
+
+def compute_hash(label):
+    return blake3(label.encode()).hexdigest()
+
+
+def create_key(label):
+    return SigningKey(bytes.fromhex(compute_hash(label)))
+
+
+OPERATOR, REPLICA = create_key("operator"), create_key("replica")
+VALIDATORS = [create_key(f"validator {index}") for index in range(2)]
+HOLDER, STANDBY, CHALLENGER = CONTRIBUTORS = [create_key(f"account {index}") for index in range(3)]
+UNREGISTERED = create_key("unregistered")
+
+
+def create_genesis(**overrides):
+    parameters = Parameters(
+        turn_duration_ms=1000,
+        turn_timeout_ms=TURN_TIMEOUT_MS,
+        lease_ms=500,
+        call_timeout_ms=1000,
+        gate_timeout_ms=1000,
+        window_ms=WINDOW_MS,
+        max_upload_bytes=MAX_UPLOAD_BYTES,
+        reference_effect_micros=REFERENCE_EFFECT,
+        deposit=DEPOSIT,
+        max_reward=MAX_REWARD,
+        challenge_bond=BOND,
+    )
+    members = (
+        Member(
+            Role.REPLICA, 0, 0, REPLICA.public_key, "https://127.0.0.1:1", "https://127.0.0.1:2"
+        ),
+        *(Member(Role.VALIDATOR, index, 0, key.public_key) for index, key in enumerate(VALIDATORS)),
+    )
+    blob = BlobReference(compute_hash("blob"), 1)
+    task = TaskSpecification("test", "{}", "{}", compute_hash("secret"), blob)
+    parameters = replace(parameters, **overrides)
+    return Genesis("test", OPERATOR.public_key, members, parameters, task, compute_hash("0"), blob)
+
+
+def get_events(entry, event_type):
+    return [event for event in entry.events if isinstance(event, event_type)]
+
+
+def get_refusal_code(entry):
+    """Return the code of an entry that consists of one refusal, and so changes nothing."""
+    (event,) = entry.events
+    assert isinstance(event, events.CommandRefused), event
+    return event.code
+
+
+class LedgerDriver:
+    """Each method appends one entry. The `complete_` and `start_` methods require success."""
+
+    def __init__(self, **overrides):
+        self.ledger = Ledger(create_genesis(**overrides))
+        self.state = self.ledger.state
+        self.entries = [self.ledger.genesis_entry]
+        self._nonces = map(str, itertools.count())
+
+    @classmethod
+    def create_funded(cls, **overrides):
+        driver = cls(**overrides)
+        driver.send(OPERATOR, commands.FundPool(INITIAL_POOL))
+        for key in CONTRIBUTORS:
+            driver.redeem_voucher(key, INITIAL_BALANCE)
+        return driver
+
+    def apply(self, *command_list, elapsed_ms=0):
+        entry = self.ledger.apply_proposal(Proposal(self.state.time_ms + elapsed_ms, command_list))
+        self.entries.append(entry)
+        return entry
+
+    def advance_time(self, elapsed_ms):
+        return self.apply(elapsed_ms=elapsed_ms)
+
+    def sign(self, key, request):
+        request = replace(request, nonce=next(self._nonces))
+        return key.sign(self.state.network_id, Purpose.REQUEST, request)
+
+    def send(self, key, request):
+        return self.apply(self.sign(key, request))
+
+    def create_voucher(self, amount, *, is_sponsored=False, signer=OPERATOR):
+        voucher = commands.Voucher(amount, is_sponsored, next(self._nonces))
+        return signer.sign(self.state.network_id, Purpose.VOUCHER, voucher)
+
+    def redeem_voucher(self, key, amount, *, is_sponsored=False):
+        voucher = self.create_voucher(amount, is_sponsored=is_sponsored)
+        return self.send(key, commands.RedeemVoucher(voucher))
+
+    def assign_turn(self, key):
+        if key.public_key not in self.state.tickets:
+            self.send(key, commands.JoinQueue())
+        return self.apply(commands.AssignTurn(key.public_key, self.state.head.version))
+
+    def submit_turn(self, key, turn_id, size_bytes=100):
+        return self.send(key, create_submission(turn_id, size_bytes))
+
+    def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
+        return self.send(VALIDATORS[0], commands.ReportGate(turn_id, decision, "test", "", 0))
+
+    def report_audit(self, turn_id, effect_micros=REFERENCE_EFFECT, *, is_harmful=False):
+        return self.send(
+            VALIDATORS[1], commands.ReportAudit(turn_id, is_harmful, "", effect_micros)
+        )
+
+    def report_challenge(self, challenge_id, *, is_upheld):
+        return self.send(VALIDATORS[1], commands.ReportChallenge(challenge_id, is_upheld, ""))
+
+    def start_turn(self, key=HOLDER):
+        (event,) = get_events(self.assign_turn(key), events.TurnAssigned)
+        return event.turn_id
+
+    def complete_turn(self, key=HOLDER):
+        """Return the id of a new turn that is accepted and awaits its audit."""
+        turn_id = self.start_turn(key)
+        self.submit_turn(key, turn_id)
+        assert get_events(self.report_gate(turn_id), events.VersionAccepted)
+        return turn_id
+
+    def start_challenge(self, turn_id, key=CHALLENGER):
+        entry = self.send(key, commands.OpenChallenge(turn_id, max_bond=10 * BOND))
+        (event,) = get_events(entry, events.ChallengeOpened)
+        return event.challenge.challenge_id
+
+    def get_balance(self, key):
+        return self.state.balances.get_amount(key.public_key)
+
+    def get_sponsored_balance(self, key):
+        return self.state.balances.get_amount(f"sponsored:{key.public_key}")
+
+    def get_books(self):
+        return self.state.balances.compute_books()
+
+    def get_settlement(self, turn_id):
+        """Return (outcome, reward, refunded, forfeited), or None for an open turn."""
+        item = self.state.turns[turn_id].settlement
+        return item and (item.outcome, item.reward, item.refunded, item.forfeited)
+
+    def export_lines(self, signer=REPLICA):
+        head = signer.sign(self.state.network_id, Purpose.HEAD, self.ledger.create_head_statement())
+        entries = [*self.entries[:-1], replace(self.entries[-1], signed_head=head)]
+        return [msgspec.json.encode(entry) for entry in entries]
+
+
+def create_submission(turn_id, size_bytes=100):
+    segment = BlobReference(compute_hash(f"segment {turn_id}"), size_bytes)
+    return commands.SubmitTurn(turn_id, (segment,), compute_hash(f"weights {turn_id}"))

@@ -1,0 +1,132 @@
+"""Checks the promises entry by entry, from events alone and without the ledger's own logic."""
+
+from collections import Counter
+
+from mirelay.protocol import events
+from mirelay.protocol.records import Outcome
+
+
+class PromiseOracle:
+    def __init__(self, genesis_entry):
+        genesis = genesis_entry.events[0].genesis
+        self.parameters = genesis.parameters
+        self.last_entry = genesis_entry
+        self.balances = Counter()
+        self.assignments = {}
+        self.acceptances = {}
+        self.closures = {}
+        self.audited_turn_ids = set()
+        self.challenges = {}
+        self.request_ids = set()
+        self.weights_hashes = [genesis.weights_hash]
+        self.lineages = [()]  # By version: the turns that its weights consist of.
+
+    def check_entry(self, entry):
+        assert entry.index == self.last_entry.index + 1
+        assert (entry.previous_hash, entry.hash) == (self.last_entry.hash, entry.compute_hash())
+        self.last_entry = entry
+        for event in entry.events:
+            self._check_event(event)
+        self._check_closure_transfers(entry)
+        self._check_locked_credits()
+        for turn_id in self.lineages[-1]:
+            closure = self.closures.get(turn_id)
+            assert closure is None or closure.outcome is Outcome.PAID
+        open_turn_ids = self.acceptances.keys() - self.closures.keys()
+        assert not any(map(self._is_payable, open_turn_ids))
+        assert len(open_turn_ids - self.audited_turn_ids) <= self.parameters.max_audit_backlog
+
+    def sum_balances(self, prefix):
+        return sum(amount for name, amount in self.balances.items() if name.startswith(prefix))
+
+    def _check_event(self, event):
+        match event:
+            case events.Transfer():
+                self.balances[event.source] -= event.amount
+                self.balances[event.destination] += event.amount
+                assert event.amount > 0
+                assert event.source == "external" or self.balances[event.source] >= 0
+                assert not event.source.startswith("sponsored:") or "deposit:" in event.destination
+            case events.RequestApplied():
+                assert event.request_id not in self.request_ids
+                self.request_ids.add(event.request_id)
+            case events.TurnAssigned():
+                assert event.turn_id not in self.assignments
+                assert event.parent_version == len(self.lineages) - 1
+                self.assignments[event.turn_id] = event
+            case events.VersionAccepted():
+                self._check_version(event)
+            case events.TurnAudited():
+                self.audited_turn_ids.add(event.turn_id)
+            case events.ChallengeOpened(challenge=challenge):
+                assert self.last_entry.time_ms < self.acceptances[challenge.turn_id].window_end_ms
+                self.challenges[challenge.challenge_id] = challenge
+            case events.ChallengeClosed():
+                del self.challenges[event.challenge_id]
+            case events.TurnClosed():
+                self._check_closure(event)
+
+    def _check_version(self, event):
+        assert (event.version, event.parent_version) == (len(self.lineages), event.version - 1)
+        if event.turn_id is None:
+            lineage = self.lineages[event.restored_version]
+            assert event.weights_hash == self.weights_hashes[event.restored_version]
+            assert len(lineage) < len(self.lineages[-1])
+            assert lineage == self.lineages[-1][: len(lineage)]
+        else:
+            assert event.turn_id not in self.acceptances.keys() | self.closures.keys()
+            assert event.parent_version == self.assignments[event.turn_id].parent_version
+            assert event.window_end_ms == self.last_entry.time_ms + self.parameters.window_ms
+            self.acceptances[event.turn_id] = event
+            lineage = (*self.lineages[-1], event.turn_id)
+        self.lineages.append(lineage)
+        self.weights_hashes.append(event.weights_hash)
+
+    def _check_closure(self, event):
+        parameters = self.parameters
+        assert event.turn_id not in self.closures
+        self.closures[event.turn_id] = event
+        assert event.refunded + event.forfeited == parameters.deposit
+        is_accepted = event.turn_id in self.acceptances
+        assert is_accepted == (event.outcome in (Outcome.PAID, Outcome.OVERTURNED))
+        if event.outcome is Outcome.PAID:
+            assert self._is_payable(event.turn_id)
+            assert 0 <= event.reward <= parameters.max_reward
+        else:
+            assert event.reward == 0
+        allowed_forfeitures = {
+            Outcome.REJECTED: [parameters.deposit],
+            Outcome.OVERTURNED: [parameters.deposit],
+            Outcome.ABANDONED: [parameters.withdrawal_fee, parameters.expiry_fee],
+        }
+        assert event.forfeited in allowed_forfeitures.get(event.outcome, [0])
+
+    def _is_payable(self, turn_id):
+        return (
+            self.last_entry.time_ms >= self.acceptances[turn_id].window_end_ms
+            and turn_id in self.audited_turn_ids
+            and all(challenge.turn_id != turn_id for challenge in self.challenges.values())
+        )
+
+    def _check_closure_transfers(self, entry):
+        """The amounts that `turn_closed` states are the amounts that moved."""
+        moved = Counter()
+        for event in entry.events:
+            if isinstance(event, events.Transfer):
+                moved[event.source, event.destination] += event.amount
+        for event in entry.events:
+            if isinstance(event, events.TurnClosed):
+                assignment = self.assignments[event.turn_id]
+                account, deposit = assignment.account_id, f"deposit:{event.turn_id}"
+                own_refund = moved[deposit, account]
+                assert own_refund <= assignment.deposit - assignment.sponsored_deposit
+                assert own_refund + moved[deposit, f"sponsored:{account}"] == event.refunded
+                assert moved[deposit, "forfeited_pool"] == event.forfeited
+                assert moved[f"reserved:{event.turn_id}", account] == event.reward
+
+    def _check_locked_credits(self):
+        for turn_id in self.assignments:
+            is_open = turn_id not in self.closures
+            assert self.balances[f"deposit:{turn_id}"] == is_open * self.parameters.deposit
+            assert self.balances[f"reserved:{turn_id}"] == is_open * self.parameters.max_reward
+        assert self.sum_balances("bond:") == sum(item.bond for item in self.challenges.values())

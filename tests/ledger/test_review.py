@@ -1,0 +1,195 @@
+"""Windows, audits, pay, challenges and restores."""
+
+import pytest
+
+from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.pay import compute_reward
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.records import Outcome
+from tests.ledger.driver import (
+    BOND,
+    CHALLENGER,
+    DEPOSIT,
+    HOLDER,
+    INITIAL_BALANCE,
+    INITIAL_POOL,
+    MAX_REWARD,
+    OPERATOR,
+    REFERENCE_EFFECT,
+    STANDBY,
+    UNREGISTERED,
+    WINDOW_MS,
+    create_genesis,
+    get_events,
+    get_refusal_code,
+)
+
+PAID_IN_FULL = (Outcome.PAID, MAX_REWARD, DEPOSIT, 0)
+OVERTURNED = (Outcome.OVERTURNED, 0, 0, DEPOSIT)
+
+
+def get_lineage(driver):
+    state = driver.state
+    return [
+        item.version for item in iterate_lineage(state.versions.__getitem__, state.head.version)
+    ]
+
+
+def test_promise_4_reward_is_paid_once_when_the_window_closes(driver):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id)
+    assert not driver.advance_time(WINDOW_MS - 1).events
+    driver.advance_time(1)
+    assert driver.get_settlement(turn_id) == PAID_IN_FULL
+    assert not driver.advance_time(WINDOW_MS).events
+    assert get_refusal_code(driver.report_audit(turn_id)) is ErrorCode.TURN_CLOSED
+    assert driver.get_balance(HOLDER) == INITIAL_BALANCE + MAX_REWARD
+
+
+def test_promise_4_reward_waits_for_the_audit(driver):
+    turn_id = driver.complete_turn()
+    assert not driver.advance_time(10 * WINDOW_MS).events
+    driver.report_audit(turn_id)
+    assert driver.get_settlement(turn_id) == PAID_IN_FULL
+
+
+def test_promise_4_reward_waits_for_a_timely_challenge(driver):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id)
+    driver.advance_time(WINDOW_MS - 1)
+    challenge_id = driver.start_challenge(turn_id)
+    assert not driver.advance_time(10 * WINDOW_MS).events
+    driver.report_challenge(challenge_id, is_upheld=False)
+    assert driver.get_settlement(turn_id) == PAID_IN_FULL
+    assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE - BOND
+    assert driver.get_books().forfeited_pool == BOND
+
+
+def test_challenge_is_refused_when_the_window_has_closed(driver):
+    turn_id = driver.complete_turn()
+    driver.advance_time(WINDOW_MS)
+    entry = driver.send(CHALLENGER, commands.OpenChallenge(turn_id, BOND))
+    assert get_refusal_code(entry) is ErrorCode.WINDOW_CLOSED
+
+
+def test_turn_is_audited_once(driver):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id)
+    entry = driver.report_audit(turn_id, is_harmful=True)
+    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+
+
+@pytest.mark.parametrize(
+    ("effect", "reward"), [(-REFERENCE_EFFECT, 0), (REFERENCE_EFFECT // 4, 50)]
+)
+def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, effect, reward):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id, effect)
+    driver.advance_time(WINDOW_MS)
+    assert driver.get_settlement(turn_id) == (Outcome.PAID, reward, DEPOSIT, 0)
+    assert driver.get_books().reward_pool == INITIAL_POOL - reward
+
+
+@pytest.mark.parametrize(
+    ("recent_effects", "effect", "expected_reward"),
+    [
+        pytest.param([], 10**9, 100, id="capped"),
+        pytest.param([20_000] * 9, 10_000, 100, id="relative to recent turns"),
+        pytest.param([20_000] * 8 + [10**9], 5000, 50, id="median ignores an outlier"),
+        pytest.param([-5] * 9, 1000, 20, id="median has a lower bound"),
+        pytest.param([10**9] * 9, 40_000, 50, id="median has an upper bound"),
+    ],
+)
+def test_pay_formula(recent_effects, effect, expected_reward):
+    assert compute_reward(create_genesis().parameters, recent_effects, effect) == expected_reward
+
+
+def test_audit_uses_the_effects_of_earlier_audits(driver):
+    for key in (HOLDER, STANDBY):
+        driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 4)
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
+
+
+def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
+    driver.complete_turn(STANDBY)
+    turn_id = driver.complete_turn(HOLDER)
+    driver.report_audit(turn_id, is_harmful=True)
+    head = driver.state.head
+    assert driver.get_settlement(turn_id) == OVERTURNED
+    assert (head.version, head.parent_version, head.restored_version) == (3, 2, 1)
+    assert (head.weights_hash, head.segments) == (driver.state.versions[1].weights_hash, ())
+
+
+def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
+    bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    pending_id = driver.start_turn(CHALLENGER)
+    driver.report_audit(bad_id, is_harmful=True)
+    driver.report_audit(later_id)
+    driver.advance_time(WINDOW_MS)
+    assert driver.get_settlement(later_id) == PAID_IN_FULL
+    assert driver.get_settlement(pending_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
+    assert get_lineage(driver) == [0]
+
+
+def test_overturning_an_undone_turn_restores_nothing(driver):
+    first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    driver.report_audit(first_id, is_harmful=True)
+    driver.complete_turn(CHALLENGER)
+    entry = driver.report_audit(second_id, is_harmful=True)
+    assert driver.get_settlement(second_id) == OVERTURNED
+    assert not get_events(entry, events.VersionAccepted)
+    assert get_lineage(driver) == [4, 0]
+
+
+def test_restore_never_names_another_restore(driver):
+    for key in (HOLDER, STANDBY):
+        driver.report_audit(driver.complete_turn(key), is_harmful=True)
+    assert [item.restored_version for item in driver.state.versions] == [None, None, 0, None, 0]
+
+
+def test_upheld_challenge_earns_less_than_the_deposit_and_returns_other_bonds(driver):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id)
+    other_id = driver.start_challenge(turn_id, STANDBY)
+    driver.report_challenge(driver.start_challenge(turn_id, CHALLENGER), is_upheld=True)
+    assert driver.get_settlement(turn_id) == OVERTURNED
+    assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE + DEPOSIT // 2
+    assert driver.get_balance(STANDBY) == INITIAL_BALANCE
+    assert get_lineage(driver) == [0]
+    entry = driver.report_challenge(other_id, is_upheld=True)
+    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+
+
+def test_challenge_award_does_not_make_sponsored_credits_withdrawable(driver):
+    driver.redeem_voucher(UNREGISTERED, DEPOSIT, is_sponsored=True)
+    challenge_id = driver.start_challenge(driver.complete_turn(UNREGISTERED))
+    driver.report_challenge(challenge_id, is_upheld=True)
+    assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE
+    assert driver.get_sponsored_balance(CHALLENGER) == DEPOSIT // 2
+
+
+def test_bond_doubles_and_never_exceeds_max_bond(driver):
+    turn_id = driver.complete_turn()
+    driver.start_challenge(turn_id)
+    entry = driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND - 1))
+    assert get_refusal_code(entry) is ErrorCode.INSUFFICIENT_FUNDS
+    driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND))
+    assert driver.get_balance(STANDBY) == INITIAL_BALANCE - 2 * BOND
+
+
+def test_sponsored_credits_cannot_back_a_bond(driver):
+    driver.redeem_voucher(UNREGISTERED, 10 * BOND, is_sponsored=True)
+    entry = driver.send(UNREGISTERED, commands.OpenChallenge(driver.complete_turn(), BOND))
+    assert get_refusal_code(entry) is ErrorCode.INSUFFICIENT_FUNDS
+
+
+def test_operator_revert_moves_no_credits_and_requires_a_surviving_turn(driver):
+    for key in (HOLDER, STANDBY):
+        driver.complete_turn(key)
+    entry = driver.send(OPERATOR, commands.RevertVersion(2, ""))
+    assert not get_events(entry, events.Transfer)
+    assert get_lineage(driver) == [1, 0]
+    for version in (2, 3, 4):  # Undone, a restore, and beyond the head.
+        entry = driver.send(OPERATOR, commands.RevertVersion(version, ""))
+        assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT

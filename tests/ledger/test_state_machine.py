@@ -1,0 +1,185 @@
+"""Random sequences of all commands, checked against the promises at every ledger index."""
+
+from collections import Counter
+
+from hypothesis import settings
+from hypothesis import strategies as st
+from hypothesis.stateful import (
+    RuleBasedStateMachine,
+    initialize,
+    invariant,
+    precondition,
+    rule,
+    run_state_machine_as_test,
+)
+from msgspec.structs import replace
+
+from mirelay.ledger.verification import verify_ledger
+from mirelay.protocol import commands, events
+from mirelay.protocol.api import Books
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.network import Role
+from mirelay.protocol.records import Outcome
+from tests.ledger.driver import (
+    BOND,
+    CONTRIBUTORS,
+    DEPOSIT,
+    OPERATOR,
+    REFERENCE_EFFECT,
+    TURN_TIMEOUT_MS,
+    WINDOW_MS,
+    LedgerDriver,
+    create_submission,
+)
+from tests.ledger.promise_oracle import PromiseOracle
+
+KEYS = st.sampled_from(CONTRIBUTORS)
+KEYS_BY_ACCOUNT = {key.public_key: key for key in CONTRIBUTORS}
+AMOUNTS = st.sampled_from([1, 150, DEPOSIT, 1000])
+# Selects one of the newest turns. Small offsets are usually open, and large ones closed.
+OFFSETS = st.integers(0, 3)
+requires_turn = precondition(lambda machine: machine.driver.state.turns)
+
+
+class LedgerMachine(RuleBasedStateMachine):
+    def __init__(self, coverage):
+        super().__init__()
+        self.coverage = coverage
+        self.driver = None
+
+    @initialize(standby_count=st.integers(0, 2), max_audit_backlog=st.integers(2, 4))
+    def create_ledger(self, **parameters):
+        self.driver = LedgerDriver.create_funded(**parameters)
+        self.oracle = PromiseOracle(self.driver.entries[0])
+
+    def select_turn(self, offset):
+        """Return the id of a recent turn, and the key of its holder."""
+        turns = self.driver.state.turns
+        turn = turns[max(1, len(turns) - offset)]
+        return turn.turn_id, KEYS_BY_ACCOUNT[turn.account_id]
+
+    @rule(key=KEYS, amount=AMOUNTS, is_sponsored=st.booleans())
+    def redeem_voucher(self, key, amount, is_sponsored):
+        self.driver.redeem_voucher(key, amount, is_sponsored=is_sponsored)
+
+    @rule(key=KEYS, amount=AMOUNTS, choice=st.integers(0, 3))
+    def change_account(self, key, amount, choice):
+        if choice == 3:
+            self.driver.apply(commands.RequeueTicket(key.public_key))
+        else:
+            requests = [commands.WithdrawCredits(amount, ""), commands.JoinQueue()]
+            self.driver.send(key, [*requests, commands.LeaveQueue()][choice])
+
+    @rule(choice=st.integers(0, 5), offset=OFFSETS)
+    def send_operator_request(self, choice, offset):
+        state = self.driver.state
+        member = state.members[Role.VALIDATOR, 0]
+        requests = [
+            commands.RevertVersion(max(1, state.head.version - offset), ""),
+            commands.FundPool(100),
+            commands.SetPaused(True),
+            commands.SetPaused(False),
+            commands.ReplaceMember(replace(member, generation=member.generation + offset)),
+            commands.CreateNetwork(state.genesis),
+        ]
+        if choice == 5:
+            self.driver.apply(requests[choice])
+        else:
+            self.driver.send(OPERATOR, requests[choice])
+
+    @rule(key=KEYS)
+    def assign_turn(self, key):
+        self.driver.assign_turn(key)
+
+    @rule(key=KEYS, decision=st.sampled_from([GateDecision.ACCEPT] * 3 + list(GateDecision)))
+    def finish_first_pending_turn(self, key, decision):
+        """Random single steps rarely reach acceptance, so this rule takes three at once."""
+        self.driver.assign_turn(key)
+        for turn in self.driver.state.pending_turns[:1]:
+            self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
+            self.driver.report_gate(turn.turn_id, decision)
+
+    @requires_turn
+    @rule(offset=OFFSETS, order=st.permutations(range(4)), count=st.integers(1, 4))
+    def race_commands_in_one_entry(self, offset, order, count):
+        turn_id, key = self.select_turn(offset)
+        candidates = [
+            self.driver.sign(key, create_submission(turn_id)),
+            self.driver.sign(key, commands.WithdrawTurn(turn_id)),
+            commands.ExpireTurn(turn_id, ""),
+            commands.VoidTurn(turn_id, ""),
+        ]
+        self.driver.apply(*(candidates[index] for index in order[:count]))
+
+    @requires_turn
+    @rule(offset=OFFSETS, decision=st.sampled_from(GateDecision))
+    def report_gate(self, offset, decision):
+        self.driver.report_gate(self.select_turn(offset)[0], decision)
+
+    @requires_turn
+    @rule(offset=OFFSETS, effect=st.integers(-1000, REFERENCE_EFFECT), is_harmful=st.booleans())
+    def report_audit(self, offset, effect, is_harmful):
+        self.driver.report_audit(self.select_turn(offset)[0], effect, is_harmful=is_harmful)
+
+    @requires_turn
+    @rule(offset=OFFSETS, key=KEYS)
+    def open_challenge(self, offset, key):
+        self.driver.send(key, commands.OpenChallenge(self.select_turn(offset)[0], 4 * BOND))
+
+    @precondition(lambda machine: machine.driver.state.last_challenge_id)
+    @rule(offset=st.integers(0, 1), is_upheld=st.booleans())
+    def report_challenge(self, offset, is_upheld):
+        challenge_id = self.driver.state.last_challenge_id - offset
+        self.driver.report_challenge(challenge_id, is_upheld=is_upheld)
+
+    @rule(elapsed_ms=st.sampled_from([1, TURN_TIMEOUT_MS, WINDOW_MS - 1, WINDOW_MS]))
+    def advance_time(self, elapsed_ms):
+        self.driver.advance_time(elapsed_ms)
+
+    @rule(offset=st.integers(1, 12))
+    def repeat_earlier_commands(self, offset):
+        entries = self.driver.entries
+        self.driver.apply(*entries[max(0, len(entries) - offset)].commands)
+
+    @invariant()
+    def check_promises(self):
+        for entry in self.driver.entries[self.oracle.last_entry.index :]:
+            self.oracle.check_entry(entry)
+            self.coverage.update(type(event) for event in entry.events)
+        balances, sum_balances = self.oracle.balances, self.oracle.sum_balances
+        assert self.driver.get_books() == Books(
+            funded=-balances["external"],
+            balances=sum(map(balances.__getitem__, KEYS_BY_ACCOUNT)) + sum_balances("sponsored:"),
+            locked=sum_balances("deposit:") + sum_balances("bond:"),
+            reward_pool=balances["reward_pool"],
+            reserved_rewards=sum_balances("reserved:"),
+            forfeited_pool=balances["forfeited_pool"],
+            withdrawn=balances["withdrawn"],
+        )
+        for account_id in self.driver.state.tickets:
+            assert balances[account_id] + balances[f"sponsored:{account_id}"] >= DEPOSIT
+
+    def teardown(self):
+        """Every reachable state can settle, and its export replays to the same hash."""
+        if (driver := self.driver) is None:
+            return
+        for turn in driver.state.pending_turns:
+            driver.apply(commands.VoidTurn(turn.turn_id, ""))
+        for challenge_id in list(driver.state.open_challenges):
+            driver.report_challenge(challenge_id, is_upheld=False)
+        for turn in driver.state.unaudited_turns:
+            driver.report_audit(turn.turn_id)
+        driver.advance_time(WINDOW_MS)
+        self.check_promises()
+        assert self.oracle.closures.keys() == self.oracle.assignments.keys()
+        assert verify_ledger(driver.export_lines()).ledger_hash == driver.entries[-1].hash
+        self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
+
+
+def test_promises_hold_at_every_index_of_random_histories():
+    coverage = Counter()
+    run_state_machine_as_test(
+        lambda: LedgerMachine(coverage), settings=settings(max_examples=100, stateful_step_count=50)
+    )
+    expected = {*Outcome, *events.Event.__args__} - {events.NetworkCreated}
+    assert expected - coverage.keys() == set()
