@@ -1,0 +1,15 @@
+import pytest
+
+from tests.client.mock_network import MockNetwork
+
+
+@pytest.fixture
+async def mock(tmp_path):
+    async with MockNetwork(tmp_path).serve() as network:
+        yield network
+
+
+@pytest.fixture
+async def client(mock):
+    async with mock.create_client() as network_client:
+        yield network_client

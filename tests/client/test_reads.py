@@ -1,0 +1,101 @@
+import asyncio
+
+import msgspec
+import pytest
+
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.verification import verify_genesis, verify_head
+from mirelay.protocol.api import MIN_INDEX_HEADER
+from mirelay.protocol.signing import SigningKey
+from tests.client.mock_network import create_json_response
+
+
+async def test_client_sends_and_reports_its_highest_index(mock):
+    mock.append_entries(4)
+    indexes = []
+    async with mock.create_client(min_index=3, on_index_advanced=indexes.append) as client:
+        await client.get_versions(0)
+        await client.get_versions(0)
+    sent = [request.headers[MIN_INDEX_HEADER] for request in mock.requests]
+    assert (sent[0], sent[-1], indexes) == ("3", "5", [5])
+
+
+async def test_response_below_the_minimum_index_is_discarded(mock):
+    async def answer_stale(request, handler):
+        return create_json_response([], index=1)
+
+    mock.append_entries(1)
+    mock.interceptors = dict.fromkeys((0, 1), answer_stale)
+    async with mock.create_client(min_index=2) as client:
+        for _ in range(3):
+            assert await client.get_versions(0) == mock.versions
+
+
+async def test_response_that_a_concurrent_call_overtook_is_discarded(mock, client):
+    await client.get_genesis()
+    is_held, is_released = asyncio.Event(), asyncio.Event()
+
+    async def hold_old_heads(request, handler):
+        index, response = len(mock.entries), await handler(request)
+        if request.path == "/v1/head" and not is_released.is_set():
+            is_held.set()
+            await is_released.wait()
+            return create_json_response(msgspec.Raw(response.body), index=index)
+        return response
+
+    mock.intercept_all(hold_old_heads)
+    slow_read = asyncio.create_task(client.get_head())
+    await is_held.wait()
+    mock.append_entries(1)
+    await client.get_versions(0)
+    is_released.set()
+    assert (await slow_read).ledger_index == 2
+
+
+async def test_result_is_withheld_if_the_index_cannot_be_stored(mock):
+    def fail_to_store(index):
+        raise OSError("No space left on device")
+
+    async with mock.create_client(on_index_advanced=fail_to_store) as client:
+        with pytest.raises(OSError, match="No space"):
+            await client.get_versions(0)
+        assert client.index == 0
+
+
+async def test_replicas_of_another_network_are_refused(mock):
+    mock.invite = msgspec.structs.replace(mock.invite, network_id="f" * 64)
+    async with mock.create_client(timeout_s=1.5) as client:
+        with pytest.raises(NetworkUnavailableError, match="the invite has network_id"):
+            await client.get_genesis()
+
+
+async def test_altered_genesis_entry_is_refused_despite_its_hash_field(mock):
+    with pytest.raises(InvalidResponseError, match="genesis entry has hash"):
+        verify_genesis(msgspec.structs.replace(mock.entries[0], time_ms=1), mock.network_id)
+
+
+async def test_forged_heads_are_refused(mock):
+    head = mock.create_head(mock.keys[0])
+    verify_head(head, mock.network_id, mock.members)
+    bad_signature = msgspec.structs.replace(head.signed_head, signature="0" * 128)
+    for forged, cause in (
+        (mock.create_head(SigningKey(b"x" * 32)), "not a replica"),
+        (msgspec.structs.replace(head, version=9), "differs from its signed statement"),
+        (msgspec.structs.replace(head, signed_head=bad_signature), "signed_head is invalid"),
+    ):
+        with pytest.raises(InvalidResponseError, match=cause):
+            verify_head(forged, mock.network_id, mock.members)
+
+
+async def test_read_skips_replicas_with_forged_or_malformed_heads(mock, client):
+    await client.get_genesis()
+
+    async def forge_head(request, handler):
+        return create_json_response(mock.create_head(SigningKey(b"x" * 32)))
+
+    async def answer_garbage(request, handler):
+        return create_json_response("<html>", status=502)
+
+    mock.interceptors = {0: forge_head, 1: answer_garbage}
+    for _ in range(3):
+        assert (await client.get_head()).signed_head.signer == mock.keys[2].public_key

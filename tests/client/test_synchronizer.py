@@ -1,0 +1,76 @@
+import msgspec
+import pytest
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.protocol.errors import RequestError
+
+
+@pytest.fixture
+def synchronizer(client, tmp_path):
+    return WeightsSynchronizer(client, tmp_path / "weights")
+
+
+async def check_version(mock, synchronizer, version):
+    """Return the snapshots and the number of segments that `version` downloaded."""
+    mock.requests.clear()
+    weights = await synchronizer.get_weights(version)
+    assert weights.compute_hash() == mock.versions[version].weights_hash
+    snapshots = {int(request.path.split("/")[3]) for request in mock.list_requests("/weights")}
+    return snapshots, len({request.path for request in mock.list_requests("/blobs")})
+
+
+async def test_replay_starts_from_the_cheaper_of_a_snapshot_and_local_weights(mock, synchronizer):
+    mock.append_turns(70)
+    assert await check_version(mock, synchronizer, 19) == ({16}, 3)
+    assert await check_version(mock, synchronizer, 33) == (set(), 14)
+    assert await check_version(mock, synchronizer, 70) == ({64}, 6)
+
+
+async def test_earlier_result_is_not_modified(mock, synchronizer):
+    mock.append_turns(2)
+    first = await synchronizer.get_weights(1)
+    await synchronizer.get_weights(2)
+    assert first.compute_hash() == mock.versions[1].weights_hash
+
+
+async def test_restore_skips_the_undone_versions(mock, synchronizer):
+    mock.append_turns(5)
+    await synchronizer.get_weights(5)
+    mock.append_restore(2)
+    mock.append_turns(1)
+    assert [item.version for item in await synchronizer.get_lineage(7, 10)] == [7, 2, 1, 0]
+    assert await check_version(mock, synchronizer, 6) == (set(), 0)
+    assert await check_version(mock, synchronizer, 7) == (set(), 1)
+
+
+async def test_restart_reuses_verified_files_and_replaces_damaged_ones(mock, client, tmp_path):
+    mock.append_turns(3)
+    directory = tmp_path / "weights"
+    await WeightsSynchronizer(client, directory).get_weights(3)
+    assert await check_version(mock, WeightsSynchronizer(client, directory), 3) == (set(), 0)
+    for path in directory.iterdir():
+        content = path.read_bytes()
+        path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    assert await check_version(mock, WeightsSynchronizer(client, directory), 3) == ({0}, 3)
+
+
+async def test_directory_stays_below_four_snapshots(mock, synchronizer, tmp_path):
+    mock.append_turns(130)
+    limit_bytes = 4 * len(mock.encode_snapshot(0))
+    assert sum(map(len, mock.blobs.values())) > limit_bytes
+    for version in range(0, 131, 5):
+        await synchronizer.get_weights(version)
+        assert sum(path.stat().st_size for path in (tmp_path / "weights").iterdir()) <= limit_bytes
+
+
+async def test_replay_with_another_hash_is_an_error(mock, synchronizer):
+    mock.append_turns(1)
+    mock.versions[1] = msgspec.structs.replace(mock.versions[1], weights_hash="f" * 64)
+    with pytest.raises(InvalidResponseError, match="version 1 replays to hash"):
+        await synchronizer.get_weights(1)
+
+
+async def test_version_above_the_head_is_not_found(synchronizer):
+    with pytest.raises(RequestError, match="Version 5 does not exist"):
+        await synchronizer.get_weights(5)
