@@ -96,6 +96,25 @@ def test_pre_vote_prevents_disruption_by_a_cut_off_follower(can_reach_follower):
     assert {(p.node.term, p.node.leader_id) for p in cluster.processes} == {(term, leader_id)}
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_simultaneous_timeouts_do_not_split_the_vote(seed):
+    cluster, leader_id, _ = start_cluster(seed=seed)
+    term = cluster.get_node(leader_id).term
+    cluster.get_delays = lambda message: [75]
+    cluster.stop_replica(leader_id)
+    assert cluster.run_until(cluster.find_ready_leader).node.term == term + 1
+
+
+def test_pre_candidate_that_cannot_receive_does_not_block_an_election():
+    cluster = Cluster(5)
+    cluster.timerless_ids = {0, 1, 2, 3}
+    assert cluster.wait_for_convergence() == 4
+    cluster.timerless_ids = set()
+    cluster.stop_replica(4)
+    cluster.blocked_links = {(source, 0) for source in cluster.replica_ids}
+    assert cluster.run_until(cluster.find_ready_leader, 10_000).replica_id in (1, 2, 3)
+
+
 def test_check_quorum_replaces_a_leader_that_cannot_receive():
     cluster, leader_id, follower_ids = start_cluster()
     cluster.blocked_links = {(follower_id, leader_id) for follower_id in follower_ids}
@@ -132,6 +151,7 @@ def test_single_replica_is_always_in_contact():
 
 @pytest.mark.parametrize("seed", range(5))
 def test_slow_disks_cause_no_elections(seed):
+    """Each write takes 500 to 1,000 ms."""
     cluster = Cluster(3, seed=seed)
     for machine in cluster.machines:
         machine.write_delay_ms = 1000

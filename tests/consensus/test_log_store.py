@@ -125,6 +125,12 @@ def test_valid_row_of_a_replaced_suffix_is_not_salvaged(log_path):
         assert (store.was_damaged, read_all_entries(store)) == (True, ENTRIES[:30])
 
 
+def test_entry_row_is_not_accepted_as_the_hard_state(log_path):
+    with closing(sqlite3.connect(log_path)) as connection, connection:
+        connection.execute("REPLACE INTO state SELECT * FROM entries WHERE id = 1")
+    assert check_reopened_log(log_path)
+
+
 @pytest.mark.parametrize("size", [0, 50, 4096, 14_000, 20_480])
 def test_truncated_file_is_salvaged(log_path, size):
     log_path.write_bytes(log_path.read_bytes()[:size])

@@ -79,8 +79,9 @@ def run_deposed_leader(node_type):
     cluster.run_for(10)
     cluster.set_partition([0, 1])
     cluster.replace_disk(1)
-    index = cluster.propose_payload(0, b"conflicting")
-    cluster.run_for(500)
+    for _ in range(3):
+        index = cluster.propose_payload(0, b"conflicting")
+        cluster.run_for(100)
     assert cluster.get_node(1).last_index >= index
     assert not cluster.get_node(1).is_active
     heal_cluster(cluster)

@@ -49,6 +49,13 @@ class Election:
         if is_current and reply.is_granted:
             self._grants[reply.source] = reply
 
+    def has_priority_over(self, request: VoteRequest) -> bool:
+        """Order two campaigns: votes before pre-votes, then the newer log, then the lower id."""
+        log = self._state.log
+        own_rank = (log.last_term, log.last_index, -self._state.replica_id)
+        other_rank = (request.last_term, request.last_index, -request.source)
+        return not self.is_pre_vote or own_rank > other_rank
+
     def get_quorum_contact_ms(self) -> int | None:
         """Return the send time of the newest request that a quorum has granted, if any."""
         state = self._state

@@ -19,6 +19,8 @@ from mirelay.consensus.messages import Entry
 LOG_FORMAT_VERSION = 1
 _CHECKSUM_BYTES = 16
 _INITIAL_CHECKSUM = bytes(_CHECKSUM_BYTES)
+# Differs from `_INITIAL_CHECKSUM`, so that the row of entry 1 is not a valid state row.
+_STATE_DOMAIN = b"\xff" * _CHECKSUM_BYTES
 _ENTRY_DECODER = msgspec.msgpack.Decoder(Entry)
 
 
@@ -59,14 +61,14 @@ def create_tables(connection: sqlite3.Connection) -> None:
 def write_state(connection: sqlite3.Connection, hard_state: HardState, tail: LogTail) -> None:
     # The version is under the checksum, so that a flipped bit cannot pass for a newer format.
     data = bytes([LOG_FORMAT_VERSION]) + msgspec.msgpack.encode((hard_state, tail))
-    checksum = _compute_checksum(_INITIAL_CHECKSUM, data)
+    checksum = _compute_checksum(_STATE_DOMAIN, data)
     connection.execute("REPLACE INTO state VALUES (1, ?, ?)", (checksum, data))
 
 
 def read_state(connection: sqlite3.Connection) -> tuple[HardState, LogTail]:
     rows = connection.execute("SELECT checksum, data FROM state WHERE id = 1").fetchall()
     checksum, data = rows[0] if rows else (None, None)
-    if not isinstance(data, bytes) or checksum != _compute_checksum(_INITIAL_CHECKSUM, data):
+    if not isinstance(data, bytes) or checksum != _compute_checksum(_STATE_DOMAIN, data):
         raise LogCorruptionError("the hard state is missing or has a wrong checksum")
     if data[0] != LOG_FORMAT_VERSION:
         raise LogFormatError(f"log has format version {data[0]}, expected {LOG_FORMAT_VERSION}")
@@ -121,5 +123,5 @@ def read_entries(
         raise LogCorruptionError(f"entry {index} is missing")
 
 
-def _compute_checksum(previous_checksum: bytes, data: bytes) -> bytes:
-    return blake3(previous_checksum).update(data).digest(length=_CHECKSUM_BYTES)
+def _compute_checksum(prefix: bytes, data: bytes) -> bytes:
+    return blake3(prefix).update(data).digest(length=_CHECKSUM_BYTES)

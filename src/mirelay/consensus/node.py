@@ -92,6 +92,7 @@ class RaftNode:
         self._election: Election | None = None
         self._leader: Leader | None = None
         self._leader_id: int | None = None
+        self._deferred_term: int | None = None
         self._outbox: list[Message] = []
         self._held_vote: VoteReply | None = None
         # A single replica has no leader to wait for.
@@ -110,6 +111,10 @@ class RaftNode:
     @property
     def term(self) -> int:
         return self._state.term
+
+    @property
+    def boot_nonce(self) -> int:
+        return self._state.boot_nonce
 
     @property
     def leader_id(self) -> int | None:
@@ -195,8 +200,17 @@ class RaftNode:
         """
         if index is not None and index < 0:
             raise ValueError(f"acknowledgment limit is {index}, expected at least 0")
+        self._state.is_repair_failing &= index == self._state.acknowledgment_limit
         self._state.acknowledgment_limit = index
         self._apply_transitions()
+
+    def record_failed_repair(self) -> None:
+        """Declare that no peer could supply the blobs of the entry after the limit.
+
+        If that entry is uncommitted, the node votes like an old disk that ends at `commit_index`.
+        Such a vote counts only in a unanimous quorum, whose intact majority protects all commits.
+        """
+        self._state.is_repair_failing = True
 
     def take_messages(self) -> list[Message]:
         """Return the messages that are safe to send now."""
@@ -283,26 +297,40 @@ class RaftNode:
             target=request.source,
             term=state.term,
             boot_nonce=state.boot_nonce,
-            is_active=state.is_active,
+            is_active=state.is_active and not state.is_limited,
             roster=state.get_reply_roster(request),
             request_nonce=request.boot_nonce,
             request_sent_ms=request.sent_ms,
             is_pre_vote=request.is_pre_vote,
             is_granted=self._can_grant_vote(request),
         )
-        if reply.is_granted and not request.is_pre_vote:
+        if not reply.is_granted:
+            self._outbox.append(reply)
+        elif request.is_pre_vote:
+            self._outbox.append(reply)
+            self._defer_campaign(request)
+        else:
             state.voted_for = Vote(request.source, request.boot_nonce)
             self._held_vote = reply
-            self._election = None
-            self._reset_election_timer()
-        else:
-            self._outbox.append(reply)
+            self._become_follower()
+
+    def _defer_campaign(self, request: VoteRequest) -> None:
+        """Avoid a split vote by giving a pre-candidate one election timeout to win.
+
+        It happens once per term, so that a pre-candidate that cannot win blocks nobody.
+        """
+        if self._deferred_term != self.term and not (
+            self._election and self._election.has_priority_over(request)
+        ):
+            self._deferred_term = self.term
+            self._become_follower()
 
     def _can_grant_vote(self, request: VoteRequest) -> bool:
         state = self._state
-        if request.term < state.term or state.is_limited or self._leader:
+        if request.term < state.term or not state.can_vote or self._leader:
             return False
-        if (request.last_term, request.last_index) < (state.log.last_term, state.log.last_index):
+        last_index = state.commit_index if state.is_limited else state.log.last_index
+        if (request.last_term, request.last_index) < (state.log.get_term(last_index), last_index):
             return False
         if request.is_pre_vote:
             return (
@@ -323,7 +351,8 @@ class RaftNode:
         """Make the role and status changes whose conditions now hold."""
         state = self._state
         if state.is_limited:
-            self._held_vote = None
+            if not state.can_vote:
+                self._held_vote = None
             if self._leader or self._election:
                 self._become_follower()
         if self._election and (contact_ms := self._election.get_quorum_contact_ms()) is not None:

@@ -21,6 +21,8 @@ class NodeState:
     is_active: bool
     now_ms: int
     acknowledgment_limit: int | None = None
+    # Whether no peer could supply the blobs of entry `acknowledgment_limit + 1`.
+    is_repair_failing: bool = False
     # The index of the first `Rejoin` entry of this process in `log`.
     rejoin_index: int | None = None
 
@@ -37,6 +39,13 @@ class NodeState:
         """Whether the log has entries that this replica must not acknowledge."""
         limit = self.acknowledgment_limit
         return limit is not None and limit < self.log.last_index
+
+    @property
+    def can_vote(self) -> bool:
+        """A limited replica votes only to replace an uncommitted entry that it cannot repair."""
+        return not self.is_limited or (
+            self.is_repair_failing and (self.acknowledgment_limit or 0) >= self.commit_index
+        )
 
     @property
     def acknowledged_index(self) -> int:
