@@ -1,12 +1,12 @@
 import pytest
 
-from mirelay.simulation.history import History, HistoryError, HistoryWriter, TurnStarted
+from mirelay.simulation.history import AccountCreated, History, HistoryError, HistoryWriter
 
 
 def write_history(directory):
     writer = HistoryWriter(directory, "actor")
-    writer.write_record(TurnStarted(1, "honest"))
-    writer.write_record(TurnStarted(2, "noise"))
+    writer.write_record(AccountCreated("a", "honest"))
+    writer.write_record(AccountCreated("b", "noise"))
     writer.close()
     return next(directory.iterdir())
 
@@ -14,7 +14,7 @@ def write_history(directory):
 def test_torn_last_line_is_ignored(tmp_path):
     path = write_history(tmp_path)
     path.write_bytes(path.read_bytes()[:-5])
-    assert History.load(tmp_path).records == [TurnStarted(1, "honest")]
+    assert History.load(tmp_path).records == [AccountCreated("a", "honest")]
 
 
 @pytest.mark.parametrize(

@@ -60,10 +60,10 @@ class ReplicaObservation(Record, frozen=True, tag="replica_observation"):
     weights_hashes: tuple[str | None, ...]
 
 
-class TurnStarted(Record, frozen=True, tag="turn_started"):
-    """The ground truth of what an actor does with a turn, recorded before the actor does it."""
+class AccountCreated(Record, frozen=True, tag="account_created"):
+    """The ground truth of what the harness makes an account do."""
 
-    turn_id: int
+    account_id: str
     behavior: str
 
 
@@ -84,7 +84,7 @@ class LateSubmission(Record, frozen=True, tag="late_submission"):
 
 
 _DECODER = msgspec.json.Decoder(
-    _Header | Exchange | Outage | ReplicaObservation | TurnStarted | TurnTrained | LateSubmission
+    _Header | Exchange | Outage | ReplicaObservation | AccountCreated | TurnTrained | LateSubmission
 )
 
 

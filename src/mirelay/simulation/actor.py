@@ -1,0 +1,50 @@
+"""The entry point of an actor process: `python -m mirelay.simulation.actor CONFIG`."""
+
+import asyncio
+import logging
+import math
+import sys
+from pathlib import Path
+
+import msgspec
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.commands import RedeemVoucher
+from mirelay.simulation.actor_config import AccountPlan, ActorConfig
+from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.recorder import ExchangeRecorder
+from mirelay.simulation.scenario import VANISH
+from mirelay.simulation.vanishing import vanish_during_turn
+
+
+async def run_actor(config: ActorConfig) -> None:
+    history = HistoryWriter(Path(config.history_directory), config.name)
+    invite = StateDirectory(Path(config.accounts[0].state_directory)).load_invite()
+    async with asyncio.TaskGroup() as tasks, NetworkClient(invite, timeout_s=math.inf) as client:
+        for plan in config.accounts:
+            head = await client.get_head()
+            while head.version < plan.release_version:
+                head = await client.get_head(min_index=head.ledger_index + 1)
+            tasks.create_task(_run_account(plan, config.task, history))
+
+
+async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter) -> None:
+    directory = StateDirectory(Path(plan.state_directory))
+    recorder = ExchangeRecorder(history, directory.path.name)
+    with directory.lock_device() as device:
+        async with directory.create_client(timeout_s=math.inf, observer=recorder) as client:
+            # The fixed nonce makes the request idempotent across restarts.
+            request = RedeemVoucher(plan.voucher, nonce="funding")
+            await client.submit_request(directory.load_key(), request)
+            if plan.behavior == VANISH:
+                await vanish_during_turn(client, device)
+            # Imported here, so that a vanishing holder does not load torch.
+            from mirelay.simulation.behaviors import run_contributor
+
+            await run_contributor(client, device, plan, task_name, history)
+
+
+if __name__ == "__main__":
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    asyncio.run(run_actor(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=ActorConfig)))

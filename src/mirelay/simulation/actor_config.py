@@ -1,0 +1,23 @@
+"""What the harness tells one actor process to do."""
+
+from typing import Literal
+
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.types import Message
+
+
+class AccountPlan(Message, frozen=True):
+    behavior: str
+    release_version: int  # The account joins the queue when the head reaches this version.
+    state_directory: str
+    data_path: str
+    voucher: SignedMessage
+    seed: int
+
+
+class ActorConfig(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    name: str
+    task: str
+    history_directory: str
+    accounts: tuple[AccountPlan, ...]  # In the order of `release_version`.

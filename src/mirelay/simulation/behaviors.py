@@ -1,0 +1,117 @@
+"""Honest and cheating accounts. All of them run the real contributor loop."""
+
+import asyncio
+import dataclasses
+import functools
+import time
+from pathlib import Path
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.loop import Contributor
+from mirelay.contributor.state import Device
+from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.work import TrainingInput, WorkOptions, train_weights
+from mirelay.protocol.api import PresenceReply
+from mirelay.protocol.commands import SubmitTurn
+from mirelay.protocol.errors import RequestError
+from mirelay.simulation.actor_config import AccountPlan
+from mirelay.simulation.history import HistoryWriter, LateSubmission, TurnTrained
+from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION
+from mirelay.simulation.strategies import Strategy, StrategyContext, load_strategy
+from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.weights.model_weights import Weights
+
+
+async def run_contributor(
+    client: NetworkClient, device: Device, plan: AccountPlan, task_name: str, history: HistoryWriter
+) -> None:
+    """An honest account takes turns until its process ends. Every other account takes one."""
+    options = WorkOptions(data_path=Path(plan.data_path), trusted_task=task_name, seed=plan.seed)
+    if plan.behavior == HONEST:
+        train = functools.partial(_train_and_record, history)
+        contributor = Contributor(
+            client, device, dataclasses.replace(options, create_weights=train)
+        )
+    elif plan.behavior == LATE_SUBMISSION:
+        contributor = _LateContributor(client, device, options, history)
+    else:
+        options = dataclasses.replace(
+            options,
+            create_weights=functools.partial(_apply_strategy, load_strategy(plan.behavior)),
+            recent_version_count=ANCHOR_LENGTH,
+            is_self_check_enabled=False,
+        )
+        contributor = Contributor(client, device, options)
+    # The harness takes a ticket as the sign that the account is ready to train.
+    await contributor.worker.load_trainer()
+    await contributor.run(None if plan.behavior == HONEST else 1)
+
+
+def _train_and_record(history: HistoryWriter, inputs: TrainingInput) -> Weights:
+    step_end_times_s = []
+
+    def record_step(progress: float) -> None:
+        step_end_times_s.append(time.monotonic())
+        inputs.on_step(progress)
+
+    start_s = time.monotonic()
+    weights = train_weights(dataclasses.replace(inputs, on_step=record_step))
+    history.write_record(
+        TurnTrained(inputs.turn_id, start_s, step_end_times_s[-1], len(step_end_times_s))
+    )
+    return weights
+
+
+def _apply_strategy(strategy: Strategy, inputs: TrainingInput) -> Weights:
+    """Use the whole turn, as a cheater must to look honest. That costs the chain the most."""
+    end_s = time.monotonic() + inputs.time_limit_s
+    weights = strategy.create_weights(
+        StrategyContext(
+            runner=inputs.runner,
+            recent_versions=inputs.recent_versions,
+            dataset=inputs.dataset,
+            indices=inputs.indices,
+            public_data=inputs.public_data,
+            calibration=inputs.calibration,
+            time_limit_s=inputs.time_limit_s,
+            seed=inputs.seed,
+        )
+    )
+    time.sleep(max(0.0, end_s - time.monotonic()))
+    return weights
+
+
+class _LateContributor(Contributor):
+    """Uploads an honest turn, stops polling, and submits once a replacement holds the parent."""
+
+    def __init__(
+        self, client: NetworkClient, device: Device, options: WorkOptions, history: HistoryWriter
+    ) -> None:
+        super().__init__(client, device, dataclasses.replace(options, is_self_check_enabled=False))
+        self._history = history
+        self._is_polling = asyncio.Event()
+        self._is_polling.set()
+
+    async def send_poll(self) -> PresenceReply:
+        await self._is_polling.wait()
+        return await super().send_poll()
+
+    async def submit_turn(self, encoded: EncodedTurn) -> None:
+        segments = await self.upload_segments(encoded)
+        self._is_polling.clear()
+        await self._wait_for_replacement(encoded.turn_id)
+        error_code = None
+        try:
+            request = SubmitTurn(encoded.turn_id, segments, encoded.weights_hash)
+            await self.client.submit_request(self.key, request)
+        except RequestError as error:
+            error_code = error.code.value
+        self._history.write_record(LateSubmission(encoded.turn_id, error_code))
+        self._is_polling.set()
+
+    async def _wait_for_replacement(self, turn_id: int) -> None:
+        while True:
+            open_ids = [turn.turn_id for turn in (await self.client.get_status()).open_turns]
+            if turn_id not in open_ids and max(open_ids, default=0) > turn_id:
+                return
+            await self.client.get_head(min_index=self.client.index + 1)

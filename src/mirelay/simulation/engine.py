@@ -1,0 +1,183 @@
+"""Runs one scenario on real processes, and reports on it. `demo` and `simulate` both call it."""
+
+import asyncio
+import contextlib
+import math
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.exports import export_ledger
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.ledger.verification import verify_ledger
+from mirelay.operator.administration import Operator
+from mirelay.operator.local_cluster import LocalCluster, reserve_replicas
+from mirelay.protocol.api import Books
+from mirelay.protocol.network import Role
+from mirelay.simulation.checker.promises import find_violations, load_run
+from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
+from mirelay.simulation.monitor import monitor_replica
+from mirelay.simulation.narration import Narrator
+from mirelay.simulation.observation import observe_replica
+from mirelay.simulation.population import Population
+from mirelay.simulation.preparation import PreparedNetwork, prepare_network
+from mirelay.simulation.recorder import ExchangeRecorder
+from mirelay.simulation.reference import run_reference_relay
+from mirelay.simulation.relay import Relay
+from mirelay.simulation.report import Report, RunResult, create_report
+from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.scoring import AnchorScorer
+from mirelay.storage.files import write_file_atomically
+from mirelay.validation.history import ANCHOR_LENGTH
+
+CLUSTER_FILE_NAME = "cluster.json"
+_SIGNAL_EXIT_CODE_BASE = 128
+_LOG_TAIL_LENGTH = 2000
+
+
+async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) -> Report:
+    """`directory` must be absolute and empty. No child process outlives this call."""
+    narrator.print_line("Training version 0 and calibrating the gate.")
+    with reserve_replicas(scenario.replica_count) as replicas:
+        network = await prepare_network(scenario, replicas, directory)
+        with (
+            contextlib.closing(HistoryWriter(directory / HISTORY_DIRECTORY_NAME, "harness")) as log,
+            LocalCluster(network.layout, directory / "logs") as cluster,
+        ):
+            result = await _Run(scenario, network, cluster, directory, log, narrator).execute()
+    ledger, history = load_run(directory)
+    violations = find_violations(ledger, history)
+    reference = None
+    if scenario.run_reference:
+        narrator.print_line("Running the ideal relay to the same test loss.")
+        final_loss = result.losses[result.progress.head_version]
+        reference = await run_reference_relay(scenario, network, result.losses[0], final_loss)
+    return create_report(scenario, result, history, violations, reference)
+
+
+class _Run:
+    """The part of a run during which the network's processes exist."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        network: PreparedNetwork,
+        cluster: LocalCluster,
+        directory: Path,
+        history: HistoryWriter,
+        narrator: Narrator,
+    ) -> None:
+        self._scenario = scenario
+        self._network = network
+        self._cluster = cluster
+        self._directory = directory
+        self._history = history
+        self._narrator = narrator
+        self._operator = Operator.load(network.layout.directory)
+        self._population = Population(scenario, cluster, directory, history)
+
+    async def execute(self) -> RunResult:
+        await self._start_cluster()
+        recorder = ExchangeRecorder(self._history, "harness")
+        invite, network = self._cluster.invite, self._network
+        async with NetworkClient(invite, timeout_s=math.inf, observer=recorder) as client:
+            self._population.start_actors(network)
+            relay = Relay(
+                self._scenario, client, self._operator.key, self._population, self._narrator
+            )
+            synchronizer = WeightsSynchronizer(
+                client, self._directory / "scorer", cache_size=2 * ANCHOR_LENGTH
+            )
+            with AnchorScorer(synchronizer, network.runner, network.test_data) as scorer:
+                await run_until_first_exit(
+                    relay.run(),
+                    relay.watch_for_stall(self._check_processes),
+                    self._narrator.print_events(relay.progress, scorer),
+                    self._monitor_replicas(),
+                )
+        self._population.stop_actors()
+        return RunResult(
+            progress=relay.progress,
+            losses=scorer.losses,
+            step_count=network.model.calibration.step_count,
+            validator_cpu_s=self._measure_validator_cpu_s(),
+            books=await self._collect_evidence(),
+        )
+
+    async def _start_cluster(self) -> None:
+        cluster, scenario = self._cluster, self._scenario
+        self._narrator.print_line(
+            f"Starting {scenario.replica_count} replicas, {scenario.validator_count} validators "
+            f"and {scenario.population.honest_count} honest contributors, for a model of "
+            f"{self._network.runner.manifest.parameter_count:,} parameters."
+        )
+        cluster.start_nodes(Role.REPLICA)
+        await cluster.wait_until_serving()
+        replicas = [
+            {
+                "url": url,
+                "pid": cluster.processes[Role.REPLICA, index].pid,
+                "data_directory": str(cluster.layout.get_data_directory(Role.REPLICA, index)),
+                "command": cluster.get_command(Role.REPLICA, index),
+            }
+            for index, url in enumerate(cluster.invite.urls)
+        ]
+        content = {
+            "format_version": 1,
+            "ca_file": str(cluster.layout.ca_file),
+            "replicas": replicas,
+        }
+        write_file_atomically(
+            self._directory / CLUSTER_FILE_NAME, msgspec.json.format(msgspec.json.encode(content))
+        )
+        cluster.start_nodes(Role.VALIDATOR)
+
+    async def _monitor_replicas(self) -> None:
+        async with NetworkClient(self._cluster.invite) as client:
+            await run_until_first_exit(
+                *(
+                    monitor_replica(client, index, self._history, self._narrator.print_line)
+                    for index in range(self._scenario.replica_count)
+                )
+            )
+
+    def _check_processes(self) -> None:
+        """Raise if an actor or a validator crashed. The network must survive any replica's exit."""
+        self._population.check_processes()
+        for (role, index), process in self._cluster.processes.items():
+            # Polling also reaps a killed replica, so that its process id does not look alive.
+            exit_code = process.poll() or 0
+            if role is Role.VALIDATOR and 0 < exit_code < _SIGNAL_EXIT_CODE_BASE:
+                log = self._cluster.get_log_path(role, index).read_text(errors="replace")
+                raise ChildProcessError(
+                    f"{role} {index} exited with code {exit_code}:\n{log[-_LOG_TAIL_LENGTH:]}"
+                )
+
+    def _measure_validator_cpu_s(self) -> float:
+        cpu_times = [
+            psutil.Process(process.pid).cpu_times()
+            for (role, _), process in self._cluster.processes.items()
+            if role is Role.VALIDATOR and process.poll() is None
+        ]
+        return sum(times.user + times.system for times in cpu_times)
+
+    async def _collect_evidence(self) -> Books:
+        """Export and verify the ledger, and observe each live replica. Return the final books."""
+        self._narrator.print_line("Every turn is settled. Checking the ledger and every replica.")
+        invite, path = self._cluster.invite, self._directory / LEDGER_FILE_NAME
+        # A write is a barrier: the export then includes every entry that any client has seen.
+        receipt = await self._operator.set_paused(True)
+        async with NetworkClient(invite, min_index=receipt.ledger_index) as client:
+            head = await export_ledger(client, path)
+        observations = await asyncio.gather(
+            *(
+                observe_replica(invite, index, head, self._directory)
+                for index in range(self._scenario.replica_count)
+            )
+        )
+        for observation in filter(None, observations):
+            self._history.write_record(observation)
+        return verify_ledger(path.read_bytes().splitlines()).books

@@ -1,0 +1,95 @@
+"""The live account of a run, and its final summary."""
+
+import asyncio
+import time
+
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from mirelay.protocol import events
+from mirelay.protocol.events import Event
+from mirelay.protocol.records import Outcome
+from mirelay.simulation.progress import RunProgress
+from mirelay.simulation.report import Report
+from mirelay.simulation.scoring import AnchorScorer
+
+_OUTCOME_STYLES = {Outcome.PAID: "cyan", Outcome.REJECTED: "red", Outcome.OVERTURNED: "red"}
+
+
+class Narrator:
+    """Prints events in ledger order. An acceptance waits for the test loss of its version."""
+
+    def __init__(self, console: Console) -> None:
+        self._console = console
+        self._start_s = time.monotonic()
+        self._queue: asyncio.Queue[Event] = asyncio.Queue()
+        self._abandoned_turn_id: int | None = None
+
+    def print_line(self, text: str, style: str = "") -> None:
+        prefix = f"{time.monotonic() - self._start_s:6.1f} s  "
+        self._console.print(Text.assemble((prefix, "dim"), (text, style)), soft_wrap=True)
+
+    def add_event(self, event: Event) -> None:
+        self._queue.put_nowait(event)
+
+    async def wait_until_printed(self) -> None:
+        await self._queue.join()
+
+    async def print_events(self, progress: RunProgress, scorer: AnchorScorer) -> None:
+        self.print_line(f"Version 0 has test loss {await scorer.score_version(0):.3f}.")
+        while True:
+            match event := await self._queue.get():
+                case events.TurnAssigned() if self._abandoned_turn_id is not None:
+                    text = f"replaces turn {self._abandoned_turn_id}"
+                    self._print_turn(progress, event.turn_id, text, "yellow")
+                    self._abandoned_turn_id = None
+                case events.VersionAccepted():
+                    loss = await scorer.score_version(event.version)
+                    text = f"version {event.version}, test loss {loss:.3f}"
+                    if event.turn_id is None:
+                        self.print_line(f"Version {event.restored_version} is restored as {text}.")
+                    else:
+                        self._print_turn(progress, event.turn_id, f"accepted as {text}", "green")
+                case events.TurnClosed():
+                    style = _OUTCOME_STYLES.get(event.outcome, "yellow")
+                    self._print_turn(progress, event.turn_id, _describe_settlement(event), style)
+                    if event.outcome in (Outcome.ABANDONED, Outcome.VOIDED):
+                        self._abandoned_turn_id = event.turn_id
+            self._queue.task_done()
+
+    def _print_turn(self, progress: RunProgress, turn_id: int, text: str, style: str) -> None:
+        self.print_line(f"turn {turn_id:<3} {progress.turns[turn_id].behavior:<21} {text}", style)
+
+
+def _describe_settlement(closed: events.TurnClosed) -> str:
+    if closed.outcome is Outcome.PAID:
+        return f"paid {closed.reward} credits, deposit refunded"
+    deposit = closed.refunded + closed.forfeited
+    return (
+        f"{closed.outcome}, loses {closed.forfeited} of its {deposit}-credit deposit. "
+        f"{closed.explanation}"
+    )
+
+
+def print_summary(console: Console, report: Report) -> None:
+    table = Table("Behavior", "Turns", "Outcomes", "Net credits")
+    for behavior, summary in report.behaviors.items():
+        outcomes = ", ".join(f"{count} {outcome}" for outcome, count in summary.outcomes.items())
+        table.add_row(Text(behavior), str(summary.turn_count), outcomes, f"{summary.net_credits:+}")
+    console.print(table)
+    books = report.books
+    rows = {
+        "Accepted turns": f"{report.accepted_turn_count} in {report.elapsed_s:.0f} s",
+        "Test loss": f"{report.initial_test_loss:.3f} -> {report.final_test_loss:.3f}",
+        "Utilization": f"{report.utilization:.0%}",
+        "Progress efficiency": report.reference and f"{report.progress_efficiency:.0%}",
+        "Handoff gap": report.handoff_gap_count
+        and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
+        "Books": f"{books.funded} funded = {books.balances} balances + {books.reward_pool} pool "
+        f"+ {books.forfeited_pool} forfeited",
+        "Promise violations": str(report.promise_violation_count),
+    }
+    for label, text in rows.items():
+        if text:
+            console.print(Text(f"{label:<20} {text}"), soft_wrap=True)

@@ -1,0 +1,107 @@
+"""Creates the accounts of a run, and starts and stops their processes."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+from mirelay.contributor.state import StateDirectory
+from mirelay.operator.administration import Operator
+from mirelay.operator.local_cluster import LocalCluster
+from mirelay.simulation.actor_config import AccountPlan, ActorConfig
+from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, AccountCreated, HistoryWriter
+from mirelay.simulation.preparation import PreparedNetwork
+from mirelay.simulation.scenario import HONEST, VANISH, Scenario
+from mirelay.simulation.schedule import ScriptedTurn, create_schedule
+
+_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+_LOG_TAIL_LENGTH = 2000
+
+
+class Population:
+    """One process for each honest contributor, one for each vanishing holder, one for cheaters.
+
+    The cheaters share a process because each takes one turn, and importing torch costs more CPU
+    time than a turn does.
+    """
+
+    def __init__(
+        self, scenario: Scenario, cluster: LocalCluster, directory: Path, history: HistoryWriter
+    ) -> None:
+        self.behaviors: dict[str, str] = {}  # By account id.
+        self._scenario = scenario
+        self._cluster = cluster
+        self._directory = directory
+        self._history = history
+        self._operator = Operator.load(cluster.layout.directory)
+        self._vanishing_plans: list[AccountPlan] = []
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start_actors(self, network: PreparedNetwork) -> None:
+        deposit = network.deposit
+        # Enough for an honest account to keep contributing even if it loses every deposit.
+        honest_credits = deposit * (self._scenario.turn_count + 1)
+        for shard in network.honest_shards:
+            plan = self._create_account(ScriptedTurn(HONEST, 0), shard, honest_credits)
+            self._start_actor(Path(plan.state_directory).name, [plan])
+        plans = [
+            self._create_account(turn, network.cheater_shard, deposit)
+            for turn in create_schedule(self._scenario)
+        ]
+        self._vanishing_plans = [plan for plan in plans if plan.behavior == VANISH]
+        if cheater_plans := [plan for plan in plans if plan.behavior != VANISH]:
+            self._start_actor("cheaters", cheater_plans)
+
+    def release_vanishing_holders(self, head_version: int) -> None:
+        while self._vanishing_plans and self._vanishing_plans[0].release_version <= head_version:
+            plan = self._vanishing_plans.pop(0)
+            self._start_actor(Path(plan.state_directory).name, [plan])
+
+    def check_processes(self) -> None:
+        """Raise if an actor crashed. One that a signal ended is a fault that the run tolerates."""
+        for name, process in self._processes.items():
+            if (process.poll() or 0) > 0:
+                log = self._get_log_path(name).read_text(errors="replace")[-_LOG_TAIL_LENGTH:]
+                raise ChildProcessError(f"{name} exited with code {process.returncode}:\n{log}")
+
+    def stop_actors(self) -> None:
+        for process in self._processes.values():
+            process.send_signal(signal.SIGKILL)
+            process.wait()
+
+    def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
+        index = len(self.behaviors)
+        kind = turn.behavior if turn.behavior in (HONEST, VANISH) else "cheater"
+        state = StateDirectory(self._directory / "actors" / f"{kind}-{index}")
+        state.initialize(self._cluster.invite)
+        account_id = state.load_key().public_key
+        self.behaviors[account_id] = turn.behavior
+        self._history.write_record(AccountCreated(account_id, turn.behavior))
+        return AccountPlan(
+            behavior=turn.behavior,
+            release_version=turn.release_version,
+            state_directory=str(state.path),
+            data_path=str(shard),
+            voucher=self._operator.issue_voucher(credits),
+            seed=index,
+        )
+
+    def _start_actor(self, name: str, plans: list[AccountPlan]) -> None:
+        config = ActorConfig(
+            name=name,
+            task=self._scenario.task.name,
+            history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
+            accounts=tuple(plans),
+        )
+        config_path = self._directory / "actors" / f"{name}.json"
+        config_path.write_bytes(msgspec.json.encode(config))
+        self._processes[name] = self._cluster.process_group.start_process(
+            [sys.executable, "-m", "mirelay.simulation.actor", str(config_path)],
+            self._get_log_path(name),
+            _ENVIRONMENT,
+        )
+
+    def _get_log_path(self, name: str) -> Path:
+        return self._cluster.log_directory / f"{name}.log"

@@ -1,0 +1,87 @@
+"""Drives a serving network from its first assignment until every turn is settled."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.commands import FundPool, SetPaused
+from mirelay.protocol.signing import SigningKey
+from mirelay.simulation.narration import Narrator
+from mirelay.simulation.population import Population
+from mirelay.simulation.progress import RunProgress, follow_ledger
+from mirelay.simulation.scenario import HONEST, Scenario
+
+_WATCHDOG_INTERVAL_S = 0.25
+
+
+class RunStalledError(TimeoutError):
+    """No version was accepted and no accepted turn was settled within the stall timeout."""
+
+
+class Relay:
+    def __init__(
+        self,
+        scenario: Scenario,
+        client: NetworkClient,
+        operator_key: SigningKey,
+        population: Population,
+        narrator: Narrator,
+    ) -> None:
+        self.progress = RunProgress(population.behaviors)
+        self._scenario = scenario
+        self._client = client
+        self._operator_key = operator_key
+        self._population = population
+        self._narrator = narrator
+        self._is_funded = False
+
+    async def run(self) -> None:
+        progress, turn_count = self.progress, self._scenario.turn_count
+        async for new_events, now_s in follow_ledger(self._client):
+            for event in new_events:
+                progress.apply_event(event, now_s)
+                self._narrator.add_event(event)
+            is_complete = progress.accepted_count >= turn_count and progress.is_paused
+            if is_complete and not progress.open_ids:
+                break
+            await self._fund_pool_when_ready()
+            self._population.release_vanishing_holders(progress.head_version)
+            await self._limit_assignments()
+        await self._narrator.wait_until_printed()
+
+    async def watch_for_stall(self, check_processes: Callable[[], None]) -> None:
+        timeout_s = self._scenario.get_stall_timeout_s()
+        last_counts, last_progress_s = (0, 0), time.monotonic()
+        while time.monotonic() - last_progress_s < timeout_s:
+            await asyncio.sleep(_WATCHDOG_INTERVAL_S)
+            check_processes()
+            progress = self.progress
+            counts = (progress.accepted_count, len(progress.open_ids - progress.pending_ids))
+            if counts != last_counts:
+                last_counts, last_progress_s = counts, time.monotonic()
+        raise RunStalledError(
+            f"The run stalled: no turn was accepted or paid for {timeout_s:g} s, with "
+            f"{self.progress.accepted_count} of {self._scenario.turn_count} turns accepted and "
+            f"turns {sorted(self.progress.open_ids)} open. A majority of the replicas and one "
+            "validator must be running."
+        )
+
+    async def _fund_pool_when_ready(self) -> None:
+        """An empty pool blocks assignment, which keeps process start-up out of the measurements."""
+        behaviors = self.progress.behaviors
+        honest_ids = {account_id for account_id in behaviors if behaviors[account_id] == HONEST}
+        if not self._is_funded and honest_ids <= self.progress.queued_ids:
+            parameters = (await self._client.get_genesis()).parameters
+            amount = parameters.max_reward * (self._scenario.turn_count + parameters.standby_count)
+            await self._client.submit_request(self._operator_key, FundPool(amount))
+            self._is_funded = True
+
+    async def _limit_assignments(self) -> None:
+        """Pause while the turn in progress may be the last, so that the count ends up exact."""
+        progress = self.progress
+        possible_count = progress.accepted_count + bool(progress.pending_ids)
+        should_pause = possible_count >= self._scenario.turn_count
+        # The next page of the ledger includes the request, because reads are monotonic.
+        if should_pause != progress.is_paused:
+            await self._client.submit_request(self._operator_key, SetPaused(should_pause))

@@ -1,0 +1,176 @@
+"""The measurements of a finished run."""
+
+import itertools
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from mirelay.protocol.api import Books
+from mirelay.protocol.records import Outcome
+from mirelay.simulation.checker.promises import Violation
+from mirelay.simulation.history import History, LateSubmission, TurnTrained
+from mirelay.simulation.progress import RunProgress, TurnProgress
+from mirelay.simulation.reference import ReferenceResult
+from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION, VANISH, Scenario
+from mirelay.simulation.strategies import load_strategy
+
+REPORT_FORMAT_VERSION = 1
+
+
+class BehaviorSummary(msgspec.Struct, frozen=True):
+    turn_count: int
+    submission_count: int
+    outcomes: dict[str, int]
+    reason_codes: dict[str, int]
+    net_credits: int  # Rewards minus forfeited credits.
+    has_real_training: bool
+
+
+class LossPoint(msgspec.Struct, frozen=True):
+    version: int
+    elapsed_s: float
+    test_loss: float
+
+
+class Report(msgspec.Struct, frozen=True, kw_only=True):
+    """docs/simulation.md defines each field."""
+
+    format_version: int = REPORT_FORMAT_VERSION
+    elapsed_s: float
+    utilization: float
+    progress_efficiency: float | None
+    handoff_gap_count: int
+    handoff_gap_p50_s: float | None
+    handoff_gap_p95_s: float | None
+    handoff_gap_max_s: float | None
+    accepted_turn_count: int
+    initial_test_loss: float
+    final_test_loss: float
+    honest_submission_count: int
+    honest_forfeiture_count: int
+    honest_withdrawal_count: int
+    cheater_attempt_count: int
+    cheater_net_credits: int
+    late_submission_errors: list[str | None]
+    max_audit_backlog: int
+    gate_latency_p50_s: float | None
+    audit_latency_p50_s: float | None
+    validator_cpu_s: float
+    honest_training_s: float
+    step_count: int
+    promise_violation_count: int
+    promise_violations: list[Violation]
+    behaviors: dict[str, BehaviorSummary]
+    books: Books
+    reference: ReferenceResult | None
+    loss_curve: list[LossPoint]
+    scenario: Scenario
+
+
+class RunResult(msgspec.Struct, frozen=True, kw_only=True):
+    """What the harness measured while the network ran."""
+
+    progress: RunProgress
+    losses: Mapping[int, float]  # By version.
+    books: Books
+    step_count: int
+    validator_cpu_s: float
+
+
+def create_report(
+    scenario: Scenario,
+    result: RunResult,
+    history: History,
+    violations: list[Violation],
+    reference: ReferenceResult | None,
+) -> Report:
+    progress, turns = result.progress, list(result.progress.turns.values())
+    start_s = turns[0].assigned_s
+    elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
+    trainings = {record.turn_id: record for record in history.select_records(TurnTrained)}
+    accepted = {t.acceptance.version: t for t in turns if t.acceptance and t.behavior == HONEST}
+    intervals = {version: trainings[t.assignment.turn_id] for version, t in accepted.items()}
+    gaps_s = [b.start_s - a.end_s for a, b in itertools.pairwise(intervals.values())]
+    surviving = [intervals[version] for version in progress.lineage if version in intervals]
+    behaviors = _summarize_behaviors(turns)
+    honest = behaviors[HONEST]
+    cheaters = [summary for name, summary in behaviors.items() if name not in (HONEST, VANISH)]
+    return Report(
+        elapsed_s=elapsed_s,
+        utilization=compute_union_s(surviving) / elapsed_s,
+        progress_efficiency=reference.elapsed_s / elapsed_s if reference else None,
+        handoff_gap_count=len(gaps_s),
+        handoff_gap_p50_s=_compute_percentile(gaps_s, 50),
+        handoff_gap_p95_s=_compute_percentile(gaps_s, 95),
+        handoff_gap_max_s=max(gaps_s, default=None),
+        accepted_turn_count=progress.accepted_count,
+        initial_test_loss=result.losses[0],
+        final_test_loss=result.losses[progress.head_version],
+        honest_submission_count=honest.submission_count,
+        honest_forfeiture_count=sum(
+            honest.outcomes.get(outcome, 0) for outcome in (Outcome.REJECTED, Outcome.OVERTURNED)
+        ),
+        honest_withdrawal_count=honest.reason_codes.get("withdrawn", 0),
+        cheater_attempt_count=sum(summary.turn_count for summary in cheaters),
+        cheater_net_credits=sum(s.net_credits for s in cheaters if not s.has_real_training),
+        late_submission_errors=[r.error_code for r in history.select_records(LateSubmission)],
+        max_audit_backlog=progress.max_audit_backlog,
+        gate_latency_p50_s=_compute_median_delay([(t.submitted_s, t.decided_s) for t in turns]),
+        audit_latency_p50_s=_compute_median_delay([(t.decided_s, t.audited_s) for t in turns]),
+        validator_cpu_s=result.validator_cpu_s,
+        honest_training_s=sum(record.end_s - record.start_s for record in trainings.values()),
+        step_count=result.step_count,
+        promise_violation_count=len(violations),
+        promise_violations=violations,
+        behaviors=behaviors,
+        books=result.books,
+        reference=reference,
+        loss_curve=_create_loss_curve(turns, result.losses),
+        scenario=scenario,
+    )
+
+
+def compute_union_s(intervals: Sequence[TurnTrained]) -> float:
+    total_s, covered_s = 0.0, -np.inf
+    for interval in sorted(intervals, key=lambda interval: interval.start_s):
+        total_s += max(0.0, interval.end_s - max(interval.start_s, covered_s))
+        covered_s = max(covered_s, interval.end_s)
+    return total_s
+
+
+def _summarize_behaviors(turns: Sequence[TurnProgress]) -> dict[str, BehaviorSummary]:
+    summaries = {}
+    for behavior in dict.fromkeys([HONEST, *sorted(turn.behavior for turn in turns)]):
+        selected = [turn for turn in turns if turn.behavior == behavior]
+        settlements = [turn.settlement for turn in selected if turn.settlement]
+        summaries[behavior] = BehaviorSummary(
+            turn_count=len(selected),
+            submission_count=sum(turn.submitted_s is not None for turn in selected),
+            outcomes=dict(Counter(item.outcome.value for item in settlements)),
+            reason_codes=dict(Counter(item.reason_code for item in settlements)),
+            net_credits=sum(item.reward - item.forfeited for item in settlements),
+            has_real_training=behavior in (HONEST, LATE_SUBMISSION)
+            or (behavior != VANISH and load_strategy(behavior).has_real_training),
+        )
+    return summaries
+
+
+def _create_loss_curve(
+    turns: Sequence[TurnProgress], losses: Mapping[int, float]
+) -> list[LossPoint]:
+    start_s = turns[0].assigned_s
+    times_s = {0: start_s} | {
+        turn.acceptance.version: turn.decided_s or start_s for turn in turns if turn.acceptance
+    }
+    return [LossPoint(number, at_s - start_s, losses[number]) for number, at_s in times_s.items()]
+
+
+def _compute_percentile(values: Sequence[float], percent: int) -> float | None:
+    return float(np.percentile(values, percent)) if values else None
+
+
+def _compute_median_delay(pairs: Sequence[tuple[float | None, float | None]]) -> float | None:
+    delays_s = [end_s - start_s for start_s, end_s in pairs if start_s and end_s]
+    return _compute_percentile(delays_s, 50)

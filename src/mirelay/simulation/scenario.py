@@ -1,0 +1,81 @@
+"""The settings of one run. Importing this module does not import torch."""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.protocol.types import Message, Natural, Positive
+
+# Behaviors of an account. Every other behavior is the name of a weight strategy.
+HONEST = "honest"
+VANISH = "vanish"
+LATE_SUBMISSION = "late-submission"
+
+_DEFAULT_CHEATER_MIX = ("noise", "flipped-labels", "checkpoint-averaging", "no-op", LATE_SUBMISSION)
+_MAX_SCRIPTED_FRACTION = 0.9
+
+_Fraction = Annotated[float, Meta(ge=0, le=1)]
+_Seconds = Annotated[float, Meta(ge=0.01, le=86_400)]
+
+
+class TaskSettings(Message, frozen=True, kw_only=True):
+    name: str = "synthetic-images"  # A built-in name, or "module:attribute".
+    options: dict[str, Any] = msgspec.field(default_factory=dict)
+
+
+class DataSettings(Message, frozen=True, kw_only=True):
+    """The first three fields skew each contributor's shard. The other datasets are unskewed."""
+
+    label_concentration: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
+    label_noise: _Fraction = 0.02
+    feature_shift: Annotated[float, Meta(ge=0, le=10)] = 0.2
+    training_example_count: Positive = 1_000_000
+    secret_example_count: Positive = 200_000
+    public_example_count: Positive = 2048
+    test_example_count: Positive = 2048
+
+
+class PopulationSettings(Message, frozen=True, kw_only=True):
+    """Fractions are of all turns. `cheater_mix` maps each behavior to its relative weight."""
+
+    honest_count: Annotated[int, Meta(ge=1, le=256)] = 3
+    cheater_fraction: _Fraction = 0.2
+    vanish_fraction: _Fraction = 0.1
+    cheater_mix: dict[str, Annotated[float, Meta(gt=0, le=1e6)]] = msgspec.field(
+        default_factory=lambda: dict.fromkeys(_DEFAULT_CHEATER_MIX, 1.0)
+    )
+
+    def __post_init__(self) -> None:
+        if self.cheater_fraction + self.vanish_fraction > _MAX_SCRIPTED_FRACTION:
+            raise ValueError(
+                f"cheater_fraction={self.cheater_fraction} plus vanish_fraction="
+                f"{self.vanish_fraction} exceeds {_MAX_SCRIPTED_FRACTION}"
+            )
+        if self.cheater_fraction > 0 and not self.cheater_mix:
+            raise ValueError(f"cheater_mix is empty, but cheater_fraction={self.cheater_fraction}")
+        for behavior in (HONEST, VANISH):
+            if behavior in self.cheater_mix:
+                raise ValueError(f"cheater_mix has {behavior!r}, which is not a way to cheat")
+
+
+class Scenario(Message, frozen=True, kw_only=True):
+    """The defaults are the demo."""
+
+    format_version: Literal[1] = 1
+    seed: Natural = 0
+    replica_count: Literal[1, 3, 5] = 3
+    validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # An audit needs a second validator.
+    turn_count: Positive = 25  # Accepted turns.
+    turn_seconds: _Seconds = 1.5
+    step_count: Positive | None = None  # Default: as many as one core runs in `turn_seconds`.
+    stall_timeout_seconds: _Seconds | None = None
+    run_reference: bool = False
+    task: TaskSettings = msgspec.field(default_factory=TaskSettings)
+    data: DataSettings = msgspec.field(default_factory=DataSettings)
+    population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)
+    parameters: dict[str, int] = msgspec.field(default_factory=dict)  # Fields of `Parameters`.
+
+    def get_stall_timeout_s(self) -> float:
+        """Return the longest time without progress. The default exceeds the gate's timeout."""
+        return self.stall_timeout_seconds or 120 + 10 * self.turn_seconds

@@ -1,0 +1,45 @@
+"""The seeded schedule of the turns that are not honest."""
+
+import random
+from collections import Counter
+from collections.abc import Mapping
+
+from mirelay.protocol.types import Message
+from mirelay.simulation.scenario import VANISH, Scenario
+
+
+class ScriptedTurn(Message, frozen=True):
+    """An account of its own joins the queue when the head reaches `release_version`."""
+
+    behavior: str
+    release_version: int
+
+
+def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
+    """Return exact counts, spread evenly with jitter, so that a short run shows every behavior.
+
+    The counts assume that every honest turn is accepted and that no other turn is.
+    """
+    population = scenario.population
+    honest_fraction = 1 - population.cheater_fraction - population.vanish_fraction
+    total_count = scenario.turn_count / honest_fraction
+    behaviors = [
+        *_apportion_turns(population.cheater_mix, round(total_count * population.cheater_fraction)),
+        *[VANISH] * round(total_count * population.vanish_fraction),
+    ]
+    generator = random.Random(scenario.seed)
+    generator.shuffle(behaviors)
+    # The last account still has to wait behind the honest contributors.
+    version_count = max(1, scenario.turn_count - population.honest_count - 1)
+    return [
+        ScriptedTurn(behavior, int((index + generator.random()) * version_count / len(behaviors)))
+        for index, behavior in enumerate(behaviors)
+    ]
+
+
+def _apportion_turns(weights: Mapping[str, float], turn_count: int) -> list[str]:
+    """Apply the Sainte-Lague method, which breaks ties in the order of `weights`."""
+    counts: Counter[str] = Counter()
+    for _ in range(turn_count):
+        counts[max(weights, key=lambda name: weights[name] / (2 * counts[name] + 1))] += 1
+    return list(counts.elements())

@@ -1,0 +1,56 @@
+"""Scores the anchor of each version on the test set, in the background."""
+
+import asyncio
+import os
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Self
+
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.weights.model_weights import Weights, average_weights
+
+_NICENESS_INCREMENT = 10
+
+
+def compute_anchor_loss(runner: ModelRunner, test_data: Dataset, versions: list[Weights]) -> float:
+    """Return the test loss of the model that `model export` writes. `versions` ends at the head."""
+    return runner.compute_mean_loss(average_weights(versions[-ANCHOR_LENGTH:]), test_data)
+
+
+class AnchorScorer:
+    """Computes in one thread of low priority, so that it yields the CPU to the network."""
+
+    def __init__(
+        self, synchronizer: WeightsSynchronizer, runner: ModelRunner, test_data: Dataset
+    ) -> None:
+        self.losses: dict[int, float] = {}  # By version.
+        self._synchronizer = synchronizer
+        self._runner = runner
+        self._test_data = test_data
+        self._executor = ThreadPoolExecutor(1, initializer=_lower_thread_priority)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def score_version(self, version: int) -> float:
+        lineage = await self._synchronizer.get_lineage(version, ANCHOR_LENGTH)
+        versions = [await self._synchronizer.get_weights(item.version) for item in lineage[::-1]]
+        self.losses[version] = await asyncio.get_running_loop().run_in_executor(
+            self._executor, compute_anchor_loss, self._runner, self._test_data, versions
+        )
+        return self.losses[version]
+
+
+def _lower_thread_priority() -> None:
+    # On other systems, the priority belongs to the whole process and to its later children.
+    if sys.platform == "linux":
+        thread_id = threading.get_native_id()
+        niceness = os.getpriority(os.PRIO_PROCESS, thread_id) + _NICENESS_INCREMENT
+        os.setpriority(os.PRIO_PROCESS, thread_id, niceness)

@@ -1,0 +1,64 @@
+"""The report of a run whose every time is known."""
+
+import pytest
+
+from mirelay.protocol import events
+from mirelay.protocol.api import Books
+from mirelay.protocol.records import Outcome
+from mirelay.simulation.history import History, TurnTrained
+from mirelay.simulation.progress import RunProgress
+from mirelay.simulation.reference import ReferenceResult
+from mirelay.simulation.report import RunResult, compute_union_s, create_report
+from mirelay.simulation.scenario import Scenario
+
+
+def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
+    turn_id, parent = len(progress.turns) + 1, progress.head_version
+    assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0, False, 0)
+    progress.apply_event(assignment, start_s)
+    if outcome is not Outcome.ABANDONED:
+        progress.apply_event(events.TurnSubmitted(turn_id, (), ""), start_s + 8)
+    if outcome is Outcome.PAID:
+        acceptance = events.VersionAccepted(parent + 1, parent, "", turn_id, 0, "")
+        progress.apply_event(acceptance, start_s + 10)
+    reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
+    closing = events.TurnClosed(turn_id, outcome, reason_code, "", reward, 0, forfeited)
+    progress.apply_event(closing, start_s + 10)
+    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10)
+
+
+def test_report_uses_the_harness_labels_and_the_surviving_lineage():
+    progress = RunProgress({name: name for name in ("honest", "noise", "scaled")})
+    trainings = [play_turn(progress, "honest", 100, Outcome.PAID, reward=90)]
+    play_turn(progress, "noise", 110, Outcome.REJECTED, forfeited=400)
+    trainings.append(play_turn(progress, "honest", 120, Outcome.PAID, reward=80))
+    progress.apply_event(events.VersionAccepted(3, 2, "", None, 0, "", restored_version=1), 130)
+    play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
+    trainings.append(play_turn(progress, "honest", 140, Outcome.ABANDONED, forfeited=10))
+    trainings.append(play_turn(progress, "honest", 150, Outcome.REJECTED, forfeited=400))
+    trainings.append(play_turn(progress, "honest", 160, Outcome.PAID, reward=60))
+    result = RunResult(
+        progress=progress,
+        losses={version: 6.0 - version for version in range(6)},
+        books=Books(0, 0, 0, 0, 0, 0, 0),
+        step_count=10,
+        validator_cpu_s=1.0,
+    )
+
+    report = create_report(Scenario(), result, History(trainings), [], ReferenceResult(7, 2, True))
+
+    assert report.elapsed_s == 70
+    assert report.utilization == pytest.approx(12 / 70)  # The restore discarded version 2.
+    assert report.progress_efficiency == pytest.approx(0.1)
+    assert (report.handoff_gap_count, report.handoff_gap_p50_s) == (2, 24)
+    assert report.handoff_gap_max_s == 34
+    assert (report.accepted_turn_count, report.final_test_loss) == (4, 1.0)
+    assert report.honest_submission_count == 4
+    assert (report.honest_forfeiture_count, report.honest_withdrawal_count) == (1, 1)
+    assert (report.cheater_attempt_count, report.cheater_net_credits) == (2, -400)
+    assert report.behaviors["scaled"].net_credits == 70
+
+
+def test_overlapping_intervals_count_once():
+    intervals = [TurnTrained(1, *bounds, 1) for bounds in ((5, 9), (0, 6), (1, 2), (20, 21))]
+    assert compute_union_s(intervals) == 10

@@ -1,0 +1,78 @@
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from mirelay.cli.main import main
+from mirelay.protocol.node_config import load_config
+from mirelay.simulation.scenario import LATE_SUBMISSION, PopulationSettings, Scenario
+from mirelay.simulation.schedule import create_schedule
+from mirelay.simulation.strategies import BUILT_IN_STRATEGIES
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+
+
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.name)
+def test_example_scenario_is_valid(path):
+    mix = load_config(path, Scenario).population.cheater_mix
+    assert mix.keys() <= {*BUILT_IN_STRATEGIES, LATE_SUBMISSION}
+
+
+def test_demo_scenario_equals_defaults():
+    assert load_config(SCENARIO_DIRECTORY / "demo.toml", Scenario) == Scenario()
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        ("turn_cuont = 3", "turn_cuont"),
+        ("replica_count = 2", "replica_count"),
+        ("[population]\nhonest = 3", "`honest` - at `$.population`"),
+        ("[population]\ncheater_fraction = 0.85", "cheater_fraction=0.85"),
+        ("[population.cheater_mix]", "cheater_mix is empty"),
+        ("[population.cheater_mix]\nnosie = 1", "unknown strategy 'nosie'"),
+        ("[parameters]\ndepsit = 1", "depsit"),
+        ("[task.options]\nimage_sise = 8", "image_sise"),
+    ],
+)
+def test_invalid_scenario_names_the_key(tmp_path, monkeypatch, text, message):
+    for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
+        monkeypatch.setenv(name, "1")  # The command sets them, and this restores them.
+    path = tmp_path / "scenario.toml"
+    path.write_text(text)
+    result = CliRunner().invoke(main, ["simulate", str(path), "--directory", str(tmp_path / "run")])
+    assert result.exit_code == 1
+    assert message in result.output
+
+
+def test_run_refuses_a_directory_with_files(tmp_path):
+    (tmp_path / "notes.txt").write_text("text")
+    result = CliRunner().invoke(main, ["demo", "--directory", str(tmp_path)])
+    assert result.exit_code == 1
+    assert "not empty" in result.output
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_demo_schedule_has_every_behavior(seed):
+    schedule = create_schedule(Scenario(seed=seed))
+    counts = Counter(turn.behavior for turn in schedule)
+    assert counts.pop("vanish") == 4
+    assert counts.total() == 7
+    assert counts.keys() == Scenario().population.cheater_mix.keys()
+    versions = [turn.release_version for turn in schedule]
+    assert versions == sorted(versions)
+    assert versions[-1] <= 20
+
+
+def test_schedule_depends_only_on_the_scenario():
+    assert create_schedule(Scenario(seed=1)) == create_schedule(Scenario(seed=1))
+    assert create_schedule(Scenario(seed=1)) != create_schedule(Scenario(seed=2))
+
+
+def test_schedule_follows_the_weights():
+    population = PopulationSettings(
+        cheater_fraction=0.5, vanish_fraction=0, cheater_mix={"noise": 3, "no-op": 1}
+    )
+    schedule = create_schedule(Scenario(turn_count=40, population=population))
+    assert Counter(turn.behavior for turn in schedule) == {"noise": 30, "no-op": 10}
