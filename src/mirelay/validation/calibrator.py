@@ -1,0 +1,219 @@
+"""Derives a network's thresholds from warm-up turns on the operator's data.
+
+The warm-up is short and its data is usually balanced, so each threshold has a margin for skewed
+data, slow machines and later training. journal/gate.md has the measurements behind the margins.
+"""
+
+import math
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.audit import AUDIT_EXAMPLE_COUNT
+from mirelay.validation.calibration import Calibration, Interval
+from mirelay.validation.evaluator import Estimate, Evaluator
+from mirelay.validation.failures import CheckFailedError
+from mirelay.validation.history import History
+from mirelay.validation.slope import MIN_TARGET_EFFECT, TARGET_EFFECT_SHARE, SlopeProbe
+from mirelay.validation.weight_checks import compute_delta_norm, compute_scale_changes
+from mirelay.weights.manifest import TensorRole
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import encode_turn
+
+MIN_SECRET_EXAMPLE_COUNT = 4096
+MIN_PUBLIC_EXAMPLE_COUNT = 256
+
+# Large enough for every check, and small enough that training on it is detected.
+RECOMMENDED_PUBLIC_EXAMPLE_COUNT = 2048
+
+# The first turns from random weights are unlike all later ones, so they are not measured.
+_UNMEASURED_TURN_COUNT = 4
+_MEASURED_TURN_COUNT = 4
+_TURN_COUNT = _UNMEASURED_TURN_COUNT + _MEASURED_TURN_COUNT + 1
+_SHORT_TURN_DIVISOR = 3
+_MAX_STEP_COUNT = 10_000
+_HARM_EXAMPLE_COUNT = 256
+
+
+class CalibrationError(ValueError):
+    """The task, its data or the turn length cannot support a gate."""
+
+
+@dataclass(frozen=True)
+class _Measurement:
+    norm: float
+    scale_changes: dict[str, tuple[float, float]]
+    span_share: float
+    harm: Estimate
+    effect: float
+
+
+def calibrate(
+    runner: ModelRunner,
+    *,
+    training_data: Dataset,
+    secret_data: Dataset,
+    public_data: Dataset,
+    turn_seconds: float,
+    bits_per_parameter: float,
+    seed: int,
+    step_count: int | None = None,
+    on_progress: Callable[[float], None] | None = None,
+) -> tuple[Weights, Calibration]:
+    """Train a new model for about nine turns, and return it with thresholds for later turns.
+
+    Without `step_count`, a turn has as many steps as this machine runs in `turn_seconds`. With
+    it, the result does not depend on timing. `on_progress` receives the finished share of turns.
+    """
+    _check_datasets(training_data, secret_data, public_data)
+    trainer = _WarmupTrainer(runner, training_data, bits_per_parameter, seed, on_progress)
+    weights = runner.create_initial_weights(seed)
+    if step_count is None:
+        weights, step_count = trainer.train_turn(weights, _MAX_STEP_COUNT, turn_seconds)
+    else:
+        weights, _ = trainer.train_turn(weights, step_count)
+    if len(training_data) < (required_count := runner.count_required_examples(step_count)):
+        raise CalibrationError(
+            f"training_data has {len(training_data)} examples, but one turn of {step_count} "
+            f"steps needs {required_count}; add examples or shorten the turns"
+        )
+    for _ in range(_UNMEASURED_TURN_COUNT - 1):
+        weights, _ = trainer.train_turn(weights, step_count)
+
+    evaluator = Evaluator(runner, np.random.default_rng([seed, 1]))
+    history = History(weights)
+    full_turns = []
+    for _ in range(_MEASURED_TURN_COUNT):
+        weights, _ = trainer.train_turn(history.head, step_count)
+        full_turns.append(_measure_turn(evaluator, secret_data, history, weights))
+        history.append(weights, full_turns[-1].effect)
+    short_child, _ = trainer.train_turn(weights, math.ceil(step_count / _SHORT_TURN_DIVISOR))
+    short_turn = _measure_turn(evaluator, secret_data, history, short_child)
+    return weights, _derive_calibration(weights, step_count, full_turns, short_turn)
+
+
+class _WarmupTrainer:
+    """Trains turns through the codec, and reuses no example until all have been used."""
+
+    def __init__(
+        self,
+        runner: ModelRunner,
+        dataset: Dataset,
+        bits_per_parameter: float,
+        seed: int,
+        on_progress: Callable[[float], None] | None,
+    ) -> None:
+        self._runner = runner
+        self._dataset = dataset
+        self._bits_per_parameter = bits_per_parameter
+        self._on_progress = on_progress
+        self._random_generator = np.random.default_rng([seed, 0])
+        count = min(len(dataset), _TURN_COUNT * runner.count_required_examples(_MAX_STEP_COUNT))
+        self._indices = self._random_generator.choice(len(dataset), count, replace=False)
+        self._turn_count = 0
+
+    def train_turn(
+        self, parent: Weights, step_count: int, time_limit_s: float = math.inf
+    ) -> tuple[Weights, int]:
+        """Return the decoded weights and the number of steps that ran."""
+        result = self._runner.train_turn(
+            parent,
+            self._dataset,
+            self._indices[: self._runner.count_required_examples(step_count)],
+            step_count=step_count,
+            time_limit_s=time_limit_s,
+            seed=int(self._random_generator.integers(1 << 62)),
+        )
+        self._indices = np.roll(self._indices, -result.used_example_count)
+        self._turn_count += 1
+        if not np.isfinite(result.weights.parameters).all():
+            raise CalibrationError(
+                f"warm-up turn {self._turn_count} produced NaN or infinity; "
+                "lower the learning rate or check training_data"
+            )
+        _, child = encode_turn(
+            parent,
+            parent.compute_hash(),
+            self._turn_count,
+            result.weights,
+            self._bits_per_parameter,
+        )
+        if self._on_progress is not None:
+            self._on_progress(self._turn_count / _TURN_COUNT)
+        return child, result.step_count
+
+
+def _check_datasets(training_data: Dataset, secret_data: Dataset, public_data: Dataset) -> None:
+    for name, dataset, min_count in (
+        ("secret_data", secret_data, MIN_SECRET_EXAMPLE_COUNT),
+        ("public_data", public_data, MIN_PUBLIC_EXAMPLE_COUNT),
+    ):
+        if len(dataset) < min_count:
+            raise CalibrationError(
+                f"{name} has {len(dataset)} examples, expected at least {min_count}"
+            )
+    secret_fingerprint = secret_data.compute_fingerprint()
+    for name, dataset in (("training_data", training_data), ("public_data", public_data)):
+        if dataset.compute_fingerprint() == secret_fingerprint:
+            raise CalibrationError(f"secret_data and {name} are the same dataset")
+
+
+def _measure_turn(
+    evaluator: Evaluator, secret_data: Dataset, history: History, child: Weights
+) -> _Measurement:
+    parent = history.head
+    probe = SlopeProbe(evaluator, history, child)
+    try:
+        harm = evaluator.compute_estimate((child, parent), secret_data, _HARM_EXAMPLE_COUNT)
+        slope = probe.measure_slope(secret_data, AUDIT_EXAMPLE_COUNT)
+    except CheckFailedError as failure:
+        raise CalibrationError(f"cannot evaluate secret_data: {failure}") from failure
+    return _Measurement(
+        norm=compute_delta_norm(parent, child),
+        scale_changes=compute_scale_changes(parent, child),
+        span_share=probe.span_share,
+        harm=harm,
+        effect=slope.effect,
+    )
+
+
+def _derive_calibration(
+    weights: Weights, step_count: int, full_turns: Sequence[_Measurement], short_turn: _Measurement
+) -> Calibration:
+    reference_effect = statistics.median(turn.effect for turn in full_turns)
+    target_effect = TARGET_EFFECT_SHARE * reference_effect
+    if target_effect < MIN_TARGET_EFFECT:
+        raise CalibrationError(
+            f"warm-up turns of {step_count} steps have effect size {reference_effect:.3f}, but "
+            f"the gate needs {MIN_TARGET_EFFECT / TARGET_EFFECT_SHARE:.3f}; lengthen the turns, "
+            "or check that training_data and secret_data have the same distribution"
+        )
+    turns = [*full_turns, short_turn]
+    # The spread of per-example loss changes is a unit of harm that suits any loss function.
+    loss_deviation = statistics.median(turn.harm.deviation for turn in full_turns)
+    typical_harm = max(0.0, statistics.median(turn.harm.mean for turn in full_turns))
+    return Calibration(
+        step_count=step_count,
+        reference_effect=reference_effect,
+        target_effect_range=Interval(MIN_TARGET_EFFECT, target_effect),
+        norm_range=Interval(0.35 * short_turn.norm, 2.5 * max(turn.norm for turn in turns)),
+        scale_change_ranges={
+            spec.name: _derive_scale_change_range(spec.name, turns)
+            for spec in weights.manifest.get_specs(TensorRole.PARAMETER)
+            if len(spec.shape) >= 2
+        },
+        max_span_share=Interval(0.5, 0.85).clip_value(2 * max(turn.span_share for turn in turns)),
+        max_harm=typical_harm + 0.4 * loss_deviation,
+        max_group_harm=typical_harm + 2.5 * loss_deviation,
+    )
+
+
+def _derive_scale_change_range(name: str, turns: Sequence[_Measurement]) -> Interval:
+    """Return a range that is tighter below zero, because only shrinking a layer does damage."""
+    changes = [0.0, *(change for turn in turns for change in turn.scale_changes.get(name, ()))]
+    low, high = min(changes), max(changes)
+    return Interval(2 * low - 0.5 * high - 0.003, 3 * high + 0.03)

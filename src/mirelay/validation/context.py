@@ -1,0 +1,17 @@
+"""The fixed inputs of the gate and the audit."""
+
+from dataclasses import dataclass
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.calibration import Calibration
+
+
+@dataclass(frozen=True)
+class ValidationContext:
+    """Checks that run concurrently need separate contexts, because `runner` holds one model."""
+
+    runner: ModelRunner
+    calibration: Calibration
+    secret_data: Dataset
+    public_data: Dataset
