@@ -39,7 +39,8 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
         raise too_large
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await request.clone(client_max_size=max_bytes + 1).read()
+            # aiohttp treats a limit of 0 as no limit, so the exact limit is checked below.
+            body = await request.clone(client_max_size=max_bytes + 1).read()
     except web.HTTPRequestEntityTooLarge:
         raise too_large from None
     except TimeoutError:
@@ -48,6 +49,9 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
         ) from None
     except (web.RequestPayloadError, ConnectionError) as error:
         raise RequestError(ErrorCode.MALFORMED_REQUEST, f"Unreadable body: {error}") from error
+    if len(body) > max_bytes:
+        raise too_large
+    return body
 
 
 async def wait_until(
