@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 # Certificates are valid at every wall clock time, and are revoked by generation. The upper bound
-# is the value for "no well-defined expiration date" in RFC 5280, section 4.1.2.5.
+# means "no expiration" in RFC 5280, section 4.1.2.5 (journal/certificate-validity.md).
 NOT_VALID_BEFORE = datetime(1950, 1, 1, tzinfo=UTC)
 NOT_VALID_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 

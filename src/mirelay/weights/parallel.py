@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-# The passes are bound by memory bandwidth above 4 threads (journal/segment-codec.md).
+# Above 4 threads, contention for the GIL outweighs the gain (journal/segment-codec.md).
 MAX_THREAD_COUNT = 4
 # Below this size a pass takes a few milliseconds, and threads only add contention.
 MIN_THREADED_ELEMENT_COUNT = 1 << 23
