@@ -19,11 +19,12 @@ class SyntheticImageOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=T
     learning_rate: Annotated[float, Meta(gt=0, le=10)] = 0.03
 
 
-# Trains a useful turn in about 0.1 s, for end-to-end and fault tests.
+# Trains a useful turn of 20 steps in about 0.1 s, for end-to-end and fault tests.
 TINY_TASK_OPTIONS: Mapping[str, Any] = {
     "image_size": 8,
     "class_count": 32,
     "prototypes_per_class": 32,
     "channel_count": 24,
     "hidden_size": 256,
+    "learning_rate": 0.06,
 }

@@ -33,6 +33,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """The median effect size of the warm-up turns."""
     target_effect_range: Interval
     """Bounds on the effect size that the slope test must detect, which follows recent turns."""
+    min_sensitivity: float = 0.0
+    """A floor on the slope's standard deviation per unit of residual norm."""
     norm_range: Interval
     """Allowed Euclidean norms of a delta."""
     scale_change_ranges: dict[str, Interval]
@@ -50,6 +52,12 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
                 f"calibration has format_version {self.format_version}, "
                 f"expected {CALIBRATION_FORMAT_VERSION}"
             )
-        for name in ("step_count", "reference_effect", "max_harm", "max_group_harm"):
+        for name in (
+            "step_count",
+            "reference_effect",
+            "min_sensitivity",
+            "max_harm",
+            "max_group_harm",
+        ):
             if not getattr(self, name) > 0:
                 raise ValueError(f"calibration has {name}={getattr(self, name)}, expected > 0")

@@ -18,7 +18,7 @@ from mirelay.validation.calibration import Calibration, Interval
 from mirelay.validation.evaluator import Estimate, Evaluator
 from mirelay.validation.failures import CheckFailedError
 from mirelay.validation.history import History
-from mirelay.validation.slope import MIN_TARGET_EFFECT, TARGET_EFFECT_SHARE, SlopeProbe
+from mirelay.validation.slope import MIN_TARGET_EFFECT, SlopeProbe
 from mirelay.validation.weight_checks import compute_delta_norm, compute_scale_changes
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
@@ -37,6 +37,7 @@ _TURN_COUNT = _UNMEASURED_TURN_COUNT + _MEASURED_TURN_COUNT + 1
 _SHORT_TURN_DIVISOR = 3
 _MAX_STEP_COUNT = 10_000
 _HARM_EXAMPLE_COUNT = 256
+_MIN_REFERENCE_EFFECT = 0.06
 
 
 class CalibrationError(ValueError):
@@ -50,6 +51,7 @@ class _Measurement:
     span_share: float
     harm: Estimate
     effect: float
+    sensitivity: float
 
 
 def calibrate(
@@ -178,6 +180,7 @@ def _measure_turn(
         span_share=probe.span_share,
         harm=harm,
         effect=slope.effect,
+        sensitivity=slope.deviation / probe.residual_norm if probe.residual_norm else 0.0,
     )
 
 
@@ -185,13 +188,14 @@ def _derive_calibration(
     weights: Weights, step_count: int, full_turns: Sequence[_Measurement], short_turn: _Measurement
 ) -> Calibration:
     reference_effect = statistics.median(turn.effect for turn in full_turns)
-    target_effect = TARGET_EFFECT_SHARE * reference_effect
-    if target_effect < MIN_TARGET_EFFECT:
+    if reference_effect < _MIN_REFERENCE_EFFECT:
         raise CalibrationError(
             f"warm-up turns of {step_count} steps have effect size {reference_effect:.3f}, but "
-            f"the gate needs {MIN_TARGET_EFFECT / TARGET_EFFECT_SHARE:.3f}; lengthen the turns, "
+            f"the gate needs {_MIN_REFERENCE_EFFECT}; lengthen the turns, "
             "or check that training_data and secret_data have the same distribution"
         )
+    # Effects halve as the anchor fills, so the highest target is a small share of the reference.
+    max_target_effect = max(MIN_TARGET_EFFECT, 0.1 * reference_effect)
     turns = [*full_turns, short_turn]
     # The spread of per-example loss changes is a unit of harm that suits any loss function.
     loss_deviation = statistics.median(turn.harm.deviation for turn in full_turns)
@@ -199,7 +203,8 @@ def _derive_calibration(
     return Calibration(
         step_count=step_count,
         reference_effect=reference_effect,
-        target_effect_range=Interval(MIN_TARGET_EFFECT, target_effect),
+        target_effect_range=Interval(MIN_TARGET_EFFECT, max_target_effect),
+        min_sensitivity=0.8 * statistics.median(turn.sensitivity for turn in full_turns),
         norm_range=Interval(0.35 * short_turn.norm, 2.5 * max(turn.norm for turn in turns)),
         scale_change_ranges={
             spec.name: _derive_scale_change_range(spec.name, turns)

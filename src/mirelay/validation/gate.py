@@ -80,4 +80,5 @@ def _run_checks(
     check_span_share(probe, calibration)
     check_harm(evaluator, calibration, context.secret_data, history.head, child)
     check_public_overfit(probe, context.public_data, context.secret_data)
-    return check_slope(probe, context.secret_data, compute_target_effect(calibration, history))
+    target_effect = compute_target_effect(calibration, history)
+    return check_slope(probe, calibration, context.secret_data, target_effect)

@@ -21,16 +21,17 @@ from mirelay.weights.model_weights import Weights
 
 # The weakest honest turns, with skewed labels and a third of the steps, reach about this share of
 # the median effect (journal/gate.md).
-TARGET_EFFECT_SHARE = 0.35
+_TARGET_EFFECT_SHARE = 0.2
 
-# At this target, rejection needs an estimate three standard errors below zero. Once the model
+# At this target, rejection needs an estimate 2.7 standard errors below zero. Once the model
 # has converged, weak turns therefore end as inconclusive and keep their deposits.
 MIN_TARGET_EFFECT = 0.015
 
-# Wald's bounds: a turn with no effect is accepted with probability at most exp(-5) = 0.7%, and
-# a turn with at least the target effect is rejected with probability at most exp(-7) = 0.1%.
-_ACCEPT_LOG_RATIO = 5.0
+_ACCEPT_STANDARD_ERRORS = 3.0
+
+# By Wald's bound, a turn with the target effect is rejected with probability below exp(-7) = 0.1%.
 _REJECT_LOG_RATIO = -7.0
+_MAX_TARGET_FACTOR = 10.0
 _INITIAL_EXAMPLE_COUNT = 256
 _MAX_EXAMPLE_COUNT = 16384
 
@@ -49,7 +50,8 @@ class SlopeProbe:
         self._evaluator = evaluator
         residual = history.compute_residual(child)
         delta_norm = compute_delta_norm(history.head, child)
-        self.span_share = 1 - (compute_norm(residual) / delta_norm) ** 2 if delta_norm else 1.0
+        self.residual_norm = compute_norm(residual)
+        self.span_share = 1 - (self.residual_norm / delta_norm) ** 2 if delta_norm else 1.0
         """The share of the delta's squared norm that the history explains."""
         anchor = history.compute_anchor()
         # Accepting the turn moves a full anchor by this step.
@@ -78,7 +80,7 @@ def compute_target_effect(calibration: Calibration, history: History) -> float:
     Whoever holds the recent turns controls their median, so the calibration bounds the result.
     """
     median_effect = statistics.median((calibration.reference_effect, *history.effects))
-    return calibration.target_effect_range.clip_value(TARGET_EFFECT_SHARE * median_effect)
+    return calibration.target_effect_range.clip_value(_TARGET_EFFECT_SHARE * median_effect)
 
 
 def check_span_share(probe: SlopeProbe, calibration: Calibration) -> None:
@@ -110,19 +112,26 @@ def check_public_overfit(probe: SlopeProbe, public_data: Dataset, secret_data: D
             )
 
 
-def check_slope(probe: SlopeProbe, secret_data: Dataset, target_effect: float) -> Estimate:
-    """Run a sequential probability ratio test of effect `target_effect` against effect zero."""
+def check_slope(
+    probe: SlopeProbe, calibration: Calibration, secret_data: Dataset, target_effect: float
+) -> Estimate:
+    """Sample until the slope is significantly positive, or significantly below the target."""
+    deviation_floor = calibration.min_sensitivity * probe.residual_norm
     for slope in probe.iterate_slopes(secret_data, _INITIAL_EXAMPLE_COUNT, _MAX_EXAMPLE_COUNT):
-        log_ratio = slope.example_count * target_effect * (slope.effect - target_effect / 2)
-        if log_ratio >= _ACCEPT_LOG_RATIO:
-            return slope
-        if log_ratio <= _REJECT_LOG_RATIO:
+        # A random direction can have a small positive effect by chance, but it barely moves the
+        # outputs. The floor raises its target until it needs the mean slope of a trained delta.
+        floor_ratio = deviation_floor / slope.deviation if slope.deviation else math.inf
+        target = target_effect * min(max(floor_ratio, 1.0), _MAX_TARGET_FACTOR)
+        log_ratio = slope.example_count * target * (slope.effect - target / 2)
+        is_conclusive = log_ratio <= _REJECT_LOG_RATIO
+        if is_conclusive:
             break
-    is_conclusive = log_ratio <= _REJECT_LOG_RATIO
+        if slope.effect >= target and slope.mean > _ACCEPT_STANDARD_ERRORS * slope.standard_error:
+            return slope
     finding = "does not improve" if is_conclusive else "cannot be shown to improve"
     raise CheckFailedError(
         ReasonCode.NO_SLOPE,
         f"The turn {finding} the model: its effect size is {slope.effect:.2f} on "
-        f"{slope.example_count} secret examples; at least {target_effect:.2f} is expected.",
+        f"{slope.example_count} secret examples; at least {target:.2f} is expected.",
         is_conclusive=is_conclusive,
     )
