@@ -9,7 +9,12 @@ import msgspec
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.cli.contributor_text import format_practice_report, format_status, format_turn
-from mirelay.contributor.account import fetch_account_status, join_network, withdraw_credits
+from mirelay.contributor.account import (
+    fetch_account_status,
+    join_network,
+    leave_queue,
+    withdraw_credits,
+)
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.records import Outcome, Turn
 from mirelay.protocol.tokens import decode_invite, decode_voucher
@@ -127,10 +132,24 @@ def status(directory: StateDirectory, as_json: bool) -> None:
     default="",
     help="Identifies you to the operator's payment system. It is public and permanent.",
 )
+@click.option(
+    "--leave-queue",
+    "should_leave_queue",
+    is_flag=True,
+    help="First cancel the queue ticket, which reserves one deposit.",
+)
 @directory_option
 @json_option
-def withdraw(amount: int, payout_reference: str, directory: StateDirectory, as_json: bool) -> None:
+def withdraw(
+    amount: int,
+    payout_reference: str,
+    should_leave_queue: bool,
+    directory: StateDirectory,
+    as_json: bool,
+) -> None:
     """Withdraw AMOUNT credits. After a timeout, repeat the command: it is applied once."""
+    if should_leave_queue:
+        run_command(leave_queue(directory))
     receipt = run_command(withdraw_credits(directory, amount, payout_reference))
     text = f"Withdrew {amount} credits in ledger entry {receipt.ledger_index}."
     print_result(receipt, as_json, text)

@@ -3,7 +3,7 @@
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.protocol.api import Account
-from mirelay.protocol.commands import RedeemVoucher, WithdrawCredits
+from mirelay.protocol.commands import LeaveQueue, RedeemVoucher, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Receipt, Turn
@@ -68,6 +68,16 @@ async def fetch_account_status(directory: StateDirectory) -> AccountStatus:
             account=account,
             recent_turns=tuple(turns),
         )
+
+
+async def leave_queue(directory: StateDirectory) -> None:
+    """Cancel the ticket, if there is one, which frees the credits that cover it."""
+    async with directory.create_client() as client:
+        try:
+            await client.submit_request(directory.load_key(), LeaveQueue())
+        except RequestError as error:
+            if error.code is not ErrorCode.NOT_QUEUED:
+                raise
 
 
 async def withdraw_credits(

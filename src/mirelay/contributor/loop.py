@@ -24,6 +24,8 @@ from mirelay.protocol.types import BlobReference
 _MIN_TURN_SHARE = 1 / 3
 _SIGN_OFF_TIMEOUT_S = 3.0
 _RESUBMIT_DELAY_S = 0.1
+# The leader has changed, or its partial copy of a segment was damaged.
+_UPLOAD_LOST_CODES = (ErrorCode.SEGMENT_MISSING, ErrorCode.HASH_MISMATCH)
 # The turn is no longer in training, so there is nothing left to submit or to withdraw.
 _TURN_ENDED_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT, ErrorCode.DEADLINE_PASSED)
 
@@ -76,13 +78,13 @@ class Contributor:
 
     async def submit_turn(self, encoded: EncodedTurn) -> None:
         while True:
-            segments = await self.upload_segments(encoded)
             try:
+                segments = await self.upload_segments(encoded)
                 request = SubmitTurn(encoded.turn_id, segments, encoded.weights_hash)
                 await self.client.submit_request(self.key, request)
                 return
             except RequestError as error:
-                if error.code is not ErrorCode.SEGMENT_MISSING:
+                if error.code not in _UPLOAD_LOST_CODES:
                     raise
             await asyncio.sleep(_RESUBMIT_DELAY_S)
 
@@ -101,14 +103,11 @@ class Contributor:
 
     async def _take_turns(self, turn_count: int | None) -> None:
         reply: PresenceReply | None = None
-        finished_count = 0
+        finished_count, description = 0, ""
         while finished_count != turn_count:
-            previous, reply = reply, await self.presence.wait_for_reply(reply)
-            if previous is None or (previous.state, previous.position) != (
-                reply.state,
-                reply.position,
-            ):
-                _logger.info("%s", _describe_queue_state(reply))
+            reply = await self.presence.wait_for_reply(reply)
+            if description != (description := _describe_queue_state(reply)):
+                _logger.info("%s", description)
             if reply.turn is not None:
                 await self._hold_turn(reply.turn)
                 finished_count += 1
@@ -179,27 +178,39 @@ class Contributor:
 
     async def _train_turn(self, turn: Turn) -> EncodedTurn | None:
         recent_versions = await self.worker.prepare_turn(turn.parent_version)
-        parameters = (await self.client.get_genesis()).parameters
-        # Half of the slack of a full turn stays reserved for encoding, checking and uploading.
-        reserve_ms = (parameters.turn_timeout_ms - parameters.turn_duration_ms) / 2
-        remaining_ms = turn.deadline_ms - self.presence.estimate_time_ms() - reserve_ms
-        if remaining_ms < _MIN_TURN_SHARE * parameters.turn_duration_ms:
+        if (time_limit_s := await self._compute_time_limit_s(turn)) is None:
             _logger.warning("Withdrawing from turn %d: too little time is left.", turn.turn_id)
             return None
 
         def record_progress(progress: float) -> None:
             self.presence.progress = progress
 
-        time_limit_s = min(remaining_ms, parameters.turn_duration_ms) / 1000
         result = await self.worker.compute_turn(
             turn.turn_id, turn.parent_hash, recent_versions, time_limit_s, record_progress
         )
         await self.worker.record_used_examples(result.used_example_count)
         if result.encoded is None:
             _logger.warning("Withdrawing from turn %d. %s", turn.turn_id, result.message)
-        else:
+            return None
+        try:
             await asyncio.to_thread(save_encoded_turn, self._submission_path, result.encoded)
+        except OSError as error:
+            _logger.warning("A restart would have to train this turn again: %s", error)
         return result.encoded
+
+    async def _compute_time_limit_s(self, turn: Turn) -> float | None:
+        """Return the training time that the deadline allows, or None if it is too short."""
+        parameters = (await self.client.get_genesis()).parameters
+        # Half of the slack of a full turn stays reserved for encoding, checking and uploading.
+        reserve_ms = (parameters.turn_timeout_ms - parameters.turn_duration_ms) / 2
+        end_ms = turn.deadline_ms - reserve_ms
+        if end_ms - self.presence.estimate_time_ms() < parameters.turn_duration_ms:
+            # The estimate is too high after an outage, so only a new reply may shorten the turn.
+            self.presence.request_poll()
+            await self.presence.wait_for_reply(self.presence.reply)
+        time_limit_ms = min(end_ms - self.presence.estimate_time_ms(), parameters.turn_duration_ms)
+        is_sufficient = time_limit_ms >= _MIN_TURN_SHARE * parameters.turn_duration_ms
+        return time_limit_ms / 1000 if is_sufficient else None
 
     async def _report_settlements(self) -> None:
         for turn_id, window_end_ms in list(self._window_ends_ms.items()):

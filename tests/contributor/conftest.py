@@ -1,0 +1,10 @@
+import pytest
+
+
+@pytest.fixture
+async def network(tmp_path):
+    # Imported here, so that tests of the state directory do not load torch.
+    from tests.contributor.network import run_network
+
+    async with run_network(tmp_path) as running_network:
+        yield running_network

@@ -1,0 +1,134 @@
+"""A real replica and validator inside the test's event loop, which saves importing torch again."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import tempfile
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.account import join_network
+from mirelay.contributor.loop import Contributor
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import WorkOptions
+from mirelay.operator.administration import Operator
+from mirelay.operator.initial_model import calibrate_model
+from mirelay.operator.initialization import write_network
+from mirelay.operator.local_cluster import reserve_replicas
+from mirelay.operator.specification import NetworkSpecification
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig, load_config
+from mirelay.replica.server import run_replica
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS
+from mirelay.validation import jobs
+from mirelay.validation.validator import run_validator
+
+STEP_COUNT = 24
+EXAMPLES_PER_TURN = STEP_COUNT * 128
+BALANCE = 1000
+TIMEOUT_S = 120
+
+
+def write_dataset(path, seed, example_count, **options):
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+    task.write_synthetic_dataset(path, seed=seed, example_count=example_count, **options)
+    return path
+
+
+def create_specification(directory, replicas):
+    return NetworkSpecification(
+        name="test",
+        task="synthetic-images",
+        task_options=dict(TINY_TASK_OPTIONS),
+        training_data=write_dataset(directory / "training.json", 1, 10 * EXAMPLES_PER_TURN),
+        secret_data=write_dataset(directory / "secret.json", 2, 16_384),
+        public_data=write_dataset(directory / "public.json", 3, 2048),
+        turn_seconds=60,  # `step_count` ends each turn, so load does not shorten it.
+        step_count=STEP_COUNT,
+        replicas=replicas,
+        pool_funding=10_000,
+        parameters={"lease_ms": 4000, "call_timeout_ms": 4000, "window_ms": 500},
+    )
+
+
+@functools.cache
+def calibrate_once():
+    with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
+        return calibrate_model(create_specification(Path(name), replicas))
+
+
+@contextlib.asynccontextmanager
+async def run_in_background(coroutine):
+    """Cancel the task at the end of the block, and raise its error if it had one."""
+    task = asyncio.create_task(coroutine)
+    try:
+        yield task
+    finally:
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+class Network:
+    def __init__(self, directory, layout, client):
+        self.directory = directory
+        self.operator = Operator.load(layout.directory)
+        self.client = client
+        self.validator_config = load_config(
+            layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig
+        )
+
+    async def create_account(self, name="account", balance=BALANCE):
+        state = StateDirectory(self.directory / name)
+        await join_network(state, self.operator.invite, self.operator.issue_voucher(balance))
+        return state
+
+    def create_options(self, turn_count=4, **options):
+        path = write_dataset(self.directory / "private.json", 4, turn_count * EXAMPLES_PER_TURN)
+        return WorkOptions(data_path=path, **options)
+
+    async def contribute(self, state, options=None, contributor_type=Contributor, turn_count=1):
+        """Run one contributor process from start to exit, and return its receipts."""
+        receipts = []
+        with state.lock_device() as device:
+            async with state.create_client(timeout_s=math.inf) as client:
+                options = options or self.create_options()
+                contributor = contributor_type(client, device, options, receipts.append)
+                await asyncio.wait_for(contributor.run(turn_count), TIMEOUT_S)
+        return receipts
+
+    async def get_account(self, state):
+        return await self.client.get_account(state.load_key().public_key)
+
+    async def wait_for_turn(self, turn_id, condition=lambda turn: turn.settlement):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not condition(turn := await self.client.get_turn(turn_id)):
+                await self.client.get_head(min_index=self.client.index + 1)
+        return turn
+
+
+@contextlib.asynccontextmanager
+async def run_network(directory, *, has_validator=True, **parameters):
+    """Yield a funded network. `parameters` override those of the specification."""
+    async with contextlib.AsyncExitStack() as stack:
+        monkeypatch = stack.enter_context(pytest.MonkeyPatch.context())
+        monkeypatch.setattr(jobs, "_create_secret_generator", lambda: np.random.default_rng(0))
+        specification = create_specification(directory, stack.enter_context(reserve_replicas(1)))
+        specification.parameters.update(parameters)
+        layout = write_network(specification, calibrate_once(), directory / "network")
+        config = load_config(layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+        config = msgspec.structs.replace(config, write_counter_file=directory / "counter")
+        await stack.enter_async_context(run_in_background(run_replica(config)))
+        client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
+        network = Network(directory, layout, client)
+        await network.operator.apply_initial_funding()
+        if has_validator:
+            validator = run_validator(network.validator_config)
+            await stack.enter_async_context(run_in_background(validator))
+        yield network

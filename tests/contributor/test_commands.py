@@ -1,0 +1,118 @@
+"""The commands of a contributor and of an auditor, as separate processes."""
+
+import asyncio
+import json
+import sys
+
+import pytest
+from click import ClickException
+
+from mirelay.cli.contributor import ReceiptPrinter
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.account import withdraw_credits
+from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.commands import JoinQueue
+from mirelay.protocol.records import Outcome, Settlement, Turn
+from mirelay.protocol.tokens import encode_invite, encode_voucher
+from mirelay.weights.snapshot import load_weights
+from tests.contributor.network import BALANCE
+
+
+async def run_python(directory, *arguments):
+    process = await asyncio.create_subprocess_exec(
+        sys.executable,
+        *map(str, arguments),
+        cwd=directory,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    try:
+        stdout, stderr = await process.communicate()
+    finally:
+        if process.returncode is None:
+            process.kill()
+    return process.returncode, stdout.decode(), stderr.decode()
+
+
+@pytest.fixture
+def run_mirelay(tmp_path, monkeypatch):
+    monkeypatch.setenv("MIRELAY_DIRECTORY", str(tmp_path / "state"))
+
+    async def run(*arguments, exit_code=0):
+        code, stdout, stderr = await run_python(tmp_path, "-m", "mirelay", *arguments)
+        assert (code, "Traceback" in stderr) == (exit_code, False), stderr
+        return stderr if code else stdout
+
+    return run
+
+
+async def test_contributor_joins_trains_exports_and_withdraws(network, run_mirelay, tmp_path):
+    invite, data = encode_invite(network.operator.invite), network.create_options().data_path
+    voucher = encode_voucher(network.operator.issue_voucher(BALANCE))
+    assert "mirelay join" in await run_mirelay("status", exit_code=1)
+    assert "truncated" in await run_mirelay("join", invite[:-20], exit_code=1)
+    assert "needs a deposit of 400" in await run_mirelay("join", invite)
+    for _ in range(2):
+        assert "Balance: 1000" in await run_mirelay("join", invite, "--voucher", voucher)
+
+    assert "enough for 4 turns" in await run_mirelay("check", data)
+    assert (await network.client.get_status()).ticket_count == 0
+    assert json.loads(await run_mirelay("contribute", data, "--once", "--json"))["version"] == 1
+    turn = await network.wait_for_turn(1)
+    assert turn.settlement.reward > 0
+
+    await network.client.submit_request(StateDirectory(tmp_path / "state").load_key(), JoinQueue())
+    assert "insufficient_funds" in await run_mirelay("withdraw", BALANCE, exit_code=1)
+    await run_mirelay("withdraw", BALANCE, "--leave-queue")
+    status = json.loads(await run_mirelay("status", "--json"))
+    assert status["account"]["balance"] == turn.settlement.reward
+
+    await run_mirelay("model", "export", "--version", 1)
+    exported = load_weights(tmp_path / "model.safetensors")
+    assert exported.compute_hash() == turn.submission.weights_hash
+    anonymous = ("--invite", invite, "--directory", tmp_path / "absent")
+    assert "mean of versions 0, 1" in await run_mirelay("model", "export", *anonymous)
+    await run_mirelay("ledger", "export", *anonymous)
+    assert not (tmp_path / "absent").exists()
+    assert "Valid" in await run_mirelay("ledger", "verify", "ledger.jsonl")
+    lines = (tmp_path / "ledger.jsonl").read_text().splitlines(keepends=True)
+    (tmp_path / "ledger.jsonl").write_text("".join(lines[:-1]))
+    assert "truncated" in await run_mirelay("ledger", "verify", "ledger.jsonl", exit_code=1)
+
+
+async def test_status_imports_no_numpy_and_waiting_imports_no_torch(tmp_path):
+    script = (
+        "import sys, mirelay.cli.contributor; print('numpy' in sys.modules);"
+        "import mirelay.contributor.loop; print('torch' in sys.modules)"
+    )
+    assert await run_python(tmp_path, "-c", script) == (0, "False\nFalse\n", "")
+
+
+async def test_withdrawal_repeated_after_a_lost_reply_is_applied_once(network, monkeypatch):
+    state = await network.create_account()
+    submit_signed = NetworkClient.submit_signed
+
+    async def lose_reply(*arguments, **options):
+        await submit_signed(*arguments, **options)
+        raise NetworkUnavailableError
+
+    with monkeypatch.context() as patch, pytest.raises(NetworkUnavailableError):
+        patch.setattr(NetworkClient, "submit_signed", lose_reply)
+        await withdraw_credits(state, 100, "payee")
+    for expected_balance in (BALANCE - 100, BALANCE - 200):
+        await withdraw_credits(state, 100, "payee")
+        assert (await network.get_account(state)).balance == expected_balance
+
+
+def test_run_stops_after_three_losses_without_a_paid_turn():
+    def create_turn(outcome, forfeited):
+        settlement = Settlement(outcome, "code", "", 0, 400 - forfeited, forfeited, 0)
+        return Turn(1, "account", 0, "hash", 400, 0, 1, False, 0, 0, settlement=settlement)
+
+    print_receipt, loss = ReceiptPrinter(as_json=False), create_turn(Outcome.ABANDONED, 10)
+    paid, voided = create_turn(Outcome.PAID, 0), create_turn(Outcome.VOIDED, 0)
+    for turn in (loss, loss, paid, loss, voided, loss):
+        print_receipt(turn)
+    with pytest.raises(ClickException, match="3 consecutive turns"):
+        print_receipt(loss)

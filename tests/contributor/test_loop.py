@@ -1,0 +1,187 @@
+import asyncio
+import shutil
+import threading
+
+import msgspec
+import pytest
+
+from mirelay.client.transfers import describe_blob
+from mirelay.contributor.loop import Contributor
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import InsufficientDataError, train_weights
+from mirelay.contributor.worker import Worker
+from mirelay.protocol.records import Outcome
+from mirelay.tasks.task import TaskError
+from tests.contributor.network import BALANCE, run_in_background, run_network
+
+
+class CrashError(Exception):
+    pass
+
+
+class CrashingContributor(Contributor):
+    """Ends without signing off, like a killed process."""
+
+    async def upload_segments(self, encoded):
+        await super().upload_segments(encoded)
+        raise CrashError
+
+    async def sign_off(self):
+        pass
+
+
+def raise_crash(inputs):
+    raise CrashError
+
+
+class EndlessTraining:
+    """A `create_weights` function that takes steps until `on_step` raises."""
+
+    def __init__(self):
+        self._loop = asyncio.get_running_loop()
+        self.is_started = asyncio.Event()
+        self.is_stopped = threading.Event()
+
+    def __call__(self, inputs):
+        self._loop.call_soon_threadsafe(self.is_started.set)
+        try:
+            while not self.is_stopped.wait(0.01):
+                inputs.on_step(0.5)
+        finally:
+            self.is_stopped.set()
+
+
+async def test_turns_use_new_examples_until_none_remain(network):
+    state = await network.create_account(balance=400)  # The second turn waits for the refund.
+    indices = []
+
+    def record_indices(inputs):
+        indices.extend(inputs.indices)
+        return train_weights(inputs)
+
+    options = network.create_options(turn_count=2, create_weights=record_indices)
+    receipts = await network.contribute(state, options, turn_count=2)
+    first_settlements = [turn.settlement for turn in receipts if turn.version == 1]
+    assert [item.outcome for item in first_settlements if item] == [Outcome.PAID]
+    assert receipts[-1].version == 2
+    assert len(set(indices)) == len(indices)
+    await network.wait_for_turn(2)
+    with pytest.raises(InsufficientDataError, match="has 0 unused examples"):
+        await network.contribute(state, options)
+    assert (await network.get_account(state)).turn_ids == (1, 2)
+
+
+async def test_failed_self_check_withdraws_instead_of_submitting(network):
+    options = network.create_options(create_weights=lambda inputs: inputs.recent_versions[-1])
+    (turn,) = await network.contribute(await network.create_account(), options)
+    assert (turn.settlement.reason_code, turn.submission) == ("withdrawn", None)
+
+
+async def test_one_turn_survives_restarts_during_training_and_after_upload(tmp_path):
+    async with run_network(tmp_path, lease_ms=8000) as network:
+        state = await network.create_account()
+        without_training = network.create_options(create_weights=raise_crash)
+        for options in (without_training, network.create_options()):
+            with pytest.raises(CrashError):
+                await network.contribute(state, options, CrashingContributor)
+        (receipt,) = await network.contribute(state, without_training)
+        assert (receipt.turn_id, receipt.version) == (1, 1)
+        reward = (await network.wait_for_turn(1)).settlement.reward
+        account = await network.get_account(state)
+        assert (account.turn_ids, account.balance) == ((1,), BALANCE + reward)
+        assert not state.submission_path.exists()
+
+
+async def test_turn_is_withdrawn_if_too_little_time_remains(network):
+    class LateContributor(Contributor):
+        async def send_poll(self):
+            reply = await super().send_poll()
+            if reply.turn is None:
+                return reply
+            return msgspec.structs.replace(reply, time_ms=reply.turn.deadline_ms - 30_000)
+
+    options = network.create_options(create_weights=raise_crash)
+    (turn,) = await network.contribute(await network.create_account(), options, LateContributor)
+    assert turn.settlement.reason_code == "withdrawn"
+
+
+async def test_training_stops_when_the_lease_expired_during_sleep(network):
+    training = EndlessTraining()
+
+    class SleepingContributor(Contributor):
+        async def send_poll(self):
+            if self.presence.turn_id is not None:
+                await network.wait_for_turn(self.presence.turn_id)
+            return await super().send_poll()
+
+    state, options = await network.create_account(), network.create_options(create_weights=training)
+    (turn,) = await network.contribute(state, options, SleepingContributor)
+    assert await asyncio.to_thread(training.is_stopped.wait, 60)
+    assert turn.settlement.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
+    assert (await network.get_account(state)).balance == BALANCE - turn.settlement.forfeited
+
+
+async def test_copied_directory_neither_trains_nor_withdraws_and_stopping_withdraws(network):
+    state, training = await network.create_account(), EndlessTraining()
+    copy = StateDirectory(shutil.copytree(state.path, network.directory / "copy"))
+    is_refused_twice = asyncio.Event()
+
+    class SecondContributor(Contributor):
+        poll_count = 0
+
+        async def send_poll(self):
+            self.poll_count += 1
+            if self.poll_count == 3:
+                is_refused_twice.set()
+            await super().send_poll()
+            pytest.fail("The leader accepted the poll of a second device.")
+
+    options = network.create_options(create_weights=training)
+    async with run_in_background(network.contribute(state, options)):
+        await training.is_started.wait()
+        async with run_in_background(network.contribute(copy, options, SecondContributor)):
+            await is_refused_twice.wait()
+        assert (await network.client.get_turn(1)).settlement is None
+    assert (await network.client.get_turn(1)).settlement.reason_code == "withdrawn"
+    assert (await network.get_account(state)).turn_ids == (1,)
+
+
+async def test_directory_restored_from_a_backup_takes_a_new_device_id(network):
+    state = await network.create_account()
+    options = network.create_options(create_weights=lambda inputs: inputs.recent_versions[-1])
+    with state.lock_device() as device:
+        device.allocate_sequence()
+    backup = (state.path / "device.json").read_bytes()
+    with state.lock_device() as later_device:
+        later_device.allocate_sequence()
+    await network.contribute(state, options)
+    (state.path / "device.json").write_bytes(backup)
+    (turn,) = await network.contribute(state, options)
+    assert turn.turn_id == 2
+    with state.lock_device() as restored_device:
+        assert restored_device.device_id != device.device_id
+
+
+async def test_segments_are_uploaded_again_after_segment_missing(network):
+    class ForgetfulContributor(Contributor):
+        upload_count = 0
+
+        async def upload_segments(self, encoded):
+            self.upload_count += 1
+            if self.upload_count == 1:
+                return tuple(map(describe_blob, encoded.segments))
+            return await super().upload_segments(encoded)
+
+    (turn,) = await network.contribute(await network.create_account(), None, ForgetfulContributor)
+    assert turn.version == 1
+
+
+@pytest.mark.parametrize("trusted_task", [None, "other:task"])
+async def test_task_code_named_by_the_network_is_not_loaded(tmp_path, monkeypatch, trusted_task):
+    monkeypatch.setattr("mirelay.contributor.worker.BUILT_IN_TASKS", {})
+    monkeypatch.setattr(Worker, "_create_trainer", lambda *_: pytest.fail("The task was loaded."))
+    async with run_network(tmp_path, has_validator=False) as network:
+        state = await network.create_account()
+        with pytest.raises(TaskError, match="--task"):
+            await network.contribute(state, network.create_options(trusted_task=trusted_task))
+        assert (await network.get_account(state)).ticket is None
