@@ -62,7 +62,7 @@ def test_demo_schedule_has_every_behavior(seed):
     assert counts.keys() == Scenario().population.cheater_mix.keys()
     versions = [turn.release_version for turn in schedule]
     assert versions == sorted(versions)
-    assert versions[-1] <= 20
+    assert versions[-1] < 18
 
 
 def test_schedule_depends_only_on_the_scenario():

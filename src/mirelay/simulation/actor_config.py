@@ -7,6 +7,7 @@ from mirelay.protocol.types import Message
 
 
 class AccountPlan(Message, frozen=True):
+    account_id: str
     behavior: str
     release_version: int  # The account joins the queue when the head reaches this version.
     state_directory: str

@@ -18,6 +18,7 @@ from mirelay.operator.local_cluster import LocalCluster, reserve_replicas
 from mirelay.protocol.api import Books
 from mirelay.protocol.network import Role
 from mirelay.simulation.checker.promises import find_violations, load_run
+from mirelay.simulation.crashes import raise_if_crashed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
 from mirelay.simulation.monitor import monitor_replica
 from mirelay.simulation.narration import Narrator
@@ -34,8 +35,6 @@ from mirelay.storage.files import write_file_atomically
 from mirelay.validation.history import ANCHOR_LENGTH
 
 CLUSTER_FILE_NAME = "cluster.json"
-_SIGNAL_EXIT_CODE_BASE = 128
-_LOG_TAIL_LENGTH = 2000
 
 
 async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) -> Report:
@@ -110,9 +109,9 @@ class _Run:
     async def _start_cluster(self) -> None:
         cluster, scenario = self._cluster, self._scenario
         self._narrator.print_line(
-            f"Starting {scenario.replica_count} replicas, {scenario.validator_count} validators "
-            f"and {scenario.population.honest_count} honest contributors, for a model of "
-            f"{self._network.runner.manifest.parameter_count:,} parameters."
+            f"Starting processes. Replicas: {scenario.replica_count}, validators: "
+            f"{scenario.validator_count}, honest contributors: {scenario.population.honest_count}, "
+            f"model parameters: {self._network.runner.manifest.parameter_count:,}."
         )
         cluster.start_nodes(Role.REPLICA)
         await cluster.wait_until_serving()
@@ -149,12 +148,8 @@ class _Run:
         self._population.check_processes()
         for (role, index), process in self._cluster.processes.items():
             # Polling also reaps a killed replica, so that its process id does not look alive.
-            exit_code = process.poll() or 0
-            if role is Role.VALIDATOR and 0 < exit_code < _SIGNAL_EXIT_CODE_BASE:
-                log = self._cluster.get_log_path(role, index).read_text(errors="replace")
-                raise ChildProcessError(
-                    f"{role} {index} exited with code {exit_code}:\n{log[-_LOG_TAIL_LENGTH:]}"
-                )
+            if process.poll() is not None and role is Role.VALIDATOR:
+                raise_if_crashed(process, self._cluster.get_log_path(role, index))
 
     def _measure_validator_cpu_s(self) -> float:
         cpu_times = [

@@ -1,6 +1,5 @@
 """Creates the accounts of a run, and starts and stops their processes."""
 
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -11,13 +10,13 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
 from mirelay.operator.local_cluster import LocalCluster
 from mirelay.simulation.actor_config import AccountPlan, ActorConfig
+from mirelay.simulation.crashes import raise_if_crashed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, AccountCreated, HistoryWriter
 from mirelay.simulation.preparation import PreparedNetwork
 from mirelay.simulation.scenario import HONEST, VANISH, Scenario
 from mirelay.simulation.schedule import ScriptedTurn, create_schedule
 
 _ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
-_LOG_TAIL_LENGTH = 2000
 
 
 class Population:
@@ -37,6 +36,7 @@ class Population:
         self._history = history
         self._operator = Operator.load(cluster.layout.directory)
         self._vanishing_plans: list[AccountPlan] = []
+        self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def start_actors(self, network: PreparedNetwork) -> None:
@@ -60,15 +60,21 @@ class Population:
             self._start_actor(Path(plan.state_directory).name, [plan])
 
     def check_processes(self) -> None:
-        """Raise if an actor crashed. One that a signal ended is a fault that the run tolerates."""
         for name, process in self._processes.items():
-            if (process.poll() or 0) > 0:
-                log = self._get_log_path(name).read_text(errors="replace")[-_LOG_TAIL_LENGTH:]
-                raise ChildProcessError(f"{name} exited with code {process.returncode}:\n{log}")
+            raise_if_crashed(process, self._get_log_path(name))
+
+    def list_running_accounts(self) -> set[str]:
+        """Return the ids of the accounts whose process has started and has not ended."""
+        return {
+            plan.account_id
+            for name, process in self._processes.items()
+            if process.poll() is None
+            for plan in self._plans[name]
+        }
 
     def stop_actors(self) -> None:
         for process in self._processes.values():
-            process.send_signal(signal.SIGKILL)
+            process.kill()
             process.wait()
 
     def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
@@ -80,6 +86,7 @@ class Population:
         self.behaviors[account_id] = turn.behavior
         self._history.write_record(AccountCreated(account_id, turn.behavior))
         return AccountPlan(
+            account_id=account_id,
             behavior=turn.behavior,
             release_version=turn.release_version,
             state_directory=str(state.path),
@@ -97,6 +104,7 @@ class Population:
         )
         config_path = self._directory / "actors" / f"{name}.json"
         config_path.write_bytes(msgspec.json.encode(config))
+        self._plans[name] = plans
         self._processes[name] = self._cluster.process_group.start_process(
             [sys.executable, "-m", "mirelay.simulation.actor", str(config_path)],
             self._get_log_path(name),

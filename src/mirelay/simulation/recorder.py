@@ -2,9 +2,8 @@
 
 from collections.abc import Sequence
 
-import msgspec
-
 from mirelay.client.calls import Attempt
+from mirelay.protocol.types import Message
 from mirelay.simulation.history import Exchange, HistoryWriter
 
 
@@ -43,6 +42,8 @@ class ExchangeRecorder:
 
 def _select_json_body(attempt: Attempt) -> object:
     """Return the decoded body, or None for a blob or a weights file."""
-    body = attempt.error or attempt.response
+    if attempt.error is not None:
+        return attempt.error
+    body = attempt.response
     items: Sequence[object] = body if isinstance(body, list | tuple) else [body]
-    return body if all(isinstance(item, msgspec.Struct) for item in items) else None
+    return body if all(isinstance(item, Message) for item in items) else None

@@ -11,6 +11,7 @@ from mirelay.simulation.narration import Narrator
 from mirelay.simulation.population import Population
 from mirelay.simulation.progress import RunProgress, follow_ledger
 from mirelay.simulation.scenario import HONEST, Scenario
+from mirelay.simulation.schedule import get_release_limit
 
 _WATCHDOG_INTERVAL_S = 0.25
 
@@ -81,7 +82,14 @@ class Relay:
         """Pause while the turn in progress may be the last, so that the count ends up exact."""
         progress = self.progress
         possible_count = progress.accepted_count + bool(progress.pending_ids)
-        should_pause = possible_count >= self._scenario.turn_count
+        should_pause = possible_count >= self._scenario.turn_count or self._is_schedule_late()
         # The next page of the ledger includes the request, because reads are monotonic.
         if should_pause != progress.is_paused:
             await self._client.submit_request(self._operator_key, SetPaused(should_pause))
+
+    def _is_schedule_late(self) -> bool:
+        """With very short turns, the run could end while a scripted account is still starting."""
+        progress = self.progress
+        return progress.accepted_count >= get_release_limit(self._scenario) and not (
+            self._population.list_running_accounts() <= progress.queued_ids
+        )

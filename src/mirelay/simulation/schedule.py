@@ -29,12 +29,16 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     ]
     generator = random.Random(scenario.seed)
     generator.shuffle(behaviors)
-    # The last account still has to wait behind the honest contributors.
-    version_count = max(1, scenario.turn_count - population.honest_count - 1)
+    version_count = get_release_limit(scenario)
     return [
         ScriptedTurn(behavior, int((index + generator.random()) * version_count / len(behaviors)))
         for index, behavior in enumerate(behaviors)
     ]
+
+
+def get_release_limit(scenario: Scenario) -> int:
+    """Return the version by which all accounts queue, two rounds of honest turns before the end."""
+    return max(0, scenario.turn_count - 2 * scenario.population.honest_count - 1)
 
 
 def _apportion_turns(weights: Mapping[str, float], turn_count: int) -> list[str]:

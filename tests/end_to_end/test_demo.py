@@ -1,0 +1,146 @@
+"""The simulation engine on real processes, with the tiny task."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+from contextlib import ExitStack, contextmanager
+
+import psutil
+import tomli_w
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.layout import NetworkLayout
+from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS
+
+COMMAND = [sys.executable, "-m", "mirelay"]
+TIMEOUT_S = 400
+SCENARIO = {
+    "turn_count": 10,
+    "turn_seconds": 1.0,
+    "step_count": 24,  # About 0.1 s, so that a loaded machine also completes each turn.
+    "validator_count": 1,
+    "task": {"options": dict(TINY_TASK_OPTIONS)},
+    "population": {
+        "honest_count": 1,
+        "cheater_fraction": 0.2,
+        "vanish_fraction": 0.1,
+        "cheater_mix": {"no-op": 1, "mirelay.simulation.strategies:NoOp": 1, "late-submission": 1},
+    },
+}
+
+
+@contextmanager
+def start_process(command, log_path):
+    with log_path.open("wb") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def start_simulation(tmp_path, **overrides):
+    (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SCENARIO | overrides))
+    arguments = ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
+    command = [*COMMAND, "simulate", tmp_path / "scenario.toml", *arguments]
+    return start_process(command, tmp_path / "output.txt")
+
+
+async def wait_for_cluster(tmp_path, process):
+    path = tmp_path / "run" / "cluster.json"
+    while not path.exists():
+        assert process.poll() is None, (tmp_path / "output.txt").read_text()
+        await asyncio.sleep(0.05)
+    return json.loads(path.read_text())["replicas"]
+
+
+async def wait_for_version(client, version):
+    head = await client.get_head()
+    while head.version < version:
+        head = await client.get_head(min_index=head.ledger_index + 1)
+
+
+async def find_leader(client):
+    while (leader_id := (await client.get_replica_status(0)).leader_id) is None:
+        await client.get_head(min_index=client.index + 1)
+    return leader_id
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def check_run(tmp_path):
+    command = [*COMMAND, "simulate", "--check", tmp_path / "run"]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+async def test_run_survives_a_killed_and_restarted_leader(tmp_path):
+    with ExitStack() as stack:
+        process = stack.enter_context(start_simulation(tmp_path, run_reference=True))
+        replicas = await wait_for_cluster(tmp_path, process)
+        invite = NetworkLayout(tmp_path / "run" / "network").load_invite()
+        async with NetworkClient(invite, timeout_s=120) as client:
+            await wait_for_version(client, 4)
+            leader = replicas[await find_leader(client)]
+            children = psutil.Process(process.pid).children(recursive=True)
+            os.kill(leader["pid"], signal.SIGKILL)
+            await wait_for_version(client, 7)
+        stack.enter_context(start_process(leader["command"], tmp_path / "restarted.txt"))
+        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+
+    output = (tmp_path / "output.txt").read_text()
+    assert exit_code == 0, output
+    assert not any(map(is_running, children))
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["accepted_turn_count"] == SCENARIO["turn_count"]
+    assert report["final_test_loss"] < report["initial_test_loss"]
+    assert report["promise_violation_count"] == 0
+    assert report["books"]["locked"] == report["books"]["reserved_rewards"] == 0
+    assert report["honest_forfeiture_count"] == 0
+    assert report["cheater_net_credits"] < 0
+    assert report["behaviors"]["honest"]["net_credits"] > 0
+    assert report["behaviors"]["vanish"]["submission_count"] == 0
+    assert report["late_submission_errors"] == ["turn_closed"]
+    assert 0 < report["utilization"] < 1
+    assert report["progress_efficiency"] > 0
+    for text in ("accepted as version 10", "rejected", "replaces turn", "paid", "is down"):
+        assert text in output
+
+    assert check_run(tmp_path).returncode == 0
+    ledger_path = tmp_path / "run" / "ledger.jsonl"
+    ledger_path.write_text(ledger_path.read_text().replace('"forfeited":400', '"forfeited":0'))
+    result = check_run(tmp_path)
+    assert result.returncode == 1
+    assert "promise 5" in result.stderr
+
+
+async def test_run_without_a_majority_reports_a_stall(tmp_path):
+    with start_simulation(tmp_path, stall_timeout_seconds=3) as process:
+        replicas = await wait_for_cluster(tmp_path, process)
+        children = psutil.Process(process.pid).children(recursive=True)
+        for replica in replicas[:2]:
+            os.kill(replica["pid"], signal.SIGKILL)
+        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+
+    assert exit_code == 1
+    assert "The run stalled" in (tmp_path / "output.txt").read_text()
+    assert not any(map(is_running, children))
+
+
+async def test_interrupt_stops_every_process(tmp_path):
+    with start_simulation(tmp_path) as process:
+        await wait_for_cluster(tmp_path, process)
+        children = psutil.Process(process.pid).children(recursive=True)
+        process.send_signal(signal.SIGINT)
+        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+
+    assert exit_code == 128 + signal.SIGINT
+    assert "Traceback" not in (tmp_path / "output.txt").read_text()
+    assert len(children) >= 3
+    assert not any(map(is_running, children))
