@@ -1,0 +1,106 @@
+"""Two contributors submit a child of the same parent: one child, one reward."""
+
+import asyncio
+
+import pytest
+
+from mirelay.protocol import events
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Outcome
+from tests.support.networks import INITIAL_BALANCE, list_events
+
+LEASE_MS = 3000
+
+
+async def try_request(contributor, request):
+    """Return None if `request` was applied, and otherwise the code of its refusal."""
+    try:
+        await contributor.send_request(request)
+    except RequestError as error:
+        return error.code
+    return None
+
+
+async def check_only_child(network, winner, turn_id, submission):
+    await network.validator.report_gate(turn_id)
+    await network.validator.report_audit(turn_id)
+    settlement = await network.wait_for_settlement(turn_id)
+    entries = await network.audit_ledger()
+    (child,) = list_events(entries, events.VersionAccepted)
+    assert (child.parent_version, child.turn_id) == (0, turn_id)
+    assert child.weights_hash == submission.weights_hash
+    rewards = [
+        (transfer.destination, transfer.amount)
+        for transfer in list_events(entries, events.Transfer)
+        if transfer.source.startswith("reserved:") and transfer.destination != "reward_pool"
+    ]
+    assert rewards == [(winner.account_id, settlement.reward)]
+    assert await winner.get_balance() == INITIAL_BALANCE + settlement.reward
+
+
+@pytest.mark.parametrize(
+    ("order", "replica_count"), [("late_first", 1), ("replacement_first", 1), ("concurrent", 3)]
+)
+async def test_late_holder_and_replacement_both_submit(start_network, order, replica_count):
+    network = await start_network(replica_count, lease_ms=LEASE_MS)
+    holder, replacement = await network.add_contributor(), await network.add_contributor()
+    late_turn = await holder.start_turn()
+    late_submission = await holder.upload_turn(late_turn)
+    await holder.go_offline()
+
+    turn = await replacement.start_turn()
+    submission = await replacement.upload_turn(turn)
+    assert (turn.parent_version, turn.parent_hash) == (0, late_turn.parent_hash)
+    late, timely = try_request(holder, late_submission), try_request(replacement, submission)
+    if order == "late_first":
+        late_code, code = await late, await timely
+    elif order == "replacement_first":
+        code, late_code = await timely, await late
+    else:
+        late_code, code = await asyncio.gather(late, timely)
+
+    assert (late_code, code) == (ErrorCode.TURN_CLOSED, None)
+    await check_only_child(network, replacement, turn.turn_id, submission)
+    settlement = await network.wait_for_settlement(late_turn.turn_id)
+    assert await holder.get_balance() == INITIAL_BALANCE - settlement.forfeited
+    assert await try_request(holder, late_submission) is ErrorCode.TURN_CLOSED
+
+
+@pytest.mark.parametrize("offset_ms", [-20, 40])
+async def test_submission_races_the_expiry_of_its_lease(start_network, offset_ms):
+    network = await start_network(lease_ms=LEASE_MS)
+    holder, replacement = await network.add_contributor(), await network.add_contributor()
+    turn = await holder.start_turn()
+    submission = await holder.upload_turn(turn)
+    replacement_start = asyncio.create_task(replacement.start_turn())
+    await holder.go_offline()
+    await holder.send_poll()
+    # The delay only aims at the race. Either side may win it.
+    await asyncio.sleep((LEASE_MS + offset_ms) / 1000)
+
+    if (code := await try_request(holder, submission)) is None:
+        await check_only_child(network, holder, turn.turn_id, submission)
+        assert (await replacement_start).parent_version == 1
+    else:
+        assert code is ErrorCode.TURN_CLOSED
+        turn = await replacement_start
+        submission = await replacement.upload_turn(turn)
+        await replacement.send_request(submission)
+        await check_only_child(network, replacement, turn.turn_id, submission)
+
+
+async def test_holder_and_standby_submit_concurrently(start_network):
+    network = await start_network(standby_count=1)
+    holder, standby = await network.add_contributor(), await network.add_contributor()
+    turn, standby_turn = await holder.start_turn(), await standby.start_turn()
+    submission = await holder.upload_turn(turn)
+    standby_submission = await standby.upload_turn(standby_turn)
+    await asyncio.gather(standby.send_request(standby_submission), holder.send_request(submission))
+
+    await check_only_child(network, holder, turn.turn_id, submission)
+    settlement = await network.wait_for_settlement(standby_turn.turn_id)
+    account = await network.client.get_account(standby.account_id)
+    assert settlement.outcome is Outcome.SUPERSEDED
+    assert (account.balance, account.ticket.has_priority) == (INITIAL_BALANCE, True)
+    response = await network.fetch_raw(0, f"/v1/blobs/{standby_submission.segments[0].hash}")
+    assert response.decode_error().code is ErrorCode.NOT_FOUND

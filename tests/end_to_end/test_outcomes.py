@@ -1,0 +1,150 @@
+"""Each outcome of a turn, on a real replica. test_late_holder.py covers `superseded`."""
+
+import pytest
+
+from mirelay.protocol import commands, events
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Outcome
+from tests.support.models import POOL_FUNDING
+from tests.support.networks import INITIAL_BALANCE, list_events
+
+DEPOSIT, REWARD, WITHDRAWAL_FEE, EXPIRY_FEE, BOND = 400, 100, 10, 100, 100
+UNREACHED_WINDOW_MS = 3_600_000
+
+
+async def check_settlement(network, contributor, turn_id, outcome, *, reward=0, forfeited=0):
+    settlement = await network.wait_for_settlement(turn_id)
+    assert (settlement.outcome, settlement.reward) == (outcome, reward)
+    assert (settlement.forfeited, settlement.refunded) == (forfeited, DEPOSIT - forfeited)
+    await network.audit_ledger()
+    assert await contributor.get_balance() == INITIAL_BALANCE + reward - forfeited
+
+
+async def get_refusal_code(contributor, request):
+    with pytest.raises(RequestError) as refusal:
+        await contributor.send_request(request)
+    return refusal.value.code
+
+
+async def test_offline_holder_is_paid_after_the_window_and_withdraws(start_network):
+    network = await start_network(window_ms=1500)
+    holder = await network.add_contributor()
+    turn = await network.accept_turn(holder)
+    await holder.go_offline()
+    await network.validator.report_audit(turn.turn_id)
+    await check_settlement(network, holder, turn.turn_id, Outcome.PAID, reward=REWARD)
+    assert (await network.wait_for_settlement(turn.turn_id)).time_ms >= turn.window_end_ms
+
+    total = INITIAL_BALANCE + REWARD
+    excess = commands.WithdrawCredits(total + 1, "payee")
+    assert await get_refusal_code(holder, excess) is ErrorCode.INSUFFICIENT_FUNDS
+    withdrawal = commands.WithdrawCredits(total, "payee")
+    assert await holder.send_request(withdrawal) == await holder.send_request(withdrawal)
+    (event,) = list_events(await network.audit_ledger(), events.CreditsWithdrawn)
+    books = (await network.client.get_status()).books
+    assert (event.amount, books.withdrawn, books.reward_pool) == (
+        total,
+        total,
+        POOL_FUNDING - REWARD,
+    )
+
+
+async def test_closed_window_refuses_challenges_and_pays_only_after_the_audit(start_network):
+    network = await start_network()
+    holder = await network.add_contributor()
+    turn = await network.accept_turn(holder)
+    while (head := await network.client.get_head()).time_ms < turn.window_end_ms:
+        await network.client.get_head(min_index=head.ledger_index + 1)
+    challenge = commands.OpenChallenge(turn.turn_id, BOND)
+    assert await get_refusal_code(holder, challenge) is ErrorCode.WINDOW_CLOSED
+    withdrawal = commands.WithdrawCredits(INITIAL_BALANCE - DEPOSIT + 1, "payee")
+    assert await get_refusal_code(holder, withdrawal) is ErrorCode.INSUFFICIENT_FUNDS
+    await network.validator.report_audit(turn.turn_id)
+    await check_settlement(network, holder, turn.turn_id, Outcome.PAID, reward=REWARD)
+
+
+async def test_rejected_turn_forfeits_its_deposit_and_only_accepted_segments_are_public(
+    start_network,
+):
+    network = await start_network()
+    holder = await network.add_contributor()
+    turn = await holder.start_turn()
+    submission = await holder.upload_turn(turn)
+    blob_path = f"/v1/blobs/{submission.segments[0].hash}"
+    responses = [await network.fetch_raw(0, blob_path)]
+    await holder.send_request(submission)
+    responses.append(await network.fetch_raw(0, blob_path))
+    await network.validator.report_gate(turn.turn_id, GateDecision.REJECT)
+    await check_settlement(network, holder, turn.turn_id, Outcome.REJECTED, forfeited=DEPOSIT)
+    responses.append(await network.fetch_raw(0, blob_path))
+    assert {response.decode_error().code for response in responses} == {ErrorCode.NOT_FOUND}
+
+    turn = await network.accept_turn(holder)
+    response = await network.fetch_raw(0, f"/v1/blobs/{turn.submission.segments[0].hash}")
+    assert (turn.version, [response.body]) == (1, (await holder.encode_delta(turn))[0])
+
+
+async def test_harmful_audit_overturns_the_turn_and_voids_its_successor(start_network):
+    network = await start_network()
+    cheater, successor = await network.add_contributor(), await network.add_contributor()
+    turn = await network.accept_turn(cheater)
+    next_turn = await successor.start_turn()
+    await network.validator.report_audit(turn.turn_id, is_harmful=True)
+    await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
+    await check_settlement(network, successor, next_turn.turn_id, Outcome.VOIDED)
+
+    next_turn = await network.pay_turn(successor)
+    assert (next_turn.parent_version, next_turn.parent_hash) == (2, turn.parent_hash)
+    await network.check_weights(0)
+
+
+async def test_upheld_challenge_overturns_the_turn_and_a_failed_one_costs_its_bond(start_network):
+    network = await start_network(window_ms=UNREACHED_WINDOW_MS)
+    cheater, challenger = await network.add_contributor(), await network.add_contributor()
+    turn = await network.accept_turn(cheater)
+    await network.validator.report_audit(turn.turn_id)
+    for challenge_id, is_upheld in ((1, False), (2, True)):
+        await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND, "evidence"))
+        await network.validator.report_challenge(challenge_id, is_upheld=is_upheld)
+    await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
+    assert await challenger.get_balance() == INITIAL_BALANCE - BOND + DEPOSIT // 2
+    head = await network.client.get_head()
+    assert (head.version, head.weights_hash) == (2, turn.parent_hash)
+
+
+async def test_withdrawn_turn_is_abandoned_for_a_small_fee(start_network):
+    network = await start_network()
+    holder = await network.add_contributor()
+    turn_id = (await holder.start_turn()).turn_id
+    await holder.send_request(commands.WithdrawTurn(turn_id))
+    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=WITHDRAWAL_FEE)
+
+
+@pytest.mark.parametrize("cause", ["heartbeat", "submission"])
+async def test_expired_turn_is_abandoned_for_the_expiry_fee(start_network, cause):
+    parameters = {"lease_ms": 2000} if cause == "heartbeat" else {"turn_timeout_ms": 1500}
+    network = await start_network(**parameters)
+    holder, bystander = await network.add_contributor(), await network.add_contributor()
+    bystander.go_online()
+    while True:
+        turn_id = (await holder.start_turn()).turn_id
+        if cause == "heartbeat":
+            await holder.go_offline()
+        settlement = await network.wait_for_settlement(turn_id)
+        # A leader that stalls on a loaded machine must void the turn instead. That is free, so
+        # the final balance below also checks every voided turn.
+        if settlement.outcome is not Outcome.VOIDED or turn_id == 10:
+            break
+    assert f"No {cause} arrived" in settlement.explanation
+    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=EXPIRY_FEE)
+
+
+async def test_submission_without_a_validator_is_voided(start_network):
+    network = await start_network(gate_timeout_ms=500)
+    holder = await network.add_contributor()
+    turn = await holder.start_turn()
+    await network.validator.go_offline()
+    await holder.submit_turn(turn)
+    await check_settlement(network, holder, turn.turn_id, Outcome.VOIDED)
+    assert (await network.client.get_account(holder.account_id)).ticket.has_priority

@@ -1,0 +1,90 @@
+"""Specification files, as `network init` reads them."""
+
+import codecs
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
+from mirelay.protocol.node_config import load_config
+from tests.support.commands import get_error_message
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+@pytest.fixture
+def example_path(tmp_path):
+    return shutil.copytree(EXAMPLES_DIRECTORY, tmp_path / "examples") / "network.toml"
+
+
+def test_example_is_valid_also_with_byte_order_mark_and_crlf(example_path):
+    expected = load_config(example_path, NetworkSpecification)
+    expected.check_data_paths()
+    example_path.write_bytes(codecs.BOM_UTF8 + example_path.read_bytes().replace(b"\n", b"\r\n"))
+    assert load_config(example_path, NetworkSpecification) == expected
+    assert expected.get_validator_count() == 3
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("turn_seconds =", "turn_second =", "unknown field `turn_second`"),
+        ("turn_seconds = 2", "turn_seconds = 0", "$.turn_seconds"),
+        ("turn_seconds = 2", "turn_seconds = nan", "$.turn_seconds"),
+        (
+            "deposit =",
+            "deposits =",
+            "parameters is invalid: Object contains unknown field `deposits`",
+        ),
+        ("deposit = 400", "deposit = 50", "expiry_fee=100 exceeds deposit=50"),
+        ("deposit = 400", "deposit = 400\nlease_ms = 0", "$.lease_ms"),
+        (
+            "port = 7402",
+            "port = 7500",
+            "replicas[2].port=7500 duplicates replicas[0].internal_port",
+        ),
+        ("port = 7402", "port = 70000", "$.replicas[2].port"),
+        ("port = 7402", 'port = 7402\nhost = "https://a"', "host='https://a' is not a DNS name"),
+        ("port = 7402", 'port = 7402\nhost = "0.0.0.0"', "use it as bind_host"),
+        ("[[replicas]]\nport = 7402\ninternal_port = 7502", "", "replicas has 2 entries"),
+        ("data/training.json", "data/absent.json", "training_data does not exist"),
+        ("data/public.json", "data", "public_data must be a single file"),
+        ("data/public.json", "data/secret.json", "secret_data and public_data are the same"),
+        ('"synthetic-images"', '"images"', "unknown task 'images'"),
+        ('"synthetic-images"', "synthetic", "Invalid value (at line"),
+    ],
+)
+def test_invalid_setting_is_refused_with_its_key(example_path, tmp_path, old, new, cause):
+    text = example_path.read_text()
+    assert text.count(old) == 1
+    example_path.write_text(text.replace(old, new))
+    assert cause in get_error_message("network", "init", example_path, "-d", tmp_path / "network")
+    assert [path.name for path in tmp_path.iterdir()] == ["examples"]
+
+
+@pytest.mark.parametrize(("turn_seconds", "lease_ms"), [(0.5, 3000), (180, 10_000)])
+def test_durations_follow_turn_seconds(example_path, turn_seconds, lease_ms):
+    specification = replace(
+        load_config(example_path, NetworkSpecification), turn_seconds=turn_seconds
+    )
+    parameters = specification.create_uncalibrated_parameters()
+    assert (parameters.lease_ms, parameters.window_ms) == (lease_ms, 5000 * turn_seconds)
+    assert parameters.turn_timeout_ms > parameters.turn_duration_ms + parameters.lease_ms
+
+
+def test_ipv6_host_is_bracketed_in_urls():
+    assert ReplicaSpecification(host="::1", port=1, internal_port=2).url == "https://[::1]:1"
+
+
+def test_help_and_initialization_modules_do_not_import_torch():
+    script = (
+        "import sys, mirelay.cli.network, mirelay.operator.initialization;"
+        "from mirelay.cli.main import main; main(['--help'], standalone_mode=False);"
+        "sys.exit('torch' in sys.modules)"
+    )
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True)
+    assert b"replica" in result.stdout

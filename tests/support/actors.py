@@ -1,0 +1,175 @@
+"""A contributor and a validator that speak the real protocol and do what the test says."""
+
+import asyncio
+import itertools
+
+import numpy as np
+from msgspec.structs import replace
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.transfers import upload_segment
+from mirelay.protocol import commands
+from mirelay.protocol.api import Presence
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ValidatorConfig, load_config
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tls import create_client_context
+from mirelay.protocol.types import to_micros
+from mirelay.storage.keys import load_key
+from mirelay.weights.segment import apply_segments, encode_turn
+from tests.support.models import REFERENCE_EFFECT
+from tests.support.waiting import TIMEOUT_S
+
+_POLL_INTERVAL_S = 0.1
+
+
+class _Poller:
+    """Polls in the background while online. A wait raises the error that ended the polling."""
+
+    def __init__(self):
+        self._task = None
+        self._polled = asyncio.Event()
+
+    def go_online(self):
+        self._task = self._task or asyncio.create_task(self._poll_forever())
+
+    async def go_offline(self):
+        if task := self._task:
+            self._task = None
+            task.cancel()
+            await asyncio.wait([task])
+            if not task.cancelled():
+                task.result()
+
+    async def _poll_forever(self):
+        try:
+            while True:
+                await self.send_poll()
+                self._polled.set()
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        finally:
+            self._polled.set()
+
+    async def _wait_for_poll(self, condition):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not condition():
+                if self._task.done():
+                    self._task.result()
+                self._polled.clear()
+                await self._polled.wait()
+
+
+class ScriptedContributor(_Poller):
+    """Submits a random delta through the real codec."""
+
+    def __init__(self, client, cache_directory):
+        super().__init__()
+        self.client = client
+        self.key = SigningKey.generate()
+        self.account_id = self.key.public_key
+        self._synchronizer = WeightsSynchronizer(client, cache_directory)
+        self._sequences = itertools.count(1)
+        self._reply = None
+        self._is_ready = False
+        self._turn_id = 0
+
+    async def send_request(self, request):
+        return await self.client.submit_request(self.key, request)
+
+    async def get_balance(self):
+        return (await self.client.get_account(self.account_id)).balance
+
+    async def send_poll(self):
+        def create_presence():
+            # Without a weights hash the device is online, but receives no assignment.
+            weights_hash = self._reply.head_hash if self._is_ready and self._reply else None
+            return Presence("device", next(self._sequences), weights_hash, self._turn_id or None)
+
+        self._reply = await self.client.send_presence(self.key, create_presence)
+        if self._reply.turn is not None and self._reply.turn.turn_id > self._turn_id:
+            self._turn_id, self._is_ready = self._reply.turn.turn_id, False
+
+    async def start_turn(self):
+        """Queue if necessary, and return the assigned turn. Heartbeats continue."""
+        if (await self.client.get_account(self.account_id)).ticket is None:
+            await self.send_request(commands.JoinQueue())
+        self._is_ready = True
+        self.go_online()
+        await self._wait_for_poll(lambda: not self._is_ready)
+        return await self.client.get_turn(self._turn_id)
+
+    async def encode_delta(self, turn):
+        """Return the segments, and the hash of the weights that they decode to."""
+        parent = await self._synchronizer.get_weights(turn.parent_version)
+        trained = parent.copy()
+        generator = np.random.default_rng(turn.turn_id)
+        trained.parameters += 0.01 * generator.standard_normal(len(trained.parameters), np.float32)
+        bits = (await self.client.get_genesis()).parameters.bits_per_parameter
+        segments, child = encode_turn(parent, turn.parent_hash, turn.turn_id, trained, bits)
+        return segments, child.compute_hash()
+
+    async def upload_turn(self, turn):
+        """Upload the segments, and return the request that submits them."""
+        segments, weights_hash = await self.encode_delta(turn)
+        references = [
+            await upload_segment(self.client, self.key, turn.turn_id, item) for item in segments
+        ]
+        return commands.SubmitTurn(turn.turn_id, tuple(references), weights_hash)
+
+    async def submit_turn(self, turn):
+        await self.send_request(await self.upload_turn(turn))
+
+
+class ScriptedValidator(_Poller):
+    """Uses validator 0's real keys. Each report waits until the leader offers that job."""
+
+    def __init__(self, layout, cache_directory):
+        super().__init__()
+        config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
+        invite = layout.load_invite()
+        self.key = load_key(config.signing_key_file)
+        self.urls = tuple(peer.internal_url for peer in config.replicas)
+        self.ssl_context = create_client_context(
+            invite.ca_pem, config.certificate_file, config.tls_key_file
+        )
+        self.client = NetworkClient(
+            replace(invite, urls=self.urls),
+            ssl_context=self.ssl_context,
+            timeout_s=TIMEOUT_S,
+            is_internal=True,
+        )
+        self._synchronizer = WeightsSynchronizer(self.client, cache_directory)
+        self._offered_jobs = {}
+
+    async def send_poll(self):
+        if job := await self.client.poll_job():
+            self._offered_jobs[job.job_id] = job
+
+    async def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
+        """Check that the stored segments decode to the submitted hash, then report `decision`."""
+        turn = (await self._wait_for_job(f"gate-{turn_id}")).turn
+        weights = (await self._synchronizer.get_weights(turn.parent_version)).copy()
+        segments = await self._synchronizer.get_segments(
+            turn.parent_version + 1, turn.submission.segments
+        )
+        apply_segments(weights, segments, parent_hash=turn.parent_hash, turn_id=turn_id)
+        assert weights.compute_hash() == turn.submission.weights_hash
+        await self.send_request(commands.ReportGate(turn_id, decision, "scripted", "", 0))
+
+    async def report_audit(self, turn_id, *, is_harmful=False):
+        await self._wait_for_job(f"audit-{turn_id}")
+        effect_micros = to_micros(REFERENCE_EFFECT)
+        await self.send_request(commands.ReportAudit(turn_id, is_harmful, "", effect_micros))
+
+    async def report_challenge(self, challenge_id, *, is_upheld):
+        await self._wait_for_job(f"challenge-{challenge_id}")
+        await self.send_request(commands.ReportChallenge(challenge_id, is_upheld, ""))
+
+    async def send_request(self, request):
+        return await self.client.submit_request(self.key, request)
+
+    async def _wait_for_job(self, job_id):
+        await self._wait_for_poll(lambda: job_id in self._offered_jobs)
+        return self._offered_jobs[job_id]
