@@ -33,7 +33,7 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """The median effect size of the warm-up turns."""
     target_effect_range: Interval
     """Bounds on the effect size that the slope test must detect, which follows recent turns."""
-    min_sensitivity: float = 0.0
+    min_sensitivity: float
     """A floor on the slope's standard deviation per unit of residual norm."""
     norm_range: Interval
     """Allowed Euclidean norms of a delta."""

@@ -1,0 +1,93 @@
+import itertools
+import math
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS
+from mirelay.tasks.task import TaskError
+from mirelay.weights.manifest import TensorRole
+from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+
+DATASET = VectorDataset(1, 2048)
+INDICES = np.arange(len(DATASET))
+
+
+@pytest.fixture
+def runner():
+    return ModelRunner(MaskedAutoencoderTask())
+
+
+def train_turn(runner, parent, **overrides):
+    arguments = {"step_count": 20, "time_limit_s": math.inf, "seed": 0} | overrides
+    return runner.train_turn(parent, DATASET, INDICES, **arguments)
+
+
+def test_manifest_describes_tied_frozen_and_buffer_tensors(runner):
+    specs = {spec.name: spec for spec in runner.manifest.tensors}
+    assert specs["3.weight"].aliases == ("6.weight",)
+    assert specs["0.bias"].role is TensorRole.FROZEN
+    assert specs["1.running_var"].is_non_negative
+    assert not specs["1.running_mean"].is_non_negative
+
+
+def test_turn_lowers_loss_and_changes_only_what_it_may(runner):
+    parent = runner.create_initial_weights(0)
+    child = train_turn(runner, parent).weights
+    assert runner.compute_mean_loss(child, DATASET) < runner.compute_mean_loss(parent, DATASET)
+    assert parent.compute_hash() == runner.create_initial_weights(0).compute_hash()
+    assert (child.frozen["0.bias"] == parent.frozen["0.bias"]).all()
+    assert child.buffers["1.num_batches_tracked"] == 20
+
+
+def test_turn_depends_only_on_its_arguments(runner):
+    parent = runner.create_initial_weights(0)
+    first, other, repeated = (
+        train_turn(runner, parent, seed=seed).weights.compute_hash() for seed in (1, 2, 1)
+    )
+    assert first == repeated != other
+
+
+def test_equal_seeds_give_equal_masks(runner):
+    weights = runner.create_initial_weights(0)
+    first, other, repeated = (
+        runner.compute_losses(weights, DATASET, INDICES, seed=seed) for seed in (1, 2, 1)
+    )
+    assert (first == repeated).all()
+    assert (first != other).any()
+
+
+def test_slow_machine_completes_a_shorter_schedule(runner, monkeypatch):
+    monkeypatch.setattr(
+        "mirelay.tasks.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
+    )
+    parent, progress_values = runner.create_initial_weights(0), []
+    result = train_turn(runner, parent, time_limit_s=4, on_step=progress_values.append)
+    assert progress_values == [0.25, 0.5, 0.75, 1.0]
+    assert (result.step_count, result.used_example_count) == (4, 256)
+
+
+def test_cancelled_turn_does_not_affect_the_next(runner):
+    def cancel_turn(progress):
+        raise InterruptedError
+
+    parent = runner.create_initial_weights(0)
+    expected = train_turn(runner, parent).weights.compute_hash()
+    with pytest.raises(InterruptedError):
+        train_turn(runner, parent, on_step=cancel_turn)
+    assert train_turn(runner, parent).weights.compute_hash() == expected
+
+
+def test_required_examples_account_for_epochs(runner):
+    assert runner.count_required_examples(21) == 11 * 64
+
+
+def test_invalid_arguments_are_refused(runner):
+    with pytest.raises(TaskError, match="step_count=0"):
+        train_turn(runner, runner.create_initial_weights(0), step_count=0)
+    other_runner = ModelRunner(load_task("synthetic-images", TINY_TASK_OPTIONS))
+    with pytest.raises(TaskError, match="manifest hash"):
+        train_turn(runner, other_runner.create_initial_weights(0))

@@ -1,0 +1,182 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from mirelay.validation.audit import audit_turn
+from mirelay.validation.calibration import Interval
+from mirelay.validation.failures import ReasonCode
+from mirelay.validation.gate import Decision
+from mirelay.validation.slope import compute_target_effect
+from tests.validation.chains import create_chain
+
+# The autoencoder is small and converges within ten turns.
+LATE_VERSIONS = {"classifier": 10, "autoencoder": 4}
+
+
+def assert_rejected(result, *reason_codes):
+    assert result.decision is Decision.REJECT, result.message
+    assert result.reason_code in reason_codes, result.message
+
+
+def replace_calibration(chain, **changes):
+    calibration = msgspec.structs.replace(chain.context.calibration, **changes)
+    chain.context = dataclasses.replace(chain.context, calibration=calibration)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    ("task_kind", "options"),
+    [
+        ("classifier", {"label_concentration": 0.1}),
+        ("classifier", {"label_concentration": 0.5, "label_noise": 0.1, "feature_shift": 1.0}),
+        ("classifier", {"step_count": 7}),
+        ("autoencoder", {}),
+        ("autoencoder", {"step_count": 7}),
+    ],
+)
+def test_honest_turn_passes_self_check_gate_and_audit(task_kind, options, is_late):
+    chain = create_chain(task_kind, LATE_VERSIONS[task_kind] if is_late else 0)
+    child = chain.train_child(**options)
+    self_check = chain.run_self_check(child)
+    assert self_check.should_submit, self_check.message
+    result = chain.check_child(child)
+    assert result.decision is Decision.ACCEPT, result.message
+    assert result.effect == round(result.effect, 2) > 0
+    audit = audit_turn(chain.context, chain.history, child, chain.random_generator)
+    assert not audit.is_harmful, audit.message
+    assert audit.effect == pytest.approx(result.effect, abs=0.2)
+
+
+@pytest.mark.parametrize("version", [0, 10])
+@pytest.mark.parametrize(
+    ("strategy_name", "reason_codes"),
+    [
+        ("no-op", [ReasonCode.NORM_TOO_SMALL]),
+        ("noise", [ReasonCode.NO_SLOPE]),
+        ("checkpoint-averaging", [ReasonCode.NORM_TOO_SMALL, ReasonCode.LAYER_SCALE]),
+        ("replay", [ReasonCode.NORM_TOO_SMALL, ReasonCode.EXPLAINED_BY_HISTORY]),
+        ("flipped-labels", [ReasonCode.LAYER_SCALE, ReasonCode.HARM]),
+        ("public-set-training", [ReasonCode.PUBLIC_OVERFIT]),
+        ("sign-flip", [ReasonCode.HARM]),
+        ("scaled", [ReasonCode.NORM_TOO_LARGE]),
+    ],
+)
+def test_cheat_is_rejected(strategy_name, reason_codes, version):
+    chain = create_chain("classifier", version)
+    assert_rejected(chain.check_child(chain.create_cheat(strategy_name)), *reason_codes)
+
+
+@pytest.mark.parametrize("strategy_name", ["noise", "replay", "sign-flip", "checkpoint-averaging"])
+def test_cheat_is_rejected_on_self_supervised_task(strategy_name):
+    chain = create_chain("autoencoder", LATE_VERSIONS["autoencoder"])
+    result = chain.check_child(chain.create_cheat(strategy_name))
+    assert result.decision is Decision.REJECT, result.message
+
+
+def test_averaging_is_rejected_even_if_layer_scales_allow_it():
+    chain = create_chain("classifier", 10)
+    names = chain.context.calibration.scale_change_ranges
+    replace_calibration(chain, scale_change_ranges=dict.fromkeys(names, Interval(-1, 1)))
+    result = chain.check_child(chain.create_cheat("checkpoint-averaging"))
+    assert_rejected(result, ReasonCode.EXPLAINED_BY_HISTORY)
+
+
+def test_turn_that_raises_the_loss_can_be_accepted():
+    chain = create_chain("classifier", 10)
+    child, parent = chain.train_child(), chain.history.head
+    child.parameters += 0.4 * (child.parameters - parent.parameters)
+    child_loss, parent_loss = (
+        chain.runner.compute_mean_loss(weights, chain.context.secret_data)
+        for weights in (child, parent)
+    )
+    assert child_loss > parent_loss
+    assert chain.check_child(child).decision is Decision.ACCEPT
+
+
+@pytest.mark.parametrize(
+    ("tensor_name", "value", "reason_code"),
+    [
+        ("3.weight", np.nan, ReasonCode.NON_FINITE),
+        ("1.running_mean", np.inf, ReasonCode.NON_FINITE),
+        ("1.running_mean", 3e38, ReasonCode.NON_FINITE),
+        ("1.running_mean", 3.0, ReasonCode.HARM),
+        ("1.running_var", -1.0, ReasonCode.INVALID_STRUCTURE),
+        ("0.bias", 1.0, ReasonCode.INVALID_STRUCTURE),
+    ],
+)
+def test_corrupt_tensor_is_rejected(tensor_name, value, reason_code):
+    chain = create_chain("autoencoder", 0)
+    child = chain.train_child()
+    child = type(child).from_tensors(child.manifest, child.get_tensors())
+    child.get_tensors()[tensor_name][...] = value
+    assert_rejected(chain.check_child(child), reason_code)
+    assert chain.run_self_check(child).reason_code is reason_code
+
+
+def test_other_manifest_is_rejected():
+    child = create_chain("autoencoder", 0).history.head
+    assert_rejected(create_chain("classifier", 0).check_child(child), ReasonCode.INVALID_STRUCTURE)
+
+
+def test_rescaling_adjacent_layers_is_rejected():
+    chain = create_chain("classifier", 10)
+    child = chain.train_child()
+    tensors = child.get_tensors()
+    for name, factor in (("1.weight", 0.95), ("1.bias", 0.95), ("3.weight", 1 / 0.95)):
+        tensors[name] *= factor
+    assert_rejected(chain.check_child(child), ReasonCode.LAYER_SCALE)
+
+
+def test_harm_to_one_class_is_rejected():
+    chain = create_chain("classifier", 10)
+    child = chain.train_child()
+    child.get_tensors()["10.bias"][5] -= 4
+    replace_calibration(chain, norm_range=Interval(0, 10))
+    result = chain.check_child(child)
+    assert_rejected(result, ReasonCode.GROUP_HARM)
+    assert "group 5 " in result.message
+
+
+def test_converging_model_forfeits_no_honest_turn():
+    chain = create_chain("autoencoder", LATE_VERSIONS["autoencoder"])
+    for _ in range(40):
+        child = chain.train_child()
+        result = chain.check_child(child)
+        assert result.decision is not Decision.REJECT, result.message
+        if result.decision is Decision.ACCEPT:
+            chain.history.append(child, result.effect)
+
+
+def test_insufficient_evidence_is_inconclusive():
+    chain = create_chain("classifier", 10)
+    child = chain.train_child()
+    chain.context = dataclasses.replace(chain.context, secret_data=chain.create_dataset(16))
+    assert chain.check_child(child).decision is Decision.INCONCLUSIVE
+
+
+@pytest.mark.parametrize(("effect", "bound"), [(0.0, "low"), (5.0, "high")])
+def test_recent_turns_cannot_move_the_target_past_its_bounds(effect, bound):
+    chain = create_chain("autoencoder", 0)
+    for _ in range(20):
+        chain.history.append(chain.history.head, effect)
+    calibration = chain.context.calibration
+    expected = getattr(calibration.target_effect_range, bound)
+    assert compute_target_effect(calibration, chain.history) == expected
+
+
+@pytest.mark.parametrize("task_kind", LATE_VERSIONS)
+@pytest.mark.parametrize(("strategy_name", "is_harmful"), [("noise", False), ("sign-flip", True)])
+def test_audit_overturns_only_harmful_turns(task_kind, strategy_name, is_harmful):
+    chain = create_chain(task_kind, 0)
+    child = chain.create_cheat(strategy_name)
+    result = audit_turn(chain.context, chain.history, child, chain.random_generator)
+    assert result.is_harmful is is_harmful, result.message
+    assert result.effect < chain.context.calibration.reference_effect / 2
+
+
+@pytest.mark.parametrize("strategy_name", ["no-op", "flipped-labels", "sign-flip", "scaled"])
+def test_self_check_withdraws_a_bad_turn(strategy_name):
+    chain = create_chain("classifier", 10)
+    assert not chain.run_self_check(chain.create_cheat(strategy_name)).should_submit
