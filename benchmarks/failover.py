@@ -1,6 +1,6 @@
 """Measures how long a client's commits stop when the leader is paused or killed.
 
-Run it as `python benchmarks/failover.py`. It starts real replicas on loopback.
+Run it as `python -m benchmarks.failover`. It starts real replicas on loopback.
 """
 
 import argparse
@@ -14,39 +14,10 @@ from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
-from mirelay.operator.initial_model import InitialModel
-from mirelay.operator.initialization import write_network
-from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.local_cluster import LocalCluster, reserve_replicas
-from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
+from mirelay.operator.local_cluster import LocalCluster
 from mirelay.protocol.commands import FundPool
 from mirelay.protocol.network import Role
-from mirelay.validation.calibration import Calibration, Interval
-from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
-from mirelay.weights.model_weights import Weights
-
-
-def create_network(directory: Path, replicas: tuple[ReplicaSpecification, ...]) -> NetworkLayout:
-    """No turn is trained, so the model and the datasets are placeholders."""
-    paths = {name: directory / name for name in ("training_data", "secret_data", "public_data")}
-    for name, path in paths.items():
-        path.write_text(name)
-    specification = NetworkSpecification(
-        name="failover", task="none", turn_seconds=10, replicas=replicas, **paths
-    )
-    calibration = Calibration(
-        step_count=1,
-        reference_effect=1,
-        target_effect_range=Interval(0, 1),
-        norm_range=Interval(0, 1),
-        scale_change_ranges={},
-        max_span_share=1,
-        max_harm=1,
-        max_group_harm=1,
-    )
-    manifest = Manifest((TensorSpec("weight", (8,), "float32", TensorRole.PARAMETER),))
-    model = InitialModel(Weights.allocate(manifest), calibration, "0" * 64)
-    return write_network(specification, model, directory / "network")
+from tests.support.networks import run_replicas
 
 
 async def measure_delay_s(cluster: LocalCluster, client: NetworkClient, is_pause: bool) -> float:
@@ -71,11 +42,7 @@ async def measure_delay_s(cluster: LocalCluster, client: NetworkClient, is_pause
 
 
 async def run_benchmark(directory: Path, replica_count: int, fault_count: int) -> None:
-    with (
-        reserve_replicas(replica_count) as replicas,
-        LocalCluster(create_network(directory, replicas)) as cluster,
-    ):
-        cluster.start_nodes(Role.REPLICA)
+    with run_replicas(directory, replica_count) as cluster:
         async with NetworkClient(cluster.invite) as client:
             for name, is_pause in (("SIGSTOP", True), ("SIGKILL", False)):
                 delays = [

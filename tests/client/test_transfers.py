@@ -1,3 +1,4 @@
+import asyncio
 import random
 
 import pytest
@@ -6,6 +7,7 @@ from aiohttp import web
 from mirelay.client import failover, transfers
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
+from mirelay.protocol.api import INDEX_HEADER
 from mirelay.protocol.signing import SigningKey
 from tests.client.mock_network import REPLICA_ID, stay_silent
 
@@ -67,6 +69,32 @@ async def test_download_continues_elsewhere_when_a_replica_stops_mid_body(
     offsets = list_offsets(mock)
     assert offsets == sorted(offsets)
     assert offsets.count(2000) >= 2
+
+
+async def test_hedge_is_cancelled_once_the_first_attempt_receives_data(mock, tmp_path):
+    is_hedged, is_cancelled = asyncio.Event(), asyncio.Event()
+
+    async def answer_slowly(request, handler):
+        if len(mock.list_requests("/blobs")) > 1:
+            is_hedged.set()
+            await stay_silent(request, handler)
+        await is_hedged.wait()
+        response = await handler(request)
+        stream = web.StreamResponse(status=206, headers={**response.headers, INDEX_HEADER: "1"})
+        await stream.prepare(request)
+        await stream.write(response.body[:10])
+        await is_cancelled.wait()
+        await stream.write_eof(response.body[10:])
+        return stream
+
+    def observe_attempt(attempt):
+        if attempt.failure == "cancelled":
+            is_cancelled.set()
+
+    mock.intercept_all(answer_slowly)
+    async with mock.create_client(observer=observe_attempt) as client:
+        blob = mock.add_blob(DATA[:1000])
+        assert await download_blob(client, blob, tmp_path / "blob") == DATA[:1000]
 
 
 @pytest.mark.parametrize("healthy_id", range(3))

@@ -1,11 +1,12 @@
 """Chooses replicas, and retries and hedges a call until one replica answers it.
 
-Silence never cancels an attempt early, because a slow link and a paused replica look alike.
+Silence alone never cancels an attempt early, because a slow link and a paused replica look alike.
 Instead, a read is repeated on another replica, and a write starts probes for a new leader.
 journal/client-failover.md has the measurements.
 """
 
 import asyncio
+import functools
 import random
 import time
 from collections.abc import Collection
@@ -82,6 +83,7 @@ class CallExecution(Generic[T]):
         self._probes: dict[asyncio.Task[ReplicaStatus], int] = {}
         self._failures: dict[int, str] = {}
         self._failure_count = 0
+        self._max_received_bytes = 0
         self._preferred_id = call.preferred_replica_id
         self._silence_timeout_s = SILENCE_TIMEOUT_S
         self._start_time = self._next_attempt_time = self._progress_time = time.monotonic()
@@ -132,8 +134,9 @@ class CallExecution(Generic[T]):
             probe = self._transport.send_attempt(REPLICA_STATUS_CALL, replica_id, SILENCE_TIMEOUT_S)
             self._probes[asyncio.create_task(probe)] = replica_id
         else:
+            on_progress = functools.partial(self._record_progress, replica_id)
             attempt = self._transport.send_attempt(
-                call, replica_id, self._silence_timeout_s, self._record_progress
+                call, replica_id, self._silence_timeout_s, on_progress
             )
             self._attempts[asyncio.create_task(attempt)] = replica_id
             delay_s = HEDGE_DELAY_S
@@ -141,9 +144,15 @@ class CallExecution(Generic[T]):
                 delay_s += MAX_WAIT_MS / 1000
         self._next_attempt_time = time.monotonic() + delay_s
 
-    def _record_progress(self) -> None:
+    def _record_progress(self, replica_id: int, received_bytes: int) -> None:
         self._progress_time = time.monotonic()
         self._next_attempt_time = self._progress_time + 2 * HEDGE_DELAY_S
+        if received_bytes > self._max_received_bytes:
+            self._max_received_bytes = received_bytes
+            # Two copies of one body would share a slow link, so only the furthest continues.
+            for attempt, other_id in self._attempts.items():
+                if other_id != replica_id:
+                    attempt.cancel()
 
     def _handle_probe(self, probe: asyncio.Task[ReplicaStatus]) -> None:
         replica_id = self._probes.pop(probe)
@@ -160,6 +169,8 @@ class CallExecution(Generic[T]):
         """Return whether `attempt` succeeded, and raise its refusal if that is final."""
         outrun_ids = list(self._attempts.values())[: list(self._attempts).index(attempt)]
         replica_id = self._attempts.pop(attempt)
+        if attempt.cancelled():
+            return False
         try:
             attempt.result()
         except AttemptError as error:
@@ -184,6 +195,7 @@ class CallExecution(Generic[T]):
     def _schedule_retry(self, replica_id: int, error: Exception) -> None:
         self._failures[replica_id] = str(error)
         self._failure_count += 1
+        self._max_received_bytes = 0
         self._preferred_id = None
         if self._call.needs_leader and self._selector.leader_id == replica_id:
             self._selector.leader_id = None

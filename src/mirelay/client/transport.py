@@ -51,7 +51,7 @@ class Transport:
         call: Call[T],
         replica_id: int,
         silence_timeout_s: float,
-        on_progress: Callable[[], None] = lambda: None,
+        on_progress: Callable[[int], None] = lambda byte_count: None,
     ) -> T:
         """Return the decoded response, or raise `RequestError` or `AttemptError`."""
         attempt = Attempt(
@@ -86,7 +86,7 @@ class Transport:
         call: Call[T],
         attempt: Attempt,
         silence_timeout_s: float,
-        on_progress: Callable[[], None],
+        on_progress: Callable[[int], None],
     ) -> Response:
         headers = {**call.headers, MIN_INDEX_HEADER: str(attempt.min_index)}
         data = call.data
@@ -111,7 +111,7 @@ class Transport:
                 if not timeout.expired():
                     timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
                 if response.ok and not response.content.at_eof():
-                    on_progress()
+                    on_progress(len(body))
         return Response(attempt.replica_id, response.headers, bytes(body))
 
     def _decode_response(
