@@ -8,8 +8,6 @@ import random
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from mirelay.consensus.log import LogWrite
 from mirelay.consensus.messages import AppendRequest, Entry, Message
 from mirelay.consensus.node import RaftNode
@@ -23,6 +21,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
+from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.inventory import BlobInventory
 from mirelay.replica.log_entries import decode_proposal, get_named_blobs, iterate_operations
 from mirelay.replica.proposer import Proposer, RequestOutcome
@@ -37,12 +36,6 @@ class Effects:
     messages: list[Message]
     entries: list[LedgerEntry]  # Newly applied.
     outcomes: list[RequestOutcome]
-
-
-@dataclass(slots=True)
-class _HeldAppend:
-    request: AppendRequest
-    blobs: list[BlobReference]  # What the request needs, in log order.
 
 
 class ReplicaCore:
@@ -62,8 +55,10 @@ class ReplicaCore:
         self.proposer: Proposer | None = None
         self._random = random
         self._ledger: Ledger | None = None
-        self._leader_commit_index: int | None = None
-        self._held_append: _HeldAppend | None = None
+        self._applied_term = 0
+        # The first request that a leader sent after it had heard from this process.
+        self._first_request: AppendRequest | None = None
+        self._append_filter = AppendFilter(inventory)
         index = 0
         while entries := node.get_entries(index + 1, node.last_index + 1):
             self._record_entries(entries)
@@ -76,7 +71,7 @@ class ReplicaCore:
     @property
     def held_blobs(self) -> list[BlobReference]:
         """The blobs of entries that wait to enter the log."""
-        return self._held_append.blobs if self._held_append else []
+        return self._append_filter.held_blobs
 
     @property
     def needed_blobs(self) -> list[BlobReference]:
@@ -105,29 +100,34 @@ class ReplicaCore:
         return self.proposer
 
     def receive_message(self, message: Message, now_ms: int) -> None:
-        if isinstance(message, AppendRequest) and message.term >= self.node.term:
-            self._leader_commit_index = max(self._leader_commit_index or 0, message.commit_index)
-            message = self._cut_append(message)
-        self.node.receive(message, now_ms)
+        node = self.node
+        if isinstance(message, AppendRequest) and message.term >= node.term:
+            if self._first_request is None and node.boot_nonce in message.roster:
+                self._first_request = message
+            if message.entries:
+                message = self._append_filter.cut_request(message, node.last_index)
+        node.receive(message, now_ms)
 
     def record_stored_blob(self, blob: BlobReference, now_ms: int) -> None:
         self.inventory.record_stored(blob)
         self.node.set_acknowledgment_limit(self.inventory.acknowledgment_limit)
-        held = self._held_append
-        if held is not None and all(map(self.inventory.is_stored, held.blobs)):
-            self._held_append = None
-            self.receive_message(held.request, now_ms)
+        if request := self._append_filter.take_complete_request():
+            self.receive_message(request, now_ms)
 
     def record_lost_blob(self, blob_hash: str) -> None:
         self.inventory.record_lost(blob_hash)
         self.node.set_acknowledgment_limit(self.inventory.acknowledgment_limit)
 
+    def record_failed_fetch(self, blob: BlobReference) -> None:
+        """Note that the host asked every peer for `blob`, and that none supplied it."""
+        if blob == self.inventory.first_missing_blob:
+            self.node.record_failed_repair()
+
     def advance(self, now_ms: int) -> Effects:
         self.node.tick(now_ms)
-        if self._held_append and self._held_append.request.term < self.node.term:
-            self._held_append = None
+        self._append_filter.discard_stale_request(self.node.term)
         entries = self._apply_committed_entries()
-        self._update_serving()
+        self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer()
         if self.proposer is not None:
             outcomes += self.proposer.advance(now_ms)
@@ -136,25 +136,6 @@ class ReplicaCore:
             self.inventory.truncate_names(write.entries[0].index)
             self._record_entries(write.entries)
         return Effects(write, self.node.take_messages(), entries, outcomes)
-
-    def _cut_append(self, request: AppendRequest) -> AppendRequest:
-        """Withhold the entries from the first one whose blobs are not on this disk.
-
-        An entry in a log thus implies its blobs on the same disk. A commit then means that a
-        majority stores the weights, and every elected leader can supply what its log names.
-        """
-        stored_count = len(request.entries)
-        absent_blobs: list[BlobReference] = []
-        for offset, entry in enumerate(request.entries):
-            for operation in iterate_operations(entry):
-                for blob in get_named_blobs(operation):
-                    if not self.inventory.is_stored(blob):
-                        stored_count = min(stored_count, offset)
-                        absent_blobs.append(blob)
-        if not absent_blobs:
-            return request
-        self._held_append = _HeldAppend(request, absent_blobs)
-        return replace(request, entries=request.entries[:stored_count])
 
     def _record_entries(self, entries: Iterable[Entry]) -> None:
         """Take note of entries that are in the log, committed or not."""
@@ -171,10 +152,15 @@ class ReplicaCore:
 
     def _apply_committed_entries(self) -> list[LedgerEntry]:
         applied: list[LedgerEntry] = []
+        node = self.node
+        # Until the term is durable, a restart could follow a deposed leader that knows less.
+        if self.applied_index == node.commit_index or node.durable_hard_state.term < node.term:
+            return applied
         command_count = 0
-        stop_index = min(self.node.commit_index, self.applied_index + _MAX_APPLIED_COMMANDS) + 1
-        for entry in self.node.get_entries(self.applied_index + 1, stop_index):
+        stop_index = min(node.commit_index, self.applied_index + _MAX_APPLIED_COMMANDS) + 1
+        for entry in node.get_entries(self.applied_index + 1, stop_index):
             applied.append(self._apply_entry(entry))
+            self._applied_term = entry.term
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:
                 break
@@ -193,15 +179,20 @@ class ReplicaCore:
             )
         return self._ledger.genesis_entry
 
-    def _update_serving(self) -> None:
-        """Serve only after catching up, so that a restart does not move answers backward."""
-        node = self.node
-        known_index = node.commit_index if node.is_ready_leader else self._leader_commit_index
-        if node.is_active and known_index is not None:
-            self.is_serving |= self.applied_index >= max(known_index, node.commit_index, 1)
+    def _has_caught_up(self) -> bool:
+        """Whether the ledger has every entry that an earlier process of this replica served."""
+        node, request = self.node, self._first_request
+        if not node.is_active or self.applied_index < node.commit_index:
+            return False
+        # A new leader's commit index can be outdated until it commits an entry of its own term.
+        return node.is_ready_leader or (
+            request is not None
+            and self.applied_index >= request.commit_index
+            and self._applied_term >= request.term
+        )
 
     def _collect_receipts(self, entries: list[LedgerEntry]) -> list[RequestOutcome]:
-        if self.proposer is None:
+        if self.proposer is None or not entries:
             return []
         receipts = self.get_ledger().state.receipts
         return [
@@ -220,7 +211,6 @@ class ReplicaCore:
             )
             outcomes = [(request_id, error) for request_id in self.proposer.unresolved_ids]
             self.proposer = None
-        is_current = self.is_serving and self.applied_index == node.commit_index
-        if self.proposer is None and node.is_ready_leader and is_current:
+        if self.proposer is None and node.is_ready_leader and self._has_caught_up():
             self.proposer = Proposer(node, self.get_ledger().state, self.inventory, self._random)
         return outcomes

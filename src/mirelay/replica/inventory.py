@@ -1,5 +1,6 @@
 """Which blobs the log names, and which of them are on this disk."""
 
+from collections import OrderedDict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ class BlobInventory:
     def __init__(self, stored_sizes: Mapping[str, int]) -> None:
         self._stored_sizes = dict(stored_sizes)
         self._named: dict[str, _NamedBlob] = {}  # In log order.
-        self._missing: dict[str, _NamedBlob] = {}
+        self._missing: OrderedDict[str, BlobReference] = OrderedDict()  # In log order.
 
     @property
     def named_blobs(self) -> list[BlobReference]:
@@ -23,7 +24,11 @@ class BlobInventory:
 
     @property
     def missing_blobs(self) -> list[BlobReference]:
-        return [item.blob for item in self._missing.values()]
+        return list(self._missing.values())
+
+    @property
+    def first_missing_blob(self) -> BlobReference | None:
+        return next(iter(self._missing.values()), None)
 
     @property
     def unnamed_hashes(self) -> list[str]:
@@ -32,7 +37,8 @@ class BlobInventory:
     @property
     def acknowledgment_limit(self) -> int | None:
         """The last log index through which all blobs are stored, or None if none is missing."""
-        return min((item.first_index - 1 for item in self._missing.values()), default=None)
+        blob = self.first_missing_blob
+        return None if blob is None else self._named[blob.hash].first_index - 1
 
     def is_stored(self, blob: BlobReference) -> bool:
         return self._stored_sizes.get(blob.hash) == blob.size_bytes
@@ -41,7 +47,7 @@ class BlobInventory:
         for blob in blobs:
             item = self._named.setdefault(blob.hash, _NamedBlob(index, blob))
             if not self.is_stored(item.blob):
-                self._missing[blob.hash] = item
+                self._missing[blob.hash] = item.blob
 
     def truncate_names(self, start_index: int) -> None:
         """Forget the names of the entries from `start_index` on, which a leader replaced."""
@@ -57,4 +63,6 @@ class BlobInventory:
     def record_lost(self, blob_hash: str) -> None:
         self._stored_sizes.pop(blob_hash, None)
         if item := self._named.get(blob_hash):
-            self._missing[blob_hash] = item
+            self._missing[blob_hash] = item.blob
+            for name in sorted(self._missing, key=lambda name: self._named[name].first_index):
+                self._missing.move_to_end(name)

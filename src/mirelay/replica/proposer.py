@@ -20,6 +20,7 @@ from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
 
 MAX_QUEUE_LENGTH = 2048
+_MAX_URGENT_REQUESTS_PER_SIGNER = 16
 _MAX_BATCH_LENGTH = 128
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
@@ -84,11 +85,18 @@ class Proposer:
         return refusals
 
     def _is_urgent(self, signer: str) -> bool:
-        """The chain waits for these signers, so a flood of registrations must not delay them."""
-        return (
+        """The chain waits for these signers, so a flood of registrations must not delay them.
+
+        Their allowance is bounded, because a holder can flood the queue too.
+        """
+        is_awaited = (
             signer == self._state.genesis.operator_key
             or self._state.find_member(Role.VALIDATOR, signer) is not None
             or self._state.find_pending_turn(signer) is not None
+        )
+        return is_awaited and (
+            sum(message.signer == signer for message in self._queue.values())
+            < _MAX_URGENT_REQUESTS_PER_SIGNER
         )
 
     def _check_request(self, message: SignedMessage) -> None:
