@@ -56,6 +56,7 @@ class BlobRepair:
             if await self._fetch_blob(blob):
                 self._runtime.record_stored_blob(blob)
             else:
+                self._core.record_failed_fetch(blob)
                 await asyncio.sleep(_FETCH_RETRY_DELAY_S)
             self._fetching_hashes.remove(blob.hash)
 
