@@ -27,6 +27,7 @@ class CallList:
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
         self._missed_ids: set[str] = set()  # Accounts that missed their last call.
+        self._holder_ids: list[str] = []  # Accounts that had a pending turn at the last update.
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -34,6 +35,10 @@ class CallList:
 
     def update_calls(self, time_ms: int) -> list[RequeueTicket]:
         """End the calls that are over, and draw new ones. Return the tickets to requeue."""
+        for account_id in self._holder_ids:
+            # If her turn was superseded or voided, the next one must not go out before she polls.
+            self.call_priority_ticket(account_id, time_ms, ready_ms=time_ms)
+        self._holder_ids = [turn.account_id for turn in self._state.pending_turns]
         commands = []
         for account_id, call in list(self._calls.items()):
             is_online = self._presence.find_online_device(account_id, time_ms) is not None
@@ -55,24 +60,31 @@ class CallList:
             self._draw_calls(time_ms)
         return commands
 
-    def call_first(self, account_id: str, time_ms: int) -> None:
-        """Call the holder of a priority ticket ahead of the others, unless she missed a call."""
-        if account_id not in self._calls and account_id not in self._missed_ids:
-            self._calls = {account_id: _Call(time_ms), **self._calls}
+    def call_priority_ticket(
+        self, account_id: str, time_ms: int, ready_ms: int | None = None
+    ) -> None:
+        """Call the account without a draw if its ticket has priority, unless it missed a call."""
+        if self._has_priority(account_id) and account_id not in self._missed_ids:
+            self._calls.setdefault(account_id, _Call(time_ms, ready_ms))
 
     def select_holder(self, time_ms: int) -> str | None:
-        """Return the first called account that holds the head.
+        """Return the first called account that holds the head, with priority tickets first.
 
         An earlier one that held the previous head gets a short time to catch up. Otherwise the
         fastest link would win every handoff.
         """
         grace_ms = self._state.parameters.turn_duration_ms // 10
-        for account_id, call in self._calls.items():
+        for account_id in sorted(self._calls, key=self._has_priority, reverse=True):
+            call = self._calls[account_id]
             if self._is_ready(account_id, time_ms):
                 return account_id
             if call.ready_ms is not None and time_ms - call.ready_ms < grace_ms:
                 return None
         return None
+
+    def _has_priority(self, account_id: str) -> bool:
+        ticket = self._state.tickets.get(account_id)
+        return ticket is not None and ticket.has_priority
 
     def _is_ready(self, account_id: str, time_ms: int) -> bool:
         device = self._presence.find_online_device(account_id, time_ms)

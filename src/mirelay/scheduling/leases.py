@@ -25,10 +25,17 @@ class LeaseTable:
         self._state = state
         self._clock = clock
         self._leases: dict[int, _Lease] = {}
+        self._last_poll_ms = clock.time_ms
+        self._silence_end_ms = -1
 
     @property
     def reserved_hashes(self) -> set[str]:
         return {segment.hash for lease in self._leases.values() for segment in lease.segments}
+
+    def record_poll(self) -> None:
+        """Note that some contributor reached the leader."""
+        self._detect_silence()
+        self._last_poll_ms = self._clock.time_ms
 
     def renew_lease(self, turn: Turn) -> None:
         self._get_lease(turn).renewed_ms = self._clock.time_ms
@@ -54,14 +61,12 @@ class LeaseTable:
             )
         segments.append(segment)
 
-    def find_expired_turns(self, last_poll_ms: int) -> list[ExpireTurn | VoidTurn]:
-        """`last_poll_ms` is when the leader last heard from any contributor."""
+    def find_expired_turns(self) -> list[ExpireTurn | VoidTurn]:
+        self._detect_silence()
         turns = self._state.pending_turns
         self._leases = {turn.turn_id: self._get_lease(turn) for turn in turns}
         commands: list[ExpireTurn | VoidTurn | None] = [
-            self._check_lease(turn, last_poll_ms)
-            for turn in turns
-            if turn.state is TurnState.TRAINING
+            self._check_lease(turn) for turn in turns if turn.state is TurnState.TRAINING
         ]
         if turns and turns[0].state is TurnState.SUBMITTED:
             commands.append(self._check_gate_timeout(turns[0]))
@@ -71,7 +76,12 @@ class LeaseTable:
         # A turn that this leader has not seen yet starts with a full lease.
         return self._leases.setdefault(turn.turn_id, _Lease(self._clock.time_ms))
 
-    def _check_lease(self, turn: Turn, last_poll_ms: int) -> ExpireTurn | VoidTurn | None:
+    def _detect_silence(self) -> None:
+        """Without any polls, the leader may be cut off from clients although its peers answer."""
+        if self._clock.time_ms - self._last_poll_ms > self._state.parameters.lease_ms // 2:
+            self._silence_end_ms = self._clock.time_ms
+
+    def _check_lease(self, turn: Turn) -> ExpireTurn | VoidTurn | None:
         time_ms, lease_ms = self._clock.time_ms, self._state.parameters.lease_ms
         if time_ms > turn.deadline_ms:
             cause = f"No submission arrived within {turn.deadline_ms - turn.assigned_ms} ms"
@@ -81,8 +91,8 @@ class LeaseTable:
             return None
         if self._clock.disrupted_ms >= turn.assigned_ms:
             return VoidTurn(turn.turn_id, f"{cause}, across a leader change or an outage.")
-        if time_ms - last_poll_ms > lease_ms // 2:
-            return VoidTurn(turn.turn_id, f"{cause}, while no contributor reached the leader.")
+        if self._silence_end_ms > turn.assigned_ms:
+            return VoidTurn(turn.turn_id, f"{cause}, across a period without any polls.")
         return ExpireTurn(turn.turn_id, f"{cause}.")
 
     def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:

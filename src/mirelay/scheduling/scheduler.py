@@ -25,19 +25,16 @@ class Scheduler:
         self.leases = LeaseTable(state, clock)
         self.jobs = JobBoard(state)
         self._calls = CallList(state, self.presence, random)
-        self._last_poll_ms = clock.time_ms
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
         self.presence.record_poll(account_id, presence, time_ms)
-        self._last_poll_ms = time_ms
+        self.leases.record_poll()
         turn = self._state.find_pending_turn(account_id)
         if turn is not None and turn.turn_id == presence.turn_id:
             self.leases.renew_lease(turn)
-        ticket = self._state.tickets.get(account_id)
-        if ticket is not None and ticket.has_priority:
-            self._calls.call_first(account_id, time_ms)
+        self._calls.call_priority_ticket(account_id, time_ms)
 
     def create_presence_reply(self, account_id: str) -> PresenceReply:
         state, time_ms = self._state, self.clock.time_ms
@@ -69,7 +66,7 @@ class Scheduler:
         """Return the commands that are due. Call it only when every proposal has been applied."""
         state, time_ms = self._state, self.clock.time_ms
         commands: list[LeaderCommand] = [
-            *self.leases.find_expired_turns(self._last_poll_ms),
+            *self.leases.find_expired_turns(),
             *self._calls.update_calls(time_ms),
         ]
         can_assign = (

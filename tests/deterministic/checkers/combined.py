@@ -1,0 +1,60 @@
+"""Passes what the replicas do to every checker."""
+
+from mirelay.protocol import events
+from tests.deterministic.checkers.chain import ChainChecker
+from tests.deterministic.checkers.durability import DurabilityChecker
+from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
+from tests.deterministic.checkers.lineage import LineageChecker
+from tests.deterministic.checkers.settlement import SettlementChecker
+
+
+class Checker:
+    def __init__(self, world):
+        self._world = world
+        self.chain = ChainChecker()
+        self.clock = LedgerTimeChecker(world)
+        self.durability = DurabilityChecker(world)
+        self.lineage = LineageChecker(world.genesis)
+        self.settlement = SettlementChecker(world.genesis.parameters)
+        self.record_write = self.durability.record_write
+        # The simulated time and the clock's allowance at each proposal, by (index, term).
+        self._proposals = {}
+
+    def check_step(self, process, effects):
+        node = process.node
+        if effects.write is not None:
+            self._record_proposals(process.machine, effects.write.entries)
+        elif process.outstanding_write is not None:
+            # A leader proposes without waiting for its own disk.
+            entries = node.get_entries(process.core.applied_index + 1, node.last_index + 1)
+            self._record_proposals(process.machine, entries)
+        for entry in effects.entries:
+            if self.chain.check_entry(process.machine, entry) and entry.index > 1:
+                self._check_new_entry(process, entry)
+        if process.core.is_serving:
+            self.chain.check_served_index(process.machine, process.core.applied_index)
+
+    def _record_proposals(self, machine, entries):
+        world = self._world
+        for entry in entries:
+            if (entry.index, entry.term) not in self._proposals:
+                self._proposals[entry.index, entry.term] = world.now_ms, self.clock.get_allowance()
+                if isinstance(entry.payload, bytes) and b"submit_turn" in entry.payload:
+                    world.notify_moment("submission_proposed", machine)
+
+    def _check_new_entry(self, process, entry):
+        world = self._world
+        [log_entry] = process.node.get_entries(entry.index, entry.index + 1)
+        proposed_ms, allowance_ms = self._proposals[entry.index, log_entry.term]
+        self.durability.check_entry(entry, log_entry.term, proposed_ms)
+        if isinstance(log_entry.payload, bytes):
+            self.clock.check_entry(entry, allowance_ms)
+        for event in entry.events:
+            self.lineage.check_event(event)
+            if not isinstance(event, events.Transfer | events.RequestApplied):
+                world.publish_event(process.machine, event)
+        if entry.events:
+            self.settlement.check_entry(entry)
+            if process.core.is_serving and process.core.applied_index == entry.index:
+                state = process.core.get_ledger().state
+                self.settlement.check_books(state.balances.compute_books())

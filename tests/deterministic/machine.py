@@ -1,0 +1,29 @@
+"""What outlives a replica process: its disk, its write counter and its configuration."""
+
+from dataclasses import dataclass, field
+
+from mirelay.consensus.log import MemoryLogStore, WriteId
+from mirelay.protocol.node_config import Peer
+from mirelay.protocol.tls import NodeIdentity
+
+
+@dataclass(eq=False)
+class Machine:
+    identity: NodeIdentity
+    configured_peers: list[Peer]
+    log: MemoryLogStore = field(default_factory=MemoryLogStore)
+    blob_sizes: dict[str, int] = field(default_factory=dict)
+    # Blobs that are listed in `blob_sizes`, and that the next read finds damaged.
+    corrupt_hashes: set[str] = field(default_factory=set)
+    write_counter: WriteId | None = None  # A reboot clears it.
+    write_delay_ms: int = 0
+    is_disk_full: bool = False
+    is_retired: bool = False  # A retired machine never starts again.
+    process: object = None
+
+    def __str__(self):
+        return f"replica {self.identity.index}.{self.identity.generation}"
+
+    def get_intact_blobs(self):
+        sizes = self.blob_sizes
+        return {name: size for name, size in sizes.items() if name not in self.corrupt_hashes}

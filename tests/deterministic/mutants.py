@@ -1,0 +1,112 @@
+"""Builds that each lack one rule. They show that the simulation detects its absence."""
+
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from mirelay.consensus.node import RaftNode
+from mirelay.ledger import machine, settlement, turns
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.commands import ExpireTurn
+from mirelay.protocol.records import Outcome
+from mirelay.replica.append_filter import AppendFilter
+from mirelay.replica.core import ReplicaCore
+from mirelay.replica.inventory import BlobInventory
+from mirelay.scheduling.clock import LedgerClock
+from mirelay.scheduling.leases import LeaseTable
+from tests.deterministic import process
+
+
+def disable_blob_gating():
+    """Followers append and acknowledge first, and fetch the blobs afterwards."""
+    return [
+        patch.object(AppendFilter, "cut_request", lambda self, request, last_index: request),
+        *disable_acknowledgment_limit(),
+    ]
+
+
+def disable_acknowledgment_limit():
+    return [patch.object(BlobInventory, "acknowledgment_limit", None)]
+
+
+def count_time_without_quorum():
+    def advance_clock(self, quorum_contact_ms, *, can_commit):
+        self.time_ms += max(quorum_contact_ms - self._contact_ms, 0)
+        self._contact_ms = max(quorum_contact_ms, self._contact_ms)
+
+    return [patch.object(LedgerClock, "advance", advance_clock)]
+
+
+def disable_recovery():
+    return [patch.object(process, "is_state_current", lambda hard_state, write_id: True)]
+
+
+def serve_before_catching_up():
+    def has_caught_up(self):
+        return self.node.is_active and self.applied_index >= max(self.node.commit_index, 1)
+
+    return [patch.object(ReplicaCore, "_has_caught_up", has_caught_up)]
+
+
+def ignore_disruptions():
+    """Every expiry costs a fee."""
+    check_lease = LeaseTable._check_lease
+
+    def expire_lease(self, turn):
+        return check_lease(self, turn) and ExpireTurn(turn.turn_id, "")
+
+    return [patch.object(LeaseTable, "_check_lease", expire_lease)]
+
+
+def ignore_failed_repairs():
+    return [patch.object(RaftNode, "record_failed_repair", lambda self: None)]
+
+
+def pay_before_window_closes():
+    def pay_due_turns(state, time_ms):
+        return settlement.pay_due_turns(state, time_ms + 300)
+
+    return [patch.object(machine, "pay_due_turns", pay_due_turns)]
+
+
+def refund_rejected_turns():
+    def close_turn(state, turn, outcome, *arguments, forfeited=0):
+        forfeited = 0 if outcome is Outcome.REJECTED else forfeited
+        return settlement.close_turn(state, turn, outcome, *arguments, forfeited=forfeited)
+
+    return [patch.object(turns, "close_turn", close_turn)]
+
+
+def accept_sibling_versions():
+    """A superseded standby stays open, and her version is appended to the new head."""
+    append_version = LedgerState._append_version
+
+    def close_turn(state, turn, outcome, *arguments, **options):
+        if outcome is Outcome.SUPERSEDED:
+            return []
+        return settlement.close_turn(state, turn, outcome, *arguments, **options)
+
+    def append_to_head(self, event):
+        append_version(self, replace(event, parent_version=self.head.version))
+
+    return [
+        patch.object(turns, "close_turn", close_turn),
+        patch.object(LedgerState, "_append_version", append_to_head),
+    ]
+
+
+MUTANTS = {
+    mutant.__name__: mutant
+    for mutant in (
+        disable_blob_gating,
+        disable_acknowledgment_limit,
+        count_time_without_quorum,
+        disable_recovery,
+        serve_before_catching_up,
+        ignore_disruptions,
+        ignore_failed_repairs,
+        pay_before_window_closes,
+        refund_rejected_turns,
+        accept_sibling_versions,
+    )
+}

@@ -1,0 +1,197 @@
+"""A host of the production `ReplicaCore`: the counterpart of its runtime, repair and handlers."""
+
+from mirelay.consensus.node import RaftConfig, RaftNode
+from mirelay.consensus.transport import PeerDirectory
+from mirelay.consensus.write_counter import is_state_current
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.core import ReplicaCore
+from mirelay.replica.inventory import BlobInventory
+
+# Coarser than in production, for speed.
+TICK_INTERVAL_MS = 200
+MAINTENANCE_INTERVAL_MS = 1500
+FETCH_CONCURRENCY = 4
+FETCH_RETRY_DELAY_MS = 200
+
+
+class Process:
+    def __init__(self, world, machine, *, is_override=False):
+        self.world, self.machine = world, machine
+        self.replica_id = machine.identity.index
+        self.resume_ms = 0
+        self.outstanding_write = None
+        self._clock_offset_ms = world.random.randrange(1_000_000)
+        self._advanced_ms = -TICK_INTERVAL_MS
+        self._is_advance_scheduled = False
+        self._fetching_hashes = set()
+        self._unused_hashes = set()
+        self._callbacks = {}
+        hard_state = machine.log.load_hard_state()
+        is_trusted = is_override or is_state_current(hard_state, machine.write_counter)
+        if not is_trusted:
+            machine.write_counter = None
+        world.record_event("start", "trusted" if is_trusted else "recovering", machine)
+        self.node = RaftNode(
+            RaftConfig(self.replica_id, world.replica_count, TICK_INTERVAL_MS),
+            machine.log,
+            hard_state,
+            boot_nonce=world.random.getrandbits(64),
+            is_disk_trusted=is_trusted,
+            random=world.random,
+            now_ms=self.now_ms,
+        )
+        peers = PeerDirectory(self.replica_id, machine.configured_peers)
+        inventory = BlobInventory(machine.blob_sizes)
+        self.core = ReplicaCore(world.network_id, self.node, inventory, peers, world.random)
+        self.schedule_step(world.random.randrange(TICK_INTERVAL_MS), self._handle_tick)
+        self.schedule_step(world.random.randrange(MAINTENANCE_INTERVAL_MS), self._maintain_blobs)
+
+    @property
+    def now_ms(self):
+        return self.world.now_ms + self._clock_offset_ms
+
+    @property
+    def is_paused(self):
+        return self.world.now_ms < self.resume_ms
+
+    def schedule_step(self, delay_ms, action, *arguments):
+        """Run `action` later, unless the process has ended by then. A pause defers it."""
+        self.world.schedule_event(delay_ms, self._run_step, action, arguments)
+
+    def wake(self):
+        """Like the runtime, advance once for all inputs that arrive together."""
+        if not self._is_advance_scheduled:
+            self._is_advance_scheduled = True
+            self.world.schedule_event(0, self._run_step, self._advance_core, ())
+
+    def receive_message(self, identity, message):
+        if self.core.peers.is_current(identity):
+            self.core.receive_message(message, self.now_ms)
+            self.wake()
+
+    def post_request(self, message, callback):
+        self.core.get_proposer().enqueue_request(message)
+        self._callbacks.setdefault(message.compute_id(), []).append(callback)
+        self.wake()
+
+    def post_presence(self, account_id, presence):
+        scheduler = self.core.get_proposer().scheduler
+        scheduler.record_presence(account_id, presence)
+        return scheduler.create_presence_reply(account_id)
+
+    def put_segment(self, account_id, declaration):
+        scheduler = self.core.get_proposer().scheduler
+        scheduler.authorize_upload(account_id, declaration)
+        if self.core.inventory.is_stored(declaration.segment):
+            return
+        if self.machine.is_disk_full:
+            scheduler.clock.record_disruption()
+            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The disk is full.")
+        self._store_blob(declaration.segment)
+
+    def poll_jobs(self, validator_index, job_id):
+        scheduler = self.core.get_proposer().scheduler
+        job = scheduler.jobs.record_poll(validator_index, job_id, scheduler.clock.time_ms)
+        return job if job_id else scheduler.jobs.take_job(validator_index, scheduler.clock.time_ms)
+
+    def verify_blob(self, blob_hash):
+        machine = self.machine
+        if blob_hash in machine.corrupt_hashes:
+            self.world.destroy_blobs(machine, [blob_hash])
+        if blob_hash not in machine.blob_sizes:
+            self.core.record_lost_blob(blob_hash)
+            self.wake()
+        return blob_hash in machine.blob_sizes
+
+    def apply_write(self):
+        self.machine.log.write(self.outstanding_write)
+        self.world.checker.record_write(self.replica_id, self.outstanding_write)
+        self.outstanding_write = None
+
+    def _run_step(self, action, arguments):
+        if self.machine.process is not self:
+            return
+        if (remaining_ms := self.resume_ms - self.world.now_ms) > 0:
+            self.schedule_step(remaining_ms, action, *arguments)
+        else:
+            action(*arguments)
+
+    def _handle_tick(self):
+        if self.machine.identity.generation:
+            self.world.announce_address(self.machine)
+        if self.node.is_leader or self.world.now_ms - self._advanced_ms >= TICK_INTERVAL_MS:
+            self.wake()
+        self.schedule_step(TICK_INTERVAL_MS, self._handle_tick)
+
+    def _advance_core(self):
+        world, core = self.world, self.core
+        self._is_advance_scheduled = False
+        self._advanced_ms = world.now_ms
+        effects = core.advance(self.now_ms)
+        if self.node.is_active:
+            self.machine.write_counter = self.node.durable_hard_state.write_id
+        world.checker.check_step(self, effects)
+        if effects.write is not None:
+            self.outstanding_write = effects.write
+            self.schedule_step(world.draw_write_delay(self.machine), self._finish_write)
+        for message in effects.messages:
+            world.send_message(self, message)
+        for request_id, outcome in effects.outcomes:
+            for callback in self._callbacks.pop(request_id, ()):
+                callback(outcome)
+        if effects.entries and core.applied_index < self.node.commit_index:
+            self.wake()
+        self._start_fetches()
+
+    def _finish_write(self):
+        if self.machine.is_disk_full and self.world.random.random() < 0.1:
+            # The log has some preallocated space. A failed write ends the process.
+            self.outstanding_write = None
+            self.world.record_event("disk", "failed_write", self.machine)
+            self.world.restart_machine(self.machine, delay_ms=500)
+            return
+        self.apply_write()
+        self.node.complete_write()
+        self.wake()
+
+    def _start_fetches(self):
+        for blob in self.core.needed_blobs:
+            if len(self._fetching_hashes) == FETCH_CONCURRENCY:
+                break
+            if blob.hash not in self._fetching_hashes:
+                self._fetching_hashes.add(blob.hash)
+                delay_ms = self.world.draw_delay() + self.world.draw_write_delay(self.machine)
+                self.schedule_step(delay_ms, self._fetch_blob, blob)
+
+    def _fetch_blob(self, blob):
+        if not self.machine.is_disk_full and self.world.download_blob(self, blob):
+            self._fetching_hashes.remove(blob.hash)
+            self._store_blob(blob)
+        else:
+            self.core.record_failed_fetch(blob)
+            self.schedule_step(FETCH_RETRY_DELAY_MS, self._fetching_hashes.remove, blob.hash)
+
+    def _store_blob(self, blob):
+        self.machine.blob_sizes[blob.hash] = blob.size_bytes
+        self.machine.corrupt_hashes.discard(blob.hash)
+        self.core.record_stored_blob(blob, self.now_ms)
+        self.world.notify_moment("blob_stored", self.machine)
+        self.wake()
+
+    def _maintain_blobs(self):
+        """Scrub, and delete the blobs that two successive passes found unused."""
+        core = self.core
+        for blob in core.inventory.named_blobs:
+            if core.inventory.is_stored(blob):
+                self.verify_blob(blob.hash)
+        unused_hashes = set(core.inventory.unnamed_hashes if core.is_serving else ())
+        unused_hashes -= {blob.hash for blob in core.held_blobs} | self._fetching_hashes
+        if core.proposer is not None:
+            unused_hashes -= core.proposer.scheduler.leases.reserved_hashes
+        for blob_hash in sorted(unused_hashes & self._unused_hashes):
+            self.world.record_event("disk", "collected_blob", self.machine)
+            core.record_lost_blob(blob_hash)
+            self.machine.blob_sizes.pop(blob_hash, None)
+            self.machine.corrupt_hashes.discard(blob_hash)
+        self._unused_hashes = unused_hashes
+        self.schedule_step(MAINTENANCE_INTERVAL_MS, self._maintain_blobs)

@@ -1,0 +1,161 @@
+"""Seeded fault schedules on whole replicas, followed by a phase that requires progress.
+
+Run many seeds:  python -m tests.deterministic.simulator --seed-count 100000 --jobs 10
+Replay one:      python -m tests.deterministic.simulator --first-seed 7 --seed-count 1 --trace
+"""
+
+import gc
+import multiprocessing
+import sys
+from collections import Counter
+from contextlib import ExitStack
+from functools import partial
+from typing import NamedTuple
+from unittest.mock import patch
+
+import click
+from msgspec.structs import replace
+
+from mirelay.consensus.errors import InvalidMessageError, InvariantError
+from mirelay.ledger.books import LedgerInvariantError
+from mirelay.protocol import commands
+from mirelay.protocol.signing import SignedMessage
+from tests.deterministic.checkers.violation import ViolationError
+from tests.deterministic.client import Client
+from tests.deterministic.contributor import Contributor
+from tests.deterministic.faults import FaultInjector, is_repaired
+from tests.deterministic.mutants import MUTANTS
+from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS, VALIDATOR_COUNT
+from tests.deterministic.validator import Validator
+from tests.deterministic.world import World
+
+FAULT_PHASE_MS = 9000
+HEALING_TIMEOUT_MS = 30_000
+REPLICA_COUNTS = (3, 5, 3, 1, 3, 3, 5, 3)
+
+
+class Result(NamedTuple):
+    seed: int
+    violation_kind: str | None
+    description: str  # The violation, or the hash of the last entry.
+    coverage: Counter
+
+
+class Simulation:
+    """The seed also selects the cluster size, the standby count and the network's quality."""
+
+    def __init__(self, seed, trace=None):
+        replica_count = REPLICA_COUNTS[seed % len(REPLICA_COUNTS)]
+        parameters = replace(PARAMETERS, standby_count=int(seed % 3 == 0))
+        self.world = world = World(replica_count, seed, parameters=parameters, trace=trace)
+        world.record_event("cluster", f"size_{replica_count}")
+        world.max_delay_units = world.random.choice([1, 1, 3, 6])
+        for machine in world.machines:
+            world.start_machine(machine, is_override=True)
+        self._operator = Client(world, OPERATOR_KEY)
+        self._validators = [Validator(world, index) for index in range(VALIDATOR_COUNT)]
+        self._contributors = [
+            Contributor(world, "honest-0", is_honest=True),
+            Contributor(world, "honest-1", is_honest=True),
+            Contributor(world, "erratic-0", is_honest=False),
+            # In half of the runs, this is a second device of the same account.
+            Contributor(world, f"erratic-{world.random.randrange(2)}", is_honest=False),
+        ]
+        world.checker.settlement.honest_ids = {c.key for c in self._contributors if c.is_honest}
+        self._operator.send_request(commands.FundPool(100_000))
+
+    def run_phases(self):
+        world = self.world
+        injector = FaultInjector(world, self._operator, self._validators)
+        world.run_until(world.find_leader, step_ms=100)
+        world.loss_probability = world.random.choice([0, 0.02, 0.1])
+        world.duplicate_probability = world.random.choice([0, 0.01, 0.05])
+        for validator in self._validators:
+            validator.is_reliable = False
+        injector.run_faults(FAULT_PHASE_MS)
+        world.coverage["phase.versions_during_faults"] += world.checker.lineage.head_version
+        world.record_event("phase", "healing")
+        injector.heal_faults()
+        for validator in self._validators:
+            validator.is_reliable = True
+        for contributor in self._contributors:
+            contributor.is_honest = True
+        self._require_progress()
+        world.coverage["phase.entries"] += len(world.checker.chain.entries)
+        world.coverage["phase.simulated_ms"] += world.now_ms
+
+    def _require_progress(self):
+        world, checker = self.world, self.world.checker
+        last_version = checker.lineage.head_version
+
+        def has_new_version():
+            return checker.lineage.head_version > last_version
+
+        def are_turns_settled():
+            return not (self._operator.pending_count or checker.settlement.open_turns)
+
+        def are_replicas_complete():
+            required_hashes = set(checker.durability.required_hashes)
+            return all(
+                is_repaired(machine)
+                and machine.process.core.is_serving
+                and machine.process.core.applied_index == len(checker.chain.entries)
+                and machine.log.get_last_index() == len(checker.chain.entries)
+                and required_hashes <= machine.blob_sizes.keys()
+                for machine in world.machines
+            )
+
+        world.run_until(has_new_version, HEALING_TIMEOUT_MS, step_ms=50)
+        self._operator.send_request(commands.SetPaused(True))
+        world.run_until(are_turns_settled, HEALING_TIMEOUT_MS, step_ms=50)
+        world.run_until(are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)
+
+
+def skip_signature_checks():
+    """Simulated signatures are constants, and the ledger itself verifies those of vouchers."""
+    return patch.object(SignedMessage, "verify_signature", lambda self, network_id, purpose: None)
+
+
+def run_seed(seed, mutant=None, trace=None):
+    with ExitStack() as stack:
+        for change in [skip_signature_checks(), *(MUTANTS[mutant]() if mutant else ())]:
+            stack.enter_context(change)
+        simulation = Simulation(seed, trace)
+        world = simulation.world
+        try:
+            simulation.run_phases()
+        except ViolationError as error:
+            return Result(seed, error.kind, str(error), world.coverage)
+        except (InvariantError, InvalidMessageError, LedgerInvariantError) as error:
+            return Result(seed, "invariant", repr(error), world.coverage)
+        except Exception as error:
+            error.add_note(f"simulation seed: {seed}")
+            raise
+        return Result(seed, None, world.checker.chain.entries[-1].hash, world.coverage)
+
+
+@click.command()
+@click.option("--first-seed", default=0, show_default=True)
+@click.option("--seed-count", default=1000, show_default=True)
+@click.option("--jobs", default=1, show_default=True, help="Number of worker processes.")
+@click.option("--mutant", type=click.Choice(list(MUTANTS)), help="Run a defective build instead.")
+@click.option("--trace", is_flag=True, help="Print every fault, response and ledger event.")
+def run_seeds(first_seed, seed_count, jobs, mutant, trace):
+    """Simulate a range of seeds. Print each one that fails, then the coverage."""
+    coverage, failures = Counter(), Counter()
+    simulate = partial(run_seed, mutant=mutant, trace=click.echo if trace else None)
+    with multiprocessing.Pool(jobs, gc.set_threshold, (100_000,)) as pool:
+        seeds = range(first_seed, first_seed + seed_count)
+        for result in pool.imap(simulate, seeds, chunksize=16):
+            coverage.update(result.coverage)
+            if result.violation_kind:
+                failures[result.violation_kind] += 1
+                click.echo(f"seed {result.seed} failed: {result.description}")
+    for name, count in sorted(coverage.items()):
+        click.echo(f"{count:12d} {name}")
+    click.echo(f"{failures.total()} of {seed_count} seeds failed {dict(failures)}")
+    sys.exit(1 if failures else 0)
+
+
+if __name__ == "__main__":
+    run_seeds()

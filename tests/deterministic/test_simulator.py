@@ -1,0 +1,58 @@
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from mirelay.protocol.records import Outcome
+from tests.deterministic.faults import MOMENTS, FaultInjector
+from tests.deterministic.mutants import MUTANTS
+from tests.deterministic.simulator import run_seed
+
+EXPECTED_VIOLATIONS = {
+    "disable_blob_gating": "not_durable",
+    "disable_acknowledgment_limit": "not_durable",
+    "count_time_without_quorum": "fast_clock",
+    "disable_recovery": "fork",
+    "serve_before_catching_up": "stale_read",
+    "ignore_disruptions": "honest_loss",
+    "ignore_failed_repairs": "no_progress",
+    "pay_before_window_closes": "early_payment",
+    "refund_rejected_turns": "wrong_settlement",
+    "accept_sibling_versions": "lineage",
+}
+
+
+def test_random_fault_schedules_keep_every_promise():
+    coverage = Counter()
+    for seed in range(120):
+        result = run_seed(seed)
+        assert result.violation_kind is None, f"seed {seed} failed: {result.description}"
+        coverage.update({".".join(name.split(".")[:2]) for name in result.coverage})
+    faults = [name for name in vars(FaultInjector) if name.startswith("inject_")]
+    expected_names = [
+        *(name.replace("inject_", "fault.") for name in faults),
+        *(f"moment.{moment}" for moment in MOMENTS),
+        *(f"outcome.{outcome}" for outcome in Outcome),
+    ]
+    assert [name for name in expected_names if coverage[name] < 3] == []
+
+
+def test_seed_determines_the_trace_in_any_process():
+    def record_trace(first_seed, hash_seed):
+        command = [sys.executable, "-m", "tests.deterministic.simulator", "--trace"]
+        return subprocess.check_output(
+            [*command, "--first-seed", str(first_seed), "--seed-count", "4"],
+            cwd=Path(__file__).parents[2],
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
+        )
+
+    assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
+
+
+@pytest.mark.parametrize("mutant", MUTANTS)
+def test_simulation_detects_mutant(mutant):
+    expected_kind = EXPECTED_VIOLATIONS[mutant]
+    assert any(run_seed(seed, mutant).violation_kind == expected_kind for seed in range(1000))

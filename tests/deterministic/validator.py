@@ -1,0 +1,70 @@
+"""A validator that may be slow or paused, and may report twice. It never wrongs an honest turn."""
+
+from mirelay.protocol import commands, events
+from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.network import Role
+from tests.deterministic.client import Client
+from tests.deterministic.network_definition import create_member
+
+POLL_INTERVAL_MS = 700
+_JOB_EVENTS = (events.TurnSubmitted, events.VersionAccepted, events.ChallengeOpened)
+
+
+class Validator(Client):
+    def __init__(self, world, index):
+        super().__init__(world, create_member(Role.VALIDATOR, index).public_key)
+        self.is_reliable = True
+        self.resume_ms = 0
+        self._index = index
+        self._job_id = None
+        world.event_listeners.append(self._observe_event)
+        self._run_timer()
+
+    def _run_timer(self):
+        self.world.schedule_event(POLL_INTERVAL_MS, self._run_timer)
+        self._poll_jobs()
+
+    def _observe_event(self, event):
+        """Stand in for the long poll."""
+        if isinstance(event, _JOB_EVENTS):
+            self.world.schedule_event(self.world.draw_delay(), self._poll_jobs)
+
+    def _poll_jobs(self):
+        world, job_id = self.world, self._job_id
+        if world.now_ms < self.resume_ms:
+            return
+        job = self.call_leader(lambda process: process.poll_jobs(self._index, job_id))
+        if job_id is None and isinstance(job, Job):
+            self._job_id = job.job_id
+            is_slow = not self.is_reliable and world.random.random() < 0.08
+            delay_ms = world.random.randrange(3000) if is_slow else world.draw_delay()
+            world.schedule_event(delay_ms, self._send_report, job)
+
+    def _send_report(self, job):
+        world = self.world
+        if world.now_ms < self.resume_ms:
+            world.schedule_event(self.resume_ms - world.now_ms, self._send_report, job)
+            return
+        self.send_request(self._create_report(job), self._finish_job)
+        if not self.is_reliable and world.random.random() < 0.1:
+            world.record_event("validator", "duplicate_verdict", job.job_id)
+            delay_ms = world.random.choice([0, 1000])
+            world.schedule_event(delay_ms, self.send_request, self._create_report(job))
+
+    def _finish_job(self, _code):
+        self._job_id = None
+        self._poll_jobs()
+
+    def _create_report(self, job):
+        random = self.world.random
+        is_caught = job.turn.submission.weights_hash.startswith("f") and random.random() < 0.4
+        effect_micros = random.randrange(-10_000, 100_000)
+        if job.kind is JobKind.AUDIT:
+            return commands.ReportAudit(job.turn.turn_id, is_caught, "", effect_micros)
+        if job.kind is JobKind.CHALLENGE:
+            return commands.ReportChallenge(job.challenge.challenge_id, is_caught, "")
+        decision = GateDecision.REJECT if is_caught else GateDecision.ACCEPT
+        if not self.is_reliable and random.random() < 0.04:
+            decision = GateDecision.INCONCLUSIVE
+        return commands.ReportGate(job.turn.turn_id, decision, decision.value, "", effect_micros)

@@ -1,0 +1,268 @@
+"""Directed schedules for `ReplicaCore` that random ones rarely produce. The checkers still run."""
+
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from mirelay.consensus.log import MemoryLogStore
+from mirelay.consensus.messages import MAX_BATCH_ENTRIES, AppendRequest
+from mirelay.protocol import commands
+from mirelay.protocol.api import UploadDeclaration
+from mirelay.protocol.entries import Proposal
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.types import encode_canonical_json
+from mirelay.replica import append_filter
+from mirelay.replica.inventory import BlobInventory
+from mirelay.replica.proposer import MAX_QUEUE_LENGTH
+from tests.deterministic.faults import is_repaired
+from tests.deterministic.network_definition import (
+    OPERATOR_KEY,
+    PARAMETERS,
+    compute_hash,
+    create_blob,
+    create_member,
+    create_message,
+)
+from tests.deterministic.simulator import skip_signature_checks
+from tests.deterministic.world import World
+
+HOLDER = compute_hash("holder")
+SEGMENT = create_blob("segment")
+SUBMISSION = commands.SubmitTurn(1, (SEGMENT,), SEGMENT.hash)
+
+
+class Network(World):
+    """A cluster in which `HOLDER` has turn 1 and has uploaded `SEGMENT` to `leader`."""
+
+    def __init__(self, replica_count=3):
+        parameters = replace(PARAMETERS, lease_ms=600_000, turn_timeout_ms=600_000)
+        super().__init__(replica_count, parameters=replace(parameters, gate_timeout_ms=600_000))
+        for machine in self.machines:
+            self.start_machine(machine)
+        self.leader = self.run_until(self.find_leader)
+        self.followers = [machine for machine in self.machines if machine is not self.leader]
+        voucher = create_message(OPERATOR_KEY, commands.Voucher(100_000))
+        self.commit_request(OPERATOR_KEY, commands.FundPool(1000))
+        self.commit_request(HOLDER, commands.RedeemVoucher(voucher))
+        self.commit_request(HOLDER, commands.JoinQueue())
+        self.propose_commands(commands.AssignTurn(HOLDER, 0))
+        self.run_until(self.has_converged)
+        self.leader.process.put_segment(HOLDER, UploadDeclaration(1, SEGMENT))
+
+    def post_request(self, signer, request):
+        """Return a list that receives the outcome."""
+        outcomes = []
+        self.find_leader().process.post_request(create_message(signer, request), outcomes.append)
+        return outcomes
+
+    def commit_request(self, signer, request):
+        outcomes = self.post_request(signer, request)
+        self.run_until(lambda: outcomes)
+        assert outcomes[0].refusal is None
+
+    def propose_commands(self, *proposed):
+        process = self.leader.process
+        time_ms = process.core.proposer.scheduler.clock.time_ms
+        process.node.propose(encode_canonical_json(Proposal(time_ms, proposed)))
+        process.wake()
+
+    def has_converged(self):
+        leader = self.find_leader()
+        return leader is not None and all(
+            is_repaired(machine)
+            and machine.process.core.is_serving
+            and machine.process.core.applied_index == leader.process.node.last_index
+            for machine in self.machines
+        )
+
+    def lose_power(self):
+        for machine in self.machines:
+            self.restart_machine(machine, is_reboot=True)
+
+    def get_turn_state(self):
+        return self.find_leader().process.core.get_ledger().state.turns[1].state
+
+
+@pytest.fixture(autouse=True)
+def _accept_simulated_signatures():
+    with skip_signature_checks():
+        yield
+
+
+@pytest.fixture
+def network():
+    return Network()
+
+
+def test_submission_commits_only_after_a_majority_stores_its_segment(network):
+    with patch.object(network, "download_blob", return_value=False):
+        outcomes = network.post_request(HOLDER, SUBMISSION)
+        network.run_for(1500)
+        clock = network.leader.process.core.proposer.scheduler.clock
+        stalled_ms = clock.time_ms
+        network.run_for(5000)
+        assert (outcomes, network.find_leader(), clock.time_ms) == ([], network.leader, stalled_ms)
+    network.run_until(lambda: outcomes)
+    assert outcomes[0].refusal is None
+
+
+@pytest.mark.parametrize("segment", [create_blob("absent"), create_blob("segment", 99)])
+def test_submission_of_an_absent_segment_is_refused(network, segment):
+    with pytest.raises(RequestError, match="segment_missing"):
+        network.post_request(HOLDER, replace(SUBMISSION, segments=(segment,)))
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_cold_start_replaces_an_uncommitted_entry_whose_only_blob_is_lost(replica_count):
+    network = Network(replica_count)
+    network.isolate_machines([network.leader])
+    last_index = network.leader.log.get_last_index()
+    network.post_request(HOLDER, SUBMISSION)
+    network.run_until(lambda: network.leader.log.get_last_index() > last_index)
+    network.destroy_blobs(network.leader, [SEGMENT.hash])
+    network.lose_power()
+    network.set_blocked_links(())
+    network.run_until(network.has_converged)
+    assert network.get_turn_state() == "training"
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+def test_failed_repair_never_discards_a_committed_entry(network, is_reboot):
+    """The intact copy is unreachable, and the third replica lacks the entry."""
+    holder, laggard = network.followers
+    network.isolate_machines([laggard])
+    network.commit_request(HOLDER, SUBMISSION)
+    network.destroy_blobs(holder, [SEGMENT.hash])
+    network.restart_machine(holder, is_reboot=is_reboot)
+    network.isolate_machines([network.leader])
+    with patch.object(network, "download_blob", return_value=False):
+        network.run_for(10_000)
+        assert not any(machine.process.node.is_leader for machine in network.machines)
+        network.set_blocked_links(())
+        network.run_for(10_000)
+        assert not laggard.process.node.is_leader
+    network.run_until(network.has_converged)
+    assert network.get_turn_state() == "submitted"
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_ledger_stops_while_a_committed_blob_is_lost_everywhere(replica_count):
+    network = Network(replica_count)
+    network.commit_request(HOLDER, SUBMISSION)
+    network.commit_request(OPERATOR_KEY, commands.FundPool(1))
+    network.run_until(network.has_converged)
+    for machine in network.machines:
+        network.destroy_blobs(machine, [SEGMENT.hash])
+    network.lose_power()
+    network.run_for(10_000)
+    assert not any(machine.process.core.is_serving for machine in network.machines)
+    network.leader.blob_sizes[SEGMENT.hash] = SEGMENT.size_bytes
+    network.restart_machine(network.leader)
+    network.run_until(network.has_converged)
+    assert network.get_turn_state() == "submitted"
+
+
+def test_empty_disk_catches_up_with_a_long_log_at_linear_cost(network):
+    """Each blob takes 40 ms, so the leader retransmits every batch several times."""
+    segments = [create_blob(f"segment-{index}") for index in range(MAX_BATCH_ENTRIES)]
+    for segment in segments:
+        for machine in network.machines:
+            machine.blob_sizes[segment.hash] = segment.size_bytes
+            machine.process.core.record_stored_blob(segment, machine.process.now_ms)
+        network.propose_commands(create_message(HOLDER, replace(SUBMISSION, segments=(segment,))))
+        network.propose_commands()
+        network.propose_commands()
+    network.run_until(network.has_converged)
+    machine = network.followers[0]
+    network.restart_machine(machine)
+    machine.log, machine.blob_sizes, machine.write_delay_ms = MemoryLogStore(), {}, 40
+    with (
+        patch.object(
+            append_filter, "iterate_operations", wraps=append_filter.iterate_operations
+        ) as decode,
+        patch.object(network, "download_blob", wraps=network.download_blob) as download,
+    ):
+        network.run_until(network.has_converged, step_ms=100)
+    assert download.call_count == len(segments) + len(network.genesis.blobs)
+    assert decode.call_count < 2 * machine.log.get_last_index()
+
+
+def test_restarted_follower_ignores_the_commit_index_of_a_delayed_request(network):
+    machine, requests = network.followers[0], []
+    with patch.object(network, "send_message", side_effect=lambda _, item: requests.append(item)):
+        network.run_for(250)
+    network.commit_request(OPERATOR_KEY, commands.FundPool(1))
+    network.run_until(network.has_converged)
+    network.isolate_machines([machine])
+    network.restart_machine(machine)
+    network.run_for(0)
+    delayed = [
+        r for r in requests if isinstance(r, AppendRequest) and r.target == machine.identity.index
+    ]
+    machine.process.receive_message(network.leader.identity, delayed[0])
+    network.run_for(100)
+    with pytest.raises(RequestError, match="replica_recovering"):
+        machine.process.core.get_ledger()
+    network.set_blocked_links(())
+    network.run_until(network.has_converged)
+
+
+def test_restarted_followers_wait_until_the_new_leader_commits(network):
+    """Every disk records a commit index below the one that was served."""
+    network.commit_request(HOLDER, SUBMISSION)
+    network.run_until(network.has_converged)
+    served_index = network.leader.process.core.applied_index
+    for machine in network.machines:
+        assert machine.log.load_hard_state().commit_index < served_index
+        network.restart_machine(machine)
+    network.run_for(0)
+    network.run_until(lambda: any(machine.process.core.is_serving for machine in network.machines))
+    cores = [machine.process.core for machine in network.machines]
+    assert all(core.applied_index > served_index for core in cores if core.is_serving)
+
+
+def test_replaced_process_cannot_form_a_quorum(network):
+    old_machine, other = network.followers
+    member = create_member(Role.REPLICA, old_machine.identity.index, generation=1)
+    network.commit_request(OPERATOR_KEY, commands.ReplaceMember(member))
+    network.start_machine(network.add_machine(member.index))
+    network.run_until(network.has_converged)
+    network.restart_machine(other)  # Its configuration still names the old generation.
+    network.isolate_machines([old_machine, other])
+    network.run_for(10_000)
+    assert not (old_machine.process.node.is_leader or other.process.node.is_leader)
+    network.commit_request(HOLDER, SUBMISSION)
+
+
+def test_deposed_leader_reports_an_unknown_outcome(network):
+    network.isolate_machines([network.leader])
+    outcomes = network.post_request(HOLDER, SUBMISSION)
+    network.run_until(lambda: outcomes)
+    assert outcomes[0].code == "outcome_unknown"
+
+
+def test_flood_by_the_holder_is_bounded_and_does_not_delay_the_operator(network):
+    for _ in range(MAX_QUEUE_LENGTH):
+        network.post_request(HOLDER, commands.WithdrawCredits(1, "payee"))
+    with pytest.raises(RequestError, match="overloaded"):
+        network.post_request(HOLDER, commands.WithdrawCredits(1, "payee"))
+    last_index = network.leader.process.node.last_index
+    outcomes = network.post_request(OPERATOR_KEY, commands.SetPaused(True))
+    network.run_until(lambda: outcomes)
+    assert outcomes[0].ledger_index == last_index + 1
+
+
+def test_inventory_limits_acknowledgments_at_the_oldest_missing_blob():
+    blobs = [create_blob(str(index)) for index in range(3)]
+    inventory = BlobInventory({blob.hash: blob.size_bytes for blob in blobs})
+    for index, blob in zip((10, 20, 30), blobs, strict=True):
+        inventory.add_names(index, [blob])
+    for position in (2, 0, 1):
+        inventory.record_lost(blobs[position].hash)
+    assert (inventory.missing_blobs, inventory.acknowledgment_limit) == (blobs, 9)
+    inventory.record_stored(blobs[0])
+    assert inventory.acknowledgment_limit == 19
+    inventory.truncate_names(20)
+    assert (inventory.named_blobs, inventory.acknowledgment_limit) == (blobs[:1], None)

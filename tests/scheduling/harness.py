@@ -1,0 +1,101 @@
+"""A scheduler on a real ledger, in which every proposal commits at once."""
+
+import itertools
+import random
+from collections import Counter
+
+from msgspec.structs import replace
+
+from mirelay.ledger.machine import Ledger
+from mirelay.protocol import commands, events
+from mirelay.protocol.api import Presence
+from mirelay.protocol.entries import Proposal
+from mirelay.protocol.network import Role
+from mirelay.scheduling.clock import LedgerClock
+from mirelay.scheduling.scheduler import Scheduler
+from tests.deterministic.network_definition import (
+    OPERATOR_KEY,
+    PARAMETERS,
+    compute_hash,
+    create_blob,
+    create_genesis,
+    create_member,
+    create_message,
+)
+
+STEP_MS = 100
+
+
+class Harness:
+    """Lease 1,600 ms, deadline 5,000 ms, call timeout 1,000 ms and gate timeout 2,000 ms."""
+
+    def __init__(self, account_count=2, seed=0, **parameters):
+        self.ledger = Ledger(create_genesis(1, replace(PARAMETERS, **parameters)))
+        self.state = self.ledger.state
+        self._random = random.Random(seed)
+        self._sequences = itertools.count()
+        self.issued_commands = Counter()
+        self.change_leader()
+        self.apply_request(OPERATOR_KEY, commands.FundPool(100_000))
+        self.accounts = [compute_hash(f"account-{index}") for index in range(account_count)]
+        for account_id in self.accounts:
+            self.state.apply_event(events.VoucherRedeemed(account_id, account_id))
+            self.state.apply_event(events.Transfer("external", account_id, 10_000))
+            self.apply_request(account_id, commands.JoinQueue())
+
+    def change_leader(self):
+        self._contact_ms = 0
+        self.clock = LedgerClock(self.state.time_ms, self._contact_ms)
+        self.scheduler = Scheduler(self.state, self.clock, self._random)
+
+    def apply_request(self, signer, request):
+        message = create_message(signer, request)
+        self.ledger.apply_proposal(Proposal(self.clock.time_ms, (message,)))
+        assert self.state.receipts[message.compute_id()].refusal is None
+
+    def poll_presence(self, account_id, *, has_head=True, device_id="laptop"):
+        turn = self.state.find_pending_turn(account_id)
+        presence = Presence(
+            device_id,
+            next(self._sequences),
+            self.state.head.weights_hash if has_head else None,
+            turn and turn.turn_id,
+        )
+        self.scheduler.record_presence(account_id, presence)
+        return self.scheduler.create_presence_reply(account_id)
+
+    def advance_clock(self, duration_ms):
+        for _ in range(duration_ms // STEP_MS):
+            self._contact_ms += STEP_MS
+            self.clock.advance(self._contact_ms, can_commit=True)
+
+    def run_for(self, duration_ms, ready=(), unready=(), *, has_validator=True):
+        """Each step, the `ready` accounts poll with the head and the `unready` ones without."""
+        for _ in range(duration_ms // STEP_MS):
+            self.advance_clock(STEP_MS)
+            for account_id in (*ready, *unready):
+                self.poll_presence(account_id, has_head=account_id in ready)
+            if has_validator:
+                self.scheduler.jobs.record_poll(0, None, self.clock.time_ms)
+            planned = tuple(self.scheduler.plan_commands())
+            self.issued_commands.update(type(command) for command in planned)
+            self.ledger.apply_proposal(Proposal(self.clock.time_ms, planned))
+
+    def assign_turn(self, account_id):
+        self.run_for(STEP_MS, [account_id])
+        return self.state.find_pending_turn(account_id)
+
+    def submit_turn(self, turn):
+        segment = create_blob(f"turn-{turn.turn_id}")
+        request = commands.SubmitTurn(turn.turn_id, (segment,), segment.hash)
+        self.apply_request(turn.account_id, request)
+
+    def accept_turn(self, turn, validator_index=0):
+        self.submit_turn(turn)
+        report = commands.ReportGate(turn.turn_id, commands.GateDecision.ACCEPT, "ok", "", 1)
+        self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
+
+    def get_outcome(self, turn):
+        """Return the outcome and the forfeited credits, or None while the turn is open."""
+        settlement = self.state.turns[turn.turn_id].settlement
+        return settlement and (settlement.outcome, settlement.forfeited)

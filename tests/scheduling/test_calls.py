@@ -1,0 +1,111 @@
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.api import QueueState
+from mirelay.scheduling.calls import DRAW_SIZE
+from tests.deterministic.network_definition import OPERATOR_KEY
+from tests.scheduling.harness import Harness
+
+
+def list_called_accounts(harness):
+    return [
+        account_id
+        for account_id in harness.accounts
+        if harness.scheduler.create_presence_reply(account_id).state is QueueState.CALLED
+    ]
+
+
+def test_draw_is_random_among_the_senior_online_tickets():
+    harness = Harness(2 * DRAW_SIZE, call_count=100)
+    online_ids = harness.accounts[50:]
+    harness.run_for(100, unready=online_ids)
+    called_ids = list_called_accounts(harness)
+    assert len(called_ids) == 100
+    assert set(called_ids) <= set(online_ids[:DRAW_SIZE])
+    assert set(called_ids) & set(online_ids[DRAW_SIZE - 50 : DRAW_SIZE])
+
+
+def test_assignment_needs_the_head_a_validator_and_a_running_network():
+    harness = Harness()
+    harness.run_for(300, harness.accounts, has_validator=False)
+    harness.run_for(300, unready=harness.accounts)
+    harness.apply_request(OPERATOR_KEY, commands.SetPaused(True))
+    harness.run_for(300, harness.accounts)
+    assert not harness.issued_commands
+    harness.apply_request(OPERATOR_KEY, commands.SetPaused(False))
+    harness.run_for(300, harness.accounts)
+    assert harness.issued_commands == {commands.AssignTurn: 1}
+
+
+def test_device_that_stopped_polling_is_not_assigned():
+    harness = Harness()
+    harness.run_for(100, harness.accounts, has_validator=False)
+    harness.run_for(800, has_validator=False)
+    harness.run_for(3000)
+    assert not harness.issued_commands
+
+
+def test_second_missed_call_sends_the_ticket_to_the_back_for_free():
+    harness = Harness()
+    account_id = harness.accounts[0]
+    harness.run_for(2000, unready=[account_id])
+    assert harness.state.tickets[account_id].number == 1
+    harness.run_for(400, unready=[account_id])
+    assert harness.state.tickets[account_id].number == 3
+    assert harness.state.balances.get_amount(account_id) == 10_000
+
+
+def test_answered_call_clears_an_earlier_miss():
+    harness = Harness()
+    accounts = harness.accounts[:1]
+    harness.run_for(1500, unready=accounts, has_validator=False)
+    harness.run_for(100, accounts, has_validator=False)
+    harness.run_for(1500, unready=accounts, has_validator=False)
+    assert not harness.issued_commands
+
+
+def test_going_offline_is_not_a_missed_call():
+    harness = Harness(call_timeout_ms=3000)
+    for _ in range(3):
+        harness.run_for(100, unready=harness.accounts)
+        harness.run_for(4000)
+    assert not harness.issued_commands
+    assert not list_called_accounts(harness)
+
+
+@pytest.mark.parametrize(("download_ms", "expected_index"), [(100, 1), (400, 2)])
+def test_earlier_call_gets_a_tenth_of_a_turn_to_follow_the_head(download_ms, expected_index):
+    harness = Harness(3, turn_duration_ms=3000)
+    holder, slow, fast = harness.accounts
+    turn = harness.assign_turn(holder)
+    harness.run_for(100, [slow])
+    harness.run_for(100, [slow, fast])
+    harness.accept_turn(turn)
+    harness.run_for(download_ms, [fast], [slow])
+    harness.run_for(100, [fast, slow])
+    assert harness.state.turns[2].account_id == harness.accounts[expected_index]
+
+
+def test_superseded_standby_is_the_next_holder():
+    harness = Harness(3, standby_count=1, turn_duration_ms=3000)
+    holder, standby, other = harness.accounts
+    turn = harness.assign_turn(holder)
+    assert harness.assign_turn(standby).is_standby
+    harness.run_for(100, [other])
+    harness.accept_turn(turn)
+    harness.run_for(200, [other])
+    harness.run_for(200, [other, standby])
+    assert [turn.account_id for turn in harness.state.pending_turns] == [standby, other]
+
+
+def test_priority_ticket_precedes_earlier_calls_of_a_new_leader():
+    harness = Harness()
+    holder, other = harness.accounts
+    turn = harness.assign_turn(holder)
+    harness.change_leader()
+    harness.run_for(2000)
+    assert harness.get_outcome(turn) == ("voided", 0)
+    harness.change_leader()
+    harness.run_for(100, [other], has_validator=False)
+    harness.run_for(100, [other, holder])
+    assert harness.state.turns[2].account_id == holder

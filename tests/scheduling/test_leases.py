@@ -1,0 +1,115 @@
+import pytest
+
+from mirelay.protocol.api import Presence, UploadDeclaration
+from mirelay.protocol.commands import MAX_SEGMENT_COUNT
+from mirelay.protocol.errors import RequestError
+from tests.deterministic.network_definition import create_blob
+from tests.scheduling.harness import Harness
+
+ABANDONED = ("abandoned", 100)
+VOIDED = ("voided", 0)
+
+
+class TurnHarness(Harness):
+    """`holder` has `turn`. The polls of `other` show that clients can reach the leader."""
+
+    def __init__(self):
+        super().__init__()
+        self.holder, self.other = self.accounts
+        self.turn = self.assign_turn(self.holder)
+
+    @property
+    def outcome(self):
+        return self.get_outcome(self.turn)
+
+    def declare_upload(self, name, size_bytes, account_id=None):
+        declaration = UploadDeclaration(self.turn.turn_id, create_blob(name, size_bytes))
+        self.scheduler.authorize_upload(account_id or self.holder, declaration)
+
+
+@pytest.fixture
+def harness():
+    return TurnHarness()
+
+
+def test_lease_expires_one_lease_after_the_last_heartbeat(harness):
+    harness.run_for(2000, harness.accounts)
+    harness.run_for(1600, [harness.other])
+    assert harness.outcome is None
+    harness.run_for(100, [harness.other])
+    assert harness.outcome == ABANDONED
+
+
+def test_heartbeats_do_not_extend_the_deadline(harness):
+    harness.run_for(5000, harness.accounts)
+    assert harness.outcome is None
+    harness.run_for(100, harness.accounts)
+    assert harness.outcome == ABANDONED
+
+
+def test_poll_without_the_turn_id_is_no_heartbeat(harness):
+    for sequence in range(1000, 1005):
+        harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
+        harness.run_for(400)
+    assert harness.outcome == ABANDONED
+
+
+def test_upload_renews_the_lease(harness):
+    for _ in range(3):
+        harness.declare_upload("segment", 10)
+        harness.run_for(1500, [harness.other])
+    assert harness.outcome is None
+
+
+def test_new_leader_grants_a_full_lease_and_then_voids(harness):
+    harness.run_for(1500, [harness.other])
+    harness.change_leader()
+    harness.run_for(1600, [harness.other])
+    assert harness.outcome is None
+    harness.run_for(200, [harness.other])
+    assert harness.outcome == VOIDED
+
+
+def test_disruption_voids_only_the_turn_that_it_overlaps(harness):
+    harness.clock.record_disruption()
+    harness.run_for(2000, [harness.other])
+    assert harness.outcome == VOIDED
+    next_turn = harness.state.turns[2]
+    harness.run_for(2000, unready=[harness.holder])
+    assert (next_turn.account_id, harness.get_outcome(next_turn)) == (harness.other, ABANDONED)
+
+
+@pytest.mark.parametrize(
+    ("silence_ms", "expected"), [(600, ABANDONED), (1500, VOIDED), (2000, VOIDED)]
+)
+def test_leader_without_clients_voids_even_if_polls_resume_first(harness, silence_ms, expected):
+    harness.run_for(silence_ms)
+    harness.run_for(2000, [harness.other])
+    assert harness.outcome == expected
+
+
+def test_submission_ends_the_lease_and_is_voided_without_a_verdict(harness):
+    harness.submit_turn(harness.turn)
+    harness.run_for(2000, [harness.other])
+    assert harness.outcome is None
+    harness.run_for(200, [harness.other])
+    assert harness.outcome == VOIDED
+
+
+def test_only_the_holder_of_an_open_turn_may_upload(harness):
+    with pytest.raises(RequestError, match="unauthorized"):
+        harness.declare_upload("segment", 10, harness.other)
+    harness.declare_upload("segment", 10)
+    assert harness.scheduler.leases.reserved_hashes == {create_blob("segment").hash}
+    harness.run_for(2000, unready=[harness.other])
+    assert not harness.scheduler.leases.reserved_hashes
+    with pytest.raises(RequestError, match="turn_closed"):
+        harness.declare_upload("segment", 10)
+
+
+@pytest.mark.parametrize("sizes", [[1001], [1000, 1000, 1], [1] * (2 * MAX_SEGMENT_COUNT + 1)])
+def test_upload_quota_is_two_submissions_and_ignores_retries(harness, sizes):
+    for index, size_bytes in [*enumerate(sizes[:-1])] * 2:
+        harness.declare_upload(f"segment-{index}", size_bytes)
+    with pytest.raises(RequestError, match="request_too_large"):
+        harness.declare_upload("last", sizes[-1])

@@ -1,0 +1,69 @@
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.api import Presence, QueueState
+from mirelay.protocol.errors import RequestError
+from mirelay.scheduling.calls import DRAW_SIZE
+from tests.scheduling.harness import Harness
+
+
+def test_unregistered_account_is_refused():
+    with pytest.raises(RequestError, match="unknown_account"):
+        Harness().poll_presence("0" * 64)
+
+
+def test_replayed_poll_is_refused():
+    harness = Harness()
+    harness.scheduler.record_presence(harness.accounts[0], Presence("laptop", 5))
+    with pytest.raises(RequestError, match="stale_sequence"):
+        harness.scheduler.record_presence(harness.accounts[0], Presence("laptop", 5))
+
+
+def test_second_device_takes_over_only_after_a_silent_lease():
+    harness = Harness()
+    account_id = harness.accounts[0]
+    harness.poll_presence(account_id)
+    harness.advance_clock(1500)
+    with pytest.raises(RequestError, match="account_in_use"):
+        harness.poll_presence(account_id, device_id="desktop")
+    harness.advance_clock(100)
+    harness.poll_presence(account_id, device_id="desktop")
+    with pytest.raises(RequestError, match="account_in_use"):
+        harness.poll_presence(account_id)
+
+
+def test_reply_follows_the_account_through_the_queue():
+    harness = Harness()
+    account_id = harness.accounts[0]
+    assert harness.poll_presence(account_id).state is QueueState.WAITING
+    harness.run_for(100, unready=[account_id])
+    assert harness.poll_presence(account_id).state is QueueState.CALLED
+    turn = harness.assign_turn(account_id)
+    reply = harness.poll_presence(account_id)
+    assert (reply.state, reply.turn) == (QueueState.ASSIGNED, turn)
+    harness.apply_request(account_id, commands.WithdrawTurn(turn.turn_id))
+    assert harness.poll_presence(account_id).state is QueueState.IDLE
+
+
+def test_position_counts_only_online_tickets():
+    harness = Harness(3)
+    first, _, last = harness.accounts
+    harness.poll_presence(first)
+    harness.advance_clock(1000)
+    assert harness.poll_presence(last).position == 1
+    harness.advance_clock(1000)
+    assert harness.poll_presence(last).position == 0
+
+
+def test_distant_ticket_polls_less_often_and_stays_online():
+    harness = Harness(
+        DRAW_SIZE + 65, turn_duration_ms=4000, turn_timeout_ms=9000, call_timeout_ms=8000
+    )
+    for account_id in harness.accounts:
+        harness.poll_presence(account_id)
+    harness.advance_clock(1000)
+    first, last = harness.accounts[0], harness.accounts[-1]
+    assert harness.poll_presence(first).poll_interval_ms == 1000
+    assert harness.poll_presence(last).poll_interval_ms == 3000
+    harness.advance_clock(4000)
+    assert harness.scheduler.presence.list_queued_accounts(harness.clock.time_ms) == [last]
