@@ -13,7 +13,7 @@ from tests.deterministic.simulator import run_seed
 
 EXPECTED_VIOLATIONS = {
     "disable_blob_gating": "not_durable",
-    "disable_acknowledgment_limit": "not_durable",
+    "disable_acknowledgment_limit": "no_progress",
     "count_time_without_quorum": "fast_clock",
     "disable_recovery": "fork",
     "serve_before_catching_up": "stale_read",

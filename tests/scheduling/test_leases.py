@@ -47,11 +47,18 @@ def test_heartbeats_do_not_extend_the_deadline(harness):
     assert harness.outcome == ABANDONED
 
 
-def test_poll_without_the_turn_id_is_no_heartbeat(harness):
+def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     for sequence in range(1000, 1005):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
         harness.run_for(400)
     assert harness.outcome == ABANDONED
+
+
+def test_lease_restarts_when_the_holder_learns_of_her_turn(harness):
+    harness.run_for(1200, [harness.other])
+    harness.scheduler.record_presence(harness.holder, Presence("laptop", 1000))
+    harness.run_for(1600, [harness.other])
+    assert harness.outcome is None
 
 
 def test_upload_renews_the_lease(harness):

@@ -16,6 +16,7 @@ _UPLOAD_ATTEMPT_COUNT = 2
 @dataclass(slots=True)
 class _Lease:
     renewed_ms: int
+    is_announced: bool = False  # Whether the holder has polled since the assignment.
     segments: list[BlobReference] = field(default_factory=list)
     gate_started_ms: int | None = None
 
@@ -36,6 +37,13 @@ class LeaseTable:
         """Note that some contributor reached the leader."""
         self._detect_silence()
         self._last_poll_ms = self._clock.time_ms
+
+    def record_holder_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
+        """The poll that tells the holder of her turn cannot name it, and still renews the lease."""
+        lease = self._get_lease(turn)
+        if reported_turn_id == turn.turn_id or not lease.is_announced:
+            self.renew_lease(turn)
+        lease.is_announced = True
 
     def renew_lease(self, turn: Turn) -> None:
         self._get_lease(turn).renewed_ms = self._clock.time_ms

@@ -31,9 +31,8 @@ class Scheduler:
         self._state.require_account(account_id)
         self.presence.record_poll(account_id, presence, time_ms)
         self.leases.record_poll()
-        turn = self._state.find_pending_turn(account_id)
-        if turn is not None and turn.turn_id == presence.turn_id:
-            self.leases.renew_lease(turn)
+        if turn := self._state.find_pending_turn(account_id):
+            self.leases.record_holder_poll(turn, presence.turn_id)
         self._calls.call_priority_ticket(account_id, time_ms)
 
     def create_presence_reply(self, account_id: str) -> PresenceReply:
