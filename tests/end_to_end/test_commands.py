@@ -44,6 +44,7 @@ def test_operator_issues_vouchers_funds_pauses_and_reverts(cluster):
         run_mirelay_json("network", "fund")  # The fixture has already applied it.
         run_mirelay_json("network", "fund", 500, "--reference", "invoice-1")
         run_mirelay_json("network", "fund", 7)
+    assert "reference='a b'" in get_error_message("network", "fund", 1, "--reference", "a b")
     books = get_network_status()["books"]
     assert books["reward_pool"] == POOL_FUNDING - 100 + 500 + 2 * 7
     assert books["balances"] == before["balances"] + 2 * 30

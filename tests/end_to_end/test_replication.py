@@ -91,13 +91,17 @@ async def test_lease_that_expires_across_a_leader_change_costs_nothing(start_net
     assert await holder.get_balance() == INITIAL_BALANCE
 
 
-@pytest.mark.parametrize(("replica_count", "is_reboot"), [(1, True), (3, False), (3, True)])
-async def test_restart_of_all_replicas_keeps_the_ledger(start_network, replica_count, is_reboot):
+@pytest.mark.parametrize(
+    ("replica_count", "fault"), [(1, "reboot"), (3, "crash"), (3, "reboot_and_erase_one")]
+)
+async def test_restart_of_all_replicas_keeps_the_ledger(start_network, replica_count, fault):
     network = await start_network(replica_count)
     holder = await network.add_contributor()
     turn = await network.accept_turn(holder)
     entries = await network.audit_ledger()
-    kill_replicas(network, range(replica_count), is_reboot=is_reboot)
+    kill_replicas(network, range(replica_count), is_reboot=fault != "crash")
+    if fault == "reboot_and_erase_one":
+        shutil.rmtree(network.cluster.layout.get_data_directory(Role.REPLICA, 0))
     start_replicas(network, range(replica_count))
 
     await network.validator.report_audit(turn.turn_id)

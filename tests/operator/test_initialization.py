@@ -1,10 +1,12 @@
 """The directories that `write_network` creates."""
 
+import re
 import stat
 
 import pytest
 from msgspec.structs import replace
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.operator.administration import Operator
 from mirelay.operator.initialization import initialize_network, write_network
 from mirelay.operator.specification import ReplicaSpecification
@@ -123,3 +125,20 @@ def test_vouchers_are_issued_offline_from_the_operator_directory_alone(layout, t
         operator.issue_voucher(0)
     with pytest.raises(ConfigError, match=r"has no invite\.txt"):
         Operator.load(layout.directory)
+
+
+async def test_funding_with_an_unknown_outcome_names_a_reference_for_the_retry(layout, monkeypatch):
+    requests = []
+
+    async def lose_reply(operator, request):
+        requests.append(request)
+        raise NetworkUnavailableError("No reply")
+
+    monkeypatch.setattr(Operator, "_submit_request", lose_reply)
+    operator = Operator.load(layout.directory)
+    with pytest.raises(NetworkUnavailableError) as failure:
+        await operator.fund_pool(5)
+    reference = re.search(r"reference (\w+)", str(failure.value))[1]
+    with pytest.raises(NetworkUnavailableError):
+        await operator.fund_pool(5, reference)
+    assert requests[0] == requests[1]

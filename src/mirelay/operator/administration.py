@@ -5,6 +5,7 @@ from typing import Self, TypeVar
 
 import msgspec
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import (
     CONFIG_FILE,
@@ -19,7 +20,7 @@ from mirelay.protocol.node_config import ConfigError, load_config
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.tokens import Invite
-from mirelay.protocol.types import Message, encode_canonical_json
+from mirelay.protocol.types import Identifier, Message, encode_canonical_json
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
@@ -54,8 +55,21 @@ class Operator:
 
     async def fund_pool(self, amount: int, reference: str | None = None) -> Receipt:
         """Add `amount` to the reward pool, at most once per pair of `amount` and `reference`."""
-        request = FundPool(amount) if reference is None else FundPool(amount, nonce=reference)
-        return await self._submit_request(request)
+        request = FundPool(amount)
+        if reference is not None:
+            try:
+                request = FundPool(amount, nonce=msgspec.convert(reference, Identifier))
+            except msgspec.ValidationError:
+                raise ValueError(
+                    f"reference={reference!r} must have 1 to 64 characters of A-Z a-z 0-9 _ -"
+                ) from None
+        try:
+            return await self._submit_request(request)
+        except NetworkUnavailableError as error:
+            raise NetworkUnavailableError(
+                f"{error}. The funding may have been applied. To apply it at most once, repeat it "
+                f"with amount {amount} and reference {request.nonce}."
+            ) from error
 
     async def apply_initial_funding(self) -> Receipt:
         """Add the specification's `pool_funding`. Later calls return the first receipt."""
