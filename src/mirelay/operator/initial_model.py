@@ -28,13 +28,13 @@ def calibrate_model(
 ) -> InitialModel:
     """Train and measure the warm-up turns. `on_progress` receives the finished share."""
     specification.check_data_paths()
+    # Other processes receive the options as JSON, so calibrate with exactly those values.
+    options = msgspec.json.decode(encode_canonical_json(specification.task_options))
+    task = load_task(specification.task, options)
     # Imported here, so that invalid settings are refused before torch loads.
     from mirelay.tasks.runner import ModelRunner
     from mirelay.validation.calibrator import calibrate
 
-    # Other processes receive the options as JSON, so calibrate with exactly those values.
-    options = msgspec.json.decode(encode_canonical_json(specification.task_options))
-    task = load_task(specification.task, options)
     secret_data = _load_dataset(task, specification, "secret_data")
     parameters = specification.create_uncalibrated_parameters()
     weights, calibration = calibrate(
