@@ -48,16 +48,17 @@ def test_heartbeats_do_not_extend_the_deadline(harness):
 
 
 def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
+    harness.poll_presence(harness.holder)
     for sequence in range(1000, 1005):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
         harness.run_for(400)
     assert harness.outcome == ABANDONED
 
 
-def test_lease_restarts_when_the_holder_learns_of_her_turn(harness):
-    harness.run_for(1200, [harness.other])
-    harness.scheduler.record_presence(harness.holder, Presence("laptop", 1000))
-    harness.run_for(1600, [harness.other])
+def test_polls_renew_the_lease_until_the_holder_learns_of_her_turn(harness):
+    for sequence in range(1000, 1003):
+        harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
+        harness.run_for(1500, [harness.other])
     assert harness.outcome is None
 
 

@@ -16,7 +16,7 @@ _UPLOAD_ATTEMPT_COUNT = 2
 @dataclass(slots=True)
 class _Lease:
     renewed_ms: int
-    is_announced: bool = False  # Whether the holder has polled since the assignment.
+    is_acknowledged: bool = False  # Whether a poll of the holder has named the turn.
     segments: list[BlobReference] = field(default_factory=list)
     gate_started_ms: int | None = None
 
@@ -39,11 +39,12 @@ class LeaseTable:
         self._last_poll_ms = self._clock.time_ms
 
     def record_holder_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
-        """The poll that tells the holder of her turn cannot name it, and still renews the lease."""
+        """Until the holder has learned of her turn, her polls count without naming it."""
         lease = self._get_lease(turn)
-        if reported_turn_id == turn.turn_id or not lease.is_announced:
+        is_named = reported_turn_id == turn.turn_id
+        if is_named or not lease.is_acknowledged:
             self.renew_lease(turn)
-        lease.is_announced = True
+        lease.is_acknowledged |= is_named
 
     def renew_lease(self, turn: Turn) -> None:
         self._get_lease(turn).renewed_ms = self._clock.time_ms
