@@ -2,6 +2,9 @@
 
 Silence alone never cancels an attempt early, because a slow link and a paused replica look alike.
 Instead, a read is repeated on another replica, and a write starts probes for a new leader.
+Silence never cancels an attempt early, because a slow link and a paused replica look alike.
+Instead, a read is repeated on another replica, and a write starts probes for a new leader. If the
+followers still have the leader that this client cannot reach, one of them forwards the write.
 journal/client-failover.md has the measurements.
 """
 
@@ -9,13 +12,15 @@ import asyncio
 import functools
 import random
 import time
+from collections import Counter
 from collections.abc import Collection
+from dataclasses import replace
 from typing import Any, Generic
 
 from mirelay.client.calls import Call, create_json_decoder
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transport import AttemptError, Transport
-from mirelay.protocol.api import MAX_WAIT_MS, ReplicaStatus
+from mirelay.protocol.api import MAX_WAIT_MS, UNREACHABLE_HEADER, ReplicaStatus
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.types import T
 
@@ -24,6 +29,8 @@ PROBE_INTERVAL_S = 0.2
 SILENCE_TIMEOUT_S = MAX_WAIT_MS / 1000 + 2
 MAX_SILENCE_TIMEOUT_S = 32.0
 SUSPICION_S = 5.0  # How long reads avoid a replica that failed.
+FORWARDING_S = 30.0  # How long writes go through a follower before the leader is tried again.
+_FORWARDING_PROBE_COUNT = 5  # Probes that must confirm a silent leader, which takes 1.3 s.
 
 REPLICA_STATUS_CALL = Call("GET", "/v1/replica", create_json_decoder(ReplicaStatus), is_local=True)
 
@@ -43,6 +50,21 @@ class ReplicaSelector:
         self.failure_event = asyncio.Event()
         self._next_replica_id = random.randrange(replica_count)
         self._suspicion_end_times = [0.0] * replica_count
+        self._unreachable_id: int | None = None
+        self._forwarding_end_time = 0.0
+
+    @property
+    def unreachable_id(self) -> int | None:
+        """While this is set, `leader_id` is the follower that forwards to that replica."""
+        return self._unreachable_id if time.monotonic() < self._forwarding_end_time else None
+
+    def start_forwarding(self, unreachable_id: int, follower_id: int) -> None:
+        self._unreachable_id, self.leader_id = unreachable_id, follower_id
+        self._forwarding_end_time = time.monotonic() + FORWARDING_S
+        self.record_failure(unreachable_id)
+
+    def stop_forwarding(self) -> None:
+        self._unreachable_id = None
 
     def select_replica(self, preferred_id: int | None, busy_ids: Collection[int]) -> int | None:
         """Return `preferred_id`, or else the next replica in rotation, avoiding suspected ones."""
@@ -66,6 +88,8 @@ class ReplicaSelector:
 
     def record_success(self, replica_id: int) -> None:
         self._suspicion_end_times[replica_id] = 0.0
+        if replica_id == self._unreachable_id:
+            self.stop_forwarding()
 
     def record_failure(self, replica_id: int) -> None:
         self._suspicion_end_times[replica_id] = time.monotonic() + SUSPICION_S
@@ -84,6 +108,8 @@ class CallExecution(Generic[T]):
         self._failures: dict[int, str] = {}
         self._failure_count = 0
         self._max_received_bytes = 0
+        self._connection_failure_counts: Counter[int] = Counter()
+        self._confirmation_count = 0
         self._preferred_id = call.preferred_replica_id
         self._silence_timeout_s = SILENCE_TIMEOUT_S
         self._start_time = self._next_attempt_time = self._progress_time = time.monotonic()
@@ -135,6 +161,9 @@ class CallExecution(Generic[T]):
             self._probes[asyncio.create_task(probe)] = replica_id
         else:
             on_progress = functools.partial(self._record_progress, replica_id)
+            if call.needs_leader and selector.unreachable_id is not None:
+                headers = {**call.headers, UNREACHABLE_HEADER: str(selector.unreachable_id)}
+                call = replace(call, headers=headers)
             attempt = self._transport.send_attempt(
                 call, replica_id, self._silence_timeout_s, on_progress
             )
@@ -161,9 +190,17 @@ class CallExecution(Generic[T]):
         except (AttemptError, RequestError):
             self._selector.record_failure(replica_id)
             return
-        if leader_id is not None and leader_id not in self._attempts.values():
+        if leader_id is None or leader_id == self._selector.unreachable_id:
+            return
+        if leader_id not in self._attempts.values():
             self._selector.record_leader(leader_id)
             self._next_attempt_time = time.monotonic()
+        # An upload is silent while it is sent. The heartbeats beside it detect the partition.
+        elif leader_id != replica_id and not self._call.data:
+            self._confirmation_count += 1
+            if self._confirmation_count == _FORWARDING_PROBE_COUNT:
+                self._selector.start_forwarding(leader_id, replica_id)
+                self._next_attempt_time = time.monotonic()
 
     def _handle_attempt(self, attempt: asyncio.Task[T]) -> bool:
         """Return whether `attempt` succeeded, and raise its refusal if that is final."""
@@ -175,6 +212,7 @@ class CallExecution(Generic[T]):
             attempt.result()
         except AttemptError as error:
             self._selector.record_failure(replica_id)
+            self._connection_failure_counts[replica_id] += 1
             if isinstance(error.__cause__, TimeoutError):
                 self._silence_timeout_s = min(2 * self._silence_timeout_s, MAX_SILENCE_TIMEOUT_S)
             self._schedule_retry(replica_id, error)
@@ -183,7 +221,7 @@ class CallExecution(Generic[T]):
             if not error.code.is_retryable and error.code not in self._call.extra_retry_codes:
                 raise
             self._schedule_retry(replica_id, error)
-            self._selector.record_leader(error.body.leader_id)
+            self._follow_hint(replica_id, error.body.leader_id)
             return False
         for outrun_id in outrun_ids:
             self._selector.record_failure(outrun_id)
@@ -191,6 +229,18 @@ class CallExecution(Generic[T]):
         if self._call.needs_leader:
             self._selector.record_leader(replica_id)
         return True
+
+    def _follow_hint(self, replica_id: int, leader_id: int | None) -> None:
+        selector = self._selector
+        if leader_id is None:
+            return
+        if leader_id == selector.unreachable_id:
+            selector.stop_forwarding()  # This follower cannot reach it either.
+        # One failure may only mean that the leader closed an idle connection.
+        elif self._connection_failure_counts[leader_id] > 1:
+            selector.start_forwarding(leader_id, replica_id)
+            return
+        selector.record_leader(leader_id)
 
     def _schedule_retry(self, replica_id: int, error: Exception) -> None:
         self._failures[replica_id] = str(error)

@@ -14,6 +14,8 @@ from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Nat
 MIN_INDEX_HEADER = "Mirelay-Min-Index"  # Request: the highest ledger index that the client saw.
 INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer reflects.
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
+# Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
+UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
 MAX_REQUEST_BYTES = 64 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024

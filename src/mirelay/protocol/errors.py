@@ -26,6 +26,7 @@ class ErrorCode(StrEnum):
     METHOD_NOT_ALLOWED = "method_not_allowed", 405
     REQUEST_TIMEOUT = "request_timeout", 408
     REQUEST_TOO_LARGE = "request_too_large", 413
+    INVALID_RANGE = "invalid_range", 416
     RATE_LIMITED = "rate_limited", 429
 
     REQUEST_REPLAYED = "request_replayed"

@@ -1,4 +1,4 @@
-"""What all HTTP handlers share: bounded bodies, JSON responses, errors and monotonic reads."""
+"""What all HTTP handlers share: bounded bodies, JSON responses and waits for the ledger."""
 
 import asyncio
 import contextlib
@@ -6,22 +6,32 @@ from collections.abc import Callable
 
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Handler, Middleware
+from aiohttp.http_exceptions import HttpProcessingError
+from msgspec.structs import replace
 
-from mirelay.protocol.api import INDEX_HEADER, MAX_WAIT_MS, MIN_INDEX_HEADER
+from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import MAX_INTEGER
+from mirelay.replica.connections import Connection
 from mirelay.replica.runtime import ReplicaRuntime
 
 # A 1 MiB chunk arrives within this time at 0.3 Mbit/s.
 BODY_TIMEOUT_S = 30
+_MAX_ERROR_MESSAGE_LENGTH = 1000
 
-_ROUTING_ERROR_CODES = {404: ErrorCode.NOT_FOUND, 405: ErrorCode.METHOD_NOT_ALLOWED}
+CONNECTION = web.RequestKey("connection", Connection)  # Absent on the internal port.
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
     body = msgspec.json.encode(value)
     return web.Response(body=body, status=status, content_type="application/json")
+
+
+def create_error_response(error: RequestError) -> web.Response:
+    # A message may quote input, where aiohttp represents bytes that are not UTF-8 as surrogates.
+    message = error.body.message[:_MAX_ERROR_MESSAGE_LENGTH].encode(errors="backslashreplace")
+    body = replace(error.body, message=message.decode())
+    return create_json_response(body, error.code.http_status)
 
 
 def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INTEGER) -> int:
@@ -47,7 +57,7 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
         raise RequestError(
             ErrorCode.REQUEST_TIMEOUT, f"The body did not arrive within {BODY_TIMEOUT_S} s."
         ) from None
-    except (web.RequestPayloadError, ConnectionError) as error:
+    except (web.RequestPayloadError, HttpProcessingError, OSError) as error:
         raise RequestError(ErrorCode.MALFORMED_REQUEST, f"Unreadable body: {error}") from error
     if len(body) > max_bytes:
         raise too_large
@@ -64,35 +74,3 @@ async def wait_until(
                 await runtime.wait_for_change()
             return True
     return False
-
-
-def create_protocol_middleware(runtime: ReplicaRuntime) -> Middleware:
-    core = runtime.core
-
-    async def wait_for_client_index(request: web.Request) -> None:
-        min_index = parse_integer(MIN_INDEX_HEADER, request.headers.get(MIN_INDEX_HEADER, "0"))
-        if core.applied_index >= min_index or not core.is_serving:
-            return  # The handlers that need the ledger refuse during recovery.
-        if not await wait_until(runtime, lambda: core.applied_index >= min_index):
-            raise RequestError(
-                ErrorCode.REPLICA_BEHIND,
-                f"This replica is at ledger index {core.applied_index}, below {min_index}.",
-            )
-
-    @web.middleware
-    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        try:
-            if request.path != "/v1/replica":
-                await wait_for_client_index(request)
-            response = await handler(request)
-        except RequestError as error:
-            response = create_json_response(error.body, error.code.http_status)
-        except web.HTTPClientError as error:
-            code = _ROUTING_ERROR_CODES.get(error.status, ErrorCode.MALFORMED_REQUEST)
-            message = f"{request.method} {request.path[:200]}: {error.reason}."
-            response = create_json_response(RequestError(code, message).body, code.http_status)
-        if core.is_serving and not response.prepared:
-            response.headers[INDEX_HEADER] = str(core.applied_index)
-        return response
-
-    return handle_request

@@ -9,7 +9,8 @@ from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
-from mirelay.replica.http import create_json_response, parse_integer
+from mirelay.replica.downloads import Download, create_file_download
+from mirelay.replica.http import CONNECTION, create_json_response, parse_integer
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.served_files import ServedFiles
 
@@ -97,21 +98,24 @@ class ReadApi:
         start, count = _parse_page(request, first_index=0)
         return create_json_response(self._state.versions[start : start + count])
 
-    async def get_weights(self, request: web.Request) -> web.FileResponse:
+    async def get_weights(self, request: web.Request) -> Download:
         state, version = self._state, parse_integer("version", request.match_info["version"])
         if version > state.head.version:
             raise RequestError(
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
-        return web.FileResponse(await self._files.get_version_path(state, version))
+        connection = request.get(CONNECTION)
+        quota_key = connection.quota_key if connection else None
+        path = await self._files.get_version_path(state, version, quota_key)
+        return create_file_download(request, path)
 
-    async def get_blob(self, request: web.Request) -> web.FileResponse:
+    async def get_blob(self, request: web.Request) -> Download:
         blob_hash = request.match_info["hash"]
         if not self._files.is_public(self._state, blob_hash):
             raise RequestError(ErrorCode.NOT_FOUND, f"No accepted version has blob {blob_hash}.")
         return await self.get_any_blob(request)
 
-    async def get_any_blob(self, request: web.Request) -> web.FileResponse:
+    async def get_any_blob(self, request: web.Request) -> Download:
         """For operator processes. It also answers during recovery, since peers may need it."""
         blob_hash = request.match_info["hash"]
         path = await self._files.find_blob_path(blob_hash)
@@ -119,7 +123,7 @@ class ReadApi:
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE, f"This replica has no intact copy of {blob_hash}."
             )
-        return web.FileResponse(path)
+        return create_file_download(request, path)
 
     async def get_account(self, request: web.Request) -> web.Response:
         state, account_id = self._state, request.match_info["id"]

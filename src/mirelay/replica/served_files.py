@@ -6,12 +6,14 @@ import logging
 import time
 from collections import OrderedDict
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
+from mirelay.replica.quotas import Quotas
 from mirelay.replica.repair import BlobRepair
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
@@ -22,7 +24,6 @@ from mirelay.weights.snapshot import load_weights
 
 _VERIFICATION_LIFETIME_S = 60.0
 _MAX_VERIFIED_FILE_COUNT = 1024
-_MAX_WAITING_REBUILDS = 64
 _SNAPSHOT_CHECK_INTERVAL_S = 1.0
 
 _logger = logging.getLogger(__name__)
@@ -54,14 +55,17 @@ class ServedFiles:
         blobs: BlobStore,
         snapshots: SnapshotCache,
         repair: BlobRepair,
+        quotas: Quotas,
     ) -> None:
         self._core = runtime.core
         self._blobs = blobs
         self._snapshots = snapshots
         self._repair = repair
+        self._quotas = quotas
         self._verified_files = _VerifiedFiles()
         self._rebuild_lock = asyncio.Lock()  # One copy of the weights in memory at a time.
-        self._waiting_count = 0
+        self._limited_rebuild_lock = asyncio.Lock()
+        self._verification_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._public_hashes: set[str] = set()
         self._published_version_count = 0
 
@@ -76,26 +80,36 @@ class ServedFiles:
 
     async def find_blob_path(self, blob_hash: str) -> Path | None:
         path = self._blobs.get_path(blob_hash)
-        if path not in self._verified_files:
-            if not await self._repair.verify_blob(blob_hash):
-                return None
-            self._verified_files.add(path)
+        if path in self._verified_files:
+            return path
+        # Concurrent requests would otherwise occupy every thread with hashing the same file.
+        async with self._verification_locks.setdefault(blob_hash, asyncio.Lock()):
+            if path not in self._verified_files:
+                if not await self._repair.verify_blob(blob_hash):
+                    return None
+                self._verified_files.add(path)
         return path
 
-    async def get_version_path(self, state: LedgerState, version: int) -> Path:
+    async def get_version_path(
+        self, state: LedgerState, version: int, quota_key: str | None = None
+    ) -> Path:
+        """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
         if path := self._find_verified_snapshot(state.versions[version]):
             return path
-        if self._waiting_count >= _MAX_WAITING_REBUILDS:
-            raise RequestError(
-                ErrorCode.OVERLOADED, f"{self._waiting_count} requests are waiting for a rebuild."
-            )
-        self._waiting_count += 1
-        try:
+        if quota_key is None or version == _get_recent_version(state):
             async with self._rebuild_lock:
-                path = self._find_verified_snapshot(state.versions[version])
-                return path or await self._rebuild_version(state, version)
-        finally:
-            self._waiting_count -= 1
+                return await self._rebuild_version(state, version)
+        rebuild_time = self._quotas.rebuild_time
+        rebuild_time.check(quota_key)
+        with self._quotas.rebuilds.acquire(quota_key):
+            # The outer lock leaves at most one limited rebuild ahead of an unlimited one.
+            async with self._limited_rebuild_lock, self._rebuild_lock:
+                rebuild_time.check(quota_key)
+                start_time = time.monotonic()
+                try:
+                    return await self._rebuild_version(state, version)
+                finally:
+                    rebuild_time.charge(quota_key, time.monotonic() - start_time)
 
     async def keep_recent_snapshot(self) -> None:
         """Keep the snapshot that newcomers start from ready, in the background."""
@@ -104,7 +118,7 @@ class ServedFiles:
             if not self._core.is_serving:
                 continue
             state = self._core.get_ledger().state
-            version = state.head.version - state.head.version % SNAPSHOT_INTERVAL
+            version = _get_recent_version(state)
             if self._snapshots.get_path(state.versions[version].weights_hash) is None:
                 try:
                     await self.get_version_path(state, version)
@@ -116,6 +130,10 @@ class ServedFiles:
         return path if path is not None and path in self._verified_files else None
 
     async def _rebuild_version(self, state: LedgerState, version: int) -> Path:
+        if path := self._find_verified_snapshot(state.versions[version]):
+            return path
+        # This counts as a use, so that old versions do not evict the snapshot for newcomers.
+        self._snapshots.get_path(state.versions[_get_recent_version(state)].weights_hash)
         try:
             path = await asyncio.to_thread(self._write_snapshot, state, version)
         except (BlobUnavailableError, OSError) as error:
@@ -149,3 +167,7 @@ class ServedFiles:
         if not self._blobs.verify(blob_hash):
             raise BlobCorruptError(blob_hash)
         return load_weights(self._blobs.get_path(blob_hash))
+
+
+def _get_recent_version(state: LedgerState) -> int:
+    return state.head.version - state.head.version % SNAPSHOT_INTERVAL

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import random
 import secrets
-import ssl
 import tempfile
 from contextlib import AsyncExitStack, closing
 
@@ -17,13 +16,21 @@ from mirelay.consensus.transport import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter, get_default_counter_path
 from mirelay.protocol import tls
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.connections import ConnectionTable
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.data_directory import DataDirectory
 from mirelay.replica.entry_cache import EntryCache
-from mirelay.replica.http import create_protocol_middleware
+from mirelay.replica.forwarding import Forwarder
 from mirelay.replica.internal_api import InternalApi
 from mirelay.replica.inventory import BlobInventory
+from mirelay.replica.listeners import (
+    raise_file_descriptor_limit,
+    serve_internal_port,
+    serve_public_port,
+)
 from mirelay.replica.metrics import create_metrics_route
+from mirelay.replica.middleware import ProtocolMiddleware
+from mirelay.replica.quotas import Quotas
 from mirelay.replica.read_api import BLOB_PATH, ReadApi
 from mirelay.replica.repair import BlobRepair
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
@@ -52,22 +59,25 @@ async def run_replica(config: ReplicaConfig, *, is_disk_trusted: bool = False) -
         core = _create_core(config, log, blobs, _check_disk(log, counter, is_disk_trusted))
         cache_file = stack.enter_context(tempfile.TemporaryFile(dir=directory.root))  # noqa: SIM115
         runtime = ReplicaRuntime(core, log, counter, EntryCache(cache_file), client_context)
-        session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=client_context))
+        connector = aiohttp.TCPConnector(ssl=client_context, limit=0)  # The quotas bound it.
+        session = aiohttp.ClientSession(connector=connector)
         repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session))
         snapshots = SnapshotCache(directory.snapshot_directory, _SNAPSHOT_COUNT)
-        files = ServedFiles(runtime, blobs, snapshots, repair)
-        public_app, internal_app = _create_applications(config, runtime, blobs, files)
+        quotas = Quotas()
+        files = ServedFiles(runtime, blobs, snapshots, repair, quotas)
+        write_api = WriteApi(runtime, blobs, quotas, Forwarder(runtime, session))
+        connections = ConnectionTable(raise_file_descriptor_limit())
+        public_app, internal_app = _create_applications(config, runtime, quotas, files, write_api)
         credentials = (config.certificate_file, config.tls_key_file)
-        for app, port, context in (
-            (public_app, config.port, tls.create_public_server_context(*credentials)),
-            (
-                internal_app,
-                config.internal_port,
-                tls.create_mutual_server_context(ca_pem, *credentials),
-            ),
-        ):
-            await _start_site(stack, app, config.host, port, context)
-        await _run_until_failure(runtime, repair, files)
+        public_context = tls.create_public_server_context(*credentials)
+        internal_context = tls.create_mutual_server_context(ca_pem, *credentials)
+        await stack.enter_async_context(
+            serve_public_port(public_app, config.host, config.port, public_context, connections)
+        )
+        await stack.enter_async_context(
+            serve_internal_port(internal_app, config.host, config.internal_port, internal_context)
+        )
+        await _run_until_failure(runtime, repair, files, connections)
 
 
 def _open_write_counter(config: ReplicaConfig) -> WriteCounter:
@@ -105,16 +115,16 @@ def _create_core(
 
 
 def _create_applications(
-    config: ReplicaConfig, runtime: ReplicaRuntime, blobs: BlobStore, files: ServedFiles
+    config: ReplicaConfig,
+    runtime: ReplicaRuntime,
+    quotas: Quotas,
+    files: ServedFiles,
+    write_api: WriteApi,
 ) -> tuple[web.Application, web.Application]:
     read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
     internal_api = InternalApi(runtime)
-    routes = [
-        *read_api.routes,
-        *WriteApi(runtime, blobs).routes,
-        create_metrics_route(runtime.core),
-    ]
-    middleware = create_protocol_middleware(runtime)
+    routes = [*read_api.routes, *write_api.routes, create_metrics_route(runtime.core)]
+    middleware = ProtocolMiddleware(runtime, quotas).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(middlewares=[middleware, internal_api.refuse_replaced_nodes])
@@ -123,18 +133,8 @@ def _create_applications(
     return public_app, internal_app
 
 
-async def _start_site(
-    stack: AsyncExitStack, app: web.Application, host: str, port: int, context: ssl.SSLContext
-) -> None:
-    # Without auto_decompress, a compressed body is just a malformed one.
-    runner = web.AppRunner(app, access_log=None, auto_decompress=False, shutdown_timeout=0.1)
-    await runner.setup()
-    stack.push_async_callback(runner.cleanup)
-    await web.TCPSite(runner, host, port, ssl_context=context, backlog=1024).start()
-
-
 async def _run_until_failure(
-    runtime: ReplicaRuntime, repair: BlobRepair, files: ServedFiles
+    runtime: ReplicaRuntime, repair: BlobRepair, files: ServedFiles, connections: ConnectionTable
 ) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
@@ -142,5 +142,6 @@ async def _run_until_failure(
             tasks.create_task(runtime.transport.run())
             tasks.create_task(repair.run())
             tasks.create_task(files.keep_recent_snapshot())
+            tasks.create_task(connections.close_expired_connections())
     except ExceptionGroup as group:
         raise group.exceptions[0] from None

@@ -1,15 +1,29 @@
 """Routes that only the leader answers: signed requests, presence and uploads."""
 
 import asyncio
+import math
 
 import msgspec
 from aiohttp import web
 
-from mirelay.protocol import api
+from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.state import LedgerState
+from mirelay.ledger.turns import get_own_training_turn
+from mirelay.protocol import api, commands
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.types import BlobReference, decode_json
-from mirelay.replica.http import create_json_response, parse_integer, read_body, wait_until
+from mirelay.replica.forwarding import Forwarder
+from mirelay.replica.http import (
+    CONNECTION,
+    create_json_response,
+    parse_integer,
+    read_body,
+    wait_until,
+)
+from mirelay.replica.quotas import Quotas
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.scheduling.scheduler import Scheduler
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
@@ -19,10 +33,14 @@ _DECLARATION_DECODER = msgspec.json.Decoder(api.UploadDeclaration)
 
 
 class WriteApi:
-    def __init__(self, runtime: ReplicaRuntime, blobs: BlobStore) -> None:
+    def __init__(
+        self, runtime: ReplicaRuntime, blobs: BlobStore, quotas: Quotas, forwarder: Forwarder
+    ) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._blobs = blobs
+        self._quotas = quotas
+        self._forwarder = forwarder
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -33,30 +51,50 @@ class WriteApi:
         ]
 
     @property
+    def _state(self) -> LedgerState:
+        return self._core.get_ledger().state
+
+    @property
     def _scheduler(self) -> Scheduler:
         """Read it again after every await: leadership may have ended."""
         return self._core.get_proposer().scheduler
 
     async def post_request(self, request: web.Request) -> web.Response:
-        message = await _read_signed_message(request)
+        body = await read_body(request, api.MAX_REQUEST_BYTES)
+        message = decode_json(body, SIGNED_MESSAGE_DECODER)
         message.verify_signature(self._core.network_id, Purpose.REQUEST)
-        return create_json_response(await self._runtime.commit_request(message))
+        if (leader_id := self._forwarder.find_target(request)) is not None:
+            # Replays are public, so they must not use up their signer's quota of forwards.
+            if message.compute_id() in self._state.receipts:
+                decide_command(self._state, message)
+            return await self._forward(leader_id, request, message.signer, body)
+        return create_json_response(await self._commit_request(message))
 
     async def post_presence(self, request: web.Request) -> web.Response:
-        message = await _read_signed_message(request)
+        body = await read_body(request, api.MAX_REQUEST_BYTES)
+        message = decode_json(body, SIGNED_MESSAGE_DECODER)
+        account_id = message.signer
         presence = message.open(self._core.network_id, Purpose.PRESENCE, _PRESENCE_DECODER)
-        self._scheduler.record_presence(message.signer, presence)
+        if (leader_id := self._forwarder.find_target(request)) is not None:
+            return await self._forward(leader_id, request, account_id, body)
+        self._scheduler.record_presence(account_id, presence)
+        reply = self._scheduler.create_presence_reply(account_id)
+        if reply.state in (api.QueueState.CALLED, api.QueueState.ASSIGNED):
+            _grant_priority(request, account_id)
 
         def has_news() -> bool:
-            reply = self._scheduler.create_presence_reply(message.signer)
+            nonlocal reply
+            reply = self._scheduler.create_presence_reply(account_id)
             is_called = reply.state is api.QueueState.CALLED
             return not is_called or reply.head_hash != presence.weights_hash
 
-        if not has_news():
+        if reply.state is api.QueueState.CALLED and not has_news():
             self._runtime.wake()  # This device may be the one that the chain is waiting for.
-            interval_ms = self._core.get_ledger().state.parameters.heartbeat_interval_ms
-            await wait_until(self._runtime, has_news, min(interval_ms, api.MAX_WAIT_MS))
-        return create_json_response(self._scheduler.create_presence_reply(message.signer))
+            interval_ms = self._state.parameters.heartbeat_interval_ms
+            with self._quotas.presence_polls.acquire(f"Account {account_id}"):
+                await wait_until(self._runtime, has_news, min(interval_ms, api.MAX_WAIT_MS))
+            reply = self._scheduler.create_presence_reply(account_id)
+        return create_json_response(reply)
 
     async def put_segment_chunk(self, request: web.Request) -> web.Response:
         if api.UPLOAD_HEADER not in request.headers:
@@ -65,16 +103,67 @@ class WriteApi:
             )
         message = decode_json(request.headers[api.UPLOAD_HEADER], SIGNED_MESSAGE_DECODER)
         declaration = message.open(self._core.network_id, Purpose.UPLOAD, _DECLARATION_DECODER)
-        segment = declaration.segment
+        account_id, segment = message.signer, declaration.segment
         offset = parse_integer("offset", request.query.get("offset", "0"), 0, segment.size_bytes)
-        # Before the body, so that only a holder can make the leader buffer a chunk.
-        self._scheduler.authorize_upload(message.signer, declaration)
-        max_bytes = min(api.MAX_UPLOAD_CHUNK_BYTES, segment.size_bytes - offset)
-        chunk = await read_body(request, max_bytes)
+        # Before the body, so that only a holder can make a replica buffer a chunk.
+        if (leader_id := self._forwarder.find_target(request)) is None:
+            self._scheduler.authorize_upload(account_id, declaration)
+        else:
+            get_own_training_turn(self._state, account_id, declaration.turn_id)
+        _grant_priority(request, account_id)
+        with self._quotas.upload_chunks.acquire(f"Account {account_id}"):
+            max_bytes = min(api.MAX_UPLOAD_CHUNK_BYTES, segment.size_bytes - offset)
+            chunk = await read_body(request, max_bytes)
+            if leader_id is not None:
+                return await self._forwarder.forward_request(leader_id, request, chunk)
+            received_bytes = await self._receive_chunk(segment, offset, chunk)
+        return create_json_response(api.UploadStatus(received_bytes))
+
+    async def _forward(
+        self, leader_id: int, request: web.Request, account_id: str, body: bytes
+    ) -> web.Response:
+        is_holder = self._state.find_pending_turn(account_id) is not None
+        limit = self._quotas.forwarded_requests
+        with limit.acquire(f"Account {account_id}", has_priority=is_holder):
+            response = await self._forwarder.forward_request(leader_id, request, body)
+        if is_holder and response.status == web.HTTPOk.status_code:
+            _grant_priority(request, account_id)
+        return response
+
+    async def _commit_request(self, message: SignedMessage) -> Receipt:
+        """Apply the limits that keep the log from growing for free."""
+        self._core.get_proposer()
+        state, signer = self._state, message.signer
+        request = decode_json(message.payload, commands.REQUEST_DECODER)
+        is_exempt = (
+            # Anyone can copy an applied request from the ledger, so a replay costs nothing.
+            message.compute_id() in state.receipts
+            or signer == state.genesis.operator_key
+            or state.find_member(Role.VALIDATOR, signer) is not None
+            or isinstance(request, commands.SubmitTurn | commands.WithdrawTurn)
+        )
+        if is_exempt:
+            return await self._runtime.commit_request(message)
+        if isinstance(request, commands.RedeemVoucher):
+            # A batch would record the refusal of every other key that redeems the same voucher.
+            with self._quotas.redemptions.acquire(f"Voucher {request.voucher.signature[:32]}"):
+                return await self._runtime.commit_request(message)
+        # Each turn starts a new bucket: it locks a deposit, and needs another ticket afterwards.
+        key = f"Account {signer} after {len(state.account_turn_ids.get(signer, ()))} turns"
+        decide_command(state, message)  # Only a request that can enter the log is charged.
+        self._quotas.ledger_writes.check(key)
+        self._quotas.ledger_writes.charge(key, math.ceil(len(message.payload.encode()) / 1024))
+        return await self._runtime.commit_request(message)
+
+    async def _receive_chunk(self, segment: BlobReference, offset: int, chunk: bytes) -> int:
+        """Return the number of bytes received. It is the segment's size only once it is durable."""
         if self._core.inventory.is_stored(segment):
-            return create_json_response(api.UploadStatus(segment.size_bytes))
+            return segment.size_bytes
         try:
-            received_bytes = await asyncio.to_thread(self._store_chunk, segment, offset, chunk)
+            received_bytes = await asyncio.to_thread(self._append_chunk, segment, offset, chunk)
+            if received_bytes < segment.size_bytes:
+                return received_bytes
+            blob = await asyncio.to_thread(self._commit_blob, segment.hash)
         except BlobHashMismatchError as error:
             raise RequestError(ErrorCode.HASH_MISMATCH, f"Upload discarded: {error}.") from error
         except OSError as error:
@@ -82,28 +171,27 @@ class WriteApi:
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE, f"Cannot store the segment: {error.strerror}."
             ) from error
-        if received_bytes == segment.size_bytes:
-            self._runtime.record_stored_blob(segment)
-        return create_json_response(api.UploadStatus(received_bytes))
-
-    def _store_chunk(self, segment: BlobReference, offset: int, chunk: bytes) -> int:
-        """Return the number of bytes received. It is the segment's size only once it is durable."""
-        try:
-            self._blobs.append_partial(segment.hash, offset, chunk)
-            received_bytes = offset + len(chunk)
-        except PartialOffsetError as error:
-            received_bytes = error.expected_offset
-        if received_bytes < segment.size_bytes:
-            return received_bytes
-        self._blobs.commit_partial(segment.hash)
+        self._runtime.record_stored_blob(blob)  # Garbage collection sees only recorded blobs.
         # Followers fetch exactly size_bytes, so a false size would make the entry unreplicable.
-        if (size_bytes := self._blobs.get_path(segment.hash).stat().st_size) != segment.size_bytes:
+        if blob != segment:
             raise RequestError(
                 ErrorCode.MALFORMED_REQUEST,
-                f"Segment {segment.hash} has {size_bytes} bytes, not {segment.size_bytes}.",
+                f"Segment {segment.hash} has {blob.size_bytes} bytes, not {segment.size_bytes}.",
             )
-        return size_bytes
+        return segment.size_bytes
+
+    def _append_chunk(self, segment: BlobReference, offset: int, chunk: bytes) -> int:
+        try:
+            self._blobs.append_partial(segment.hash, offset, chunk)
+        except PartialOffsetError as error:
+            return error.expected_offset
+        return offset + len(chunk)
+
+    def _commit_blob(self, blob_hash: str) -> BlobReference:
+        self._blobs.commit_partial(blob_hash)
+        return BlobReference(blob_hash, self._blobs.get_path(blob_hash).stat().st_size)
 
 
-async def _read_signed_message(request: web.Request) -> SignedMessage:
-    return decode_json(await read_body(request, api.MAX_REQUEST_BYTES), SIGNED_MESSAGE_DECODER)
+def _grant_priority(request: web.Request, account_id: str) -> None:
+    if connection := request.get(CONNECTION):
+        connection.grant_priority(account_id)

@@ -1,0 +1,162 @@
+"""The connections of the public port: their number, timeouts and share of the event loop."""
+
+import asyncio
+import ipaddress
+import math
+import ssl
+import time
+from asyncio.sslproto import SSLProtocol
+from collections import OrderedDict, deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from typing import cast
+
+from mirelay.replica.fair_queue import FairQueue
+
+FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
+# For reading a response and sending the next headers. Clients reuse a connection for 15 s.
+IDLE_TIMEOUT_S = 30.0
+MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
+_MAX_PRIORITY_ACCOUNTS = 16
+_SWEEP_INTERVAL_S = 1.0
+
+
+def get_source(host: str) -> str:
+    """Return the key of per-address limits. One IPv6 subscriber has a whole /64 network."""
+    if ":" in host:
+        return str(ipaddress.ip_network((host.partition("%")[0], 64), strict=False))
+    return host
+
+
+class Connection(SSLProtocol):
+    """asyncio's TLS layer, extended because its `ssl=` option hides unfinished handshakes."""
+
+    # The read buffer. The default of 256 KiB is resident for every idle connection.
+    max_size = 16 * 1024
+
+    def __init__(
+        self, table: "ConnectionTable", protocol: asyncio.Protocol, context: ssl.SSLContext
+    ) -> None:
+        super().__init__(asyncio.get_running_loop(), protocol, context, None, server_side=True)  # type: ignore[arg-type]
+        self._table = table
+        self.source = ""
+        self.account_id = ""  # The last account that gave this connection priority.
+        self.deadline = time.monotonic() + FIRST_REQUEST_TIMEOUT_S
+        self._next_request_time = 0.0
+
+    @property
+    def has_priority(self) -> bool:
+        return self._table.has_priority(self)
+
+    @property
+    def quota_key(self) -> str:
+        """With priority, a flood from the same address does not use up this connection's quotas."""
+        return f"Account {self.account_id}" if self.has_priority else f"Address {self.source}"
+
+    def grant_priority(self, account_id: str) -> None:
+        self._table.grant_priority(self, account_id)
+
+    def delay_next_request(self, delay_s: float) -> None:
+        self._next_request_time = time.monotonic() + delay_s
+
+    async def wait_for_turn(self) -> None:
+        if (delay_s := self._next_request_time - time.monotonic()) > 0:
+            await asyncio.sleep(delay_s)
+        await self._table.queue.wait_for_turn(self.quota_key)
+
+    @contextmanager
+    def suspend_timeout(self) -> Iterator[None]:
+        """For the duration of a handler, whose waits have their own timeouts."""
+        self.deadline = math.inf
+        self._table.record_activity(self)
+        try:
+            yield
+        finally:
+            self.deadline = time.monotonic() + IDLE_TIMEOUT_S
+
+    def abort(self) -> None:
+        """Close without the TLS shutdown, which would wait for the peer."""
+        self._table.remove(self)
+        self._socket_transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket_transport = cast(asyncio.Transport, transport)
+        # A socket that was reset before it was accepted has no peer name.
+        self.source = get_source((transport.get_extra_info("peername") or [""])[0])
+        super().connection_made(transport)
+        self._table.add(self)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._table.remove(self)
+        super().connection_lost(exc)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        """Queue the handshake, decryption and parsing. Meanwhile, the kernel holds further data."""
+        self._socket_transport.pause_reading()
+        self._table.queue.enqueue(self.quota_key, partial(self._process_buffer, nbytes))
+
+    def _process_buffer(self, byte_count: int) -> None:
+        if not self._socket_transport.is_closing():
+            self._socket_transport.resume_reading()  # First: flow control may pause it again.
+            super().buffer_updated(byte_count)
+
+
+class ConnectionTable:
+    """A full table evicts instead of refusing, so that idle connections cannot lock anyone out."""
+
+    def __init__(self, capacity: int) -> None:
+        self.queue = FairQueue()
+        self.connection_count = 0
+        self._capacity = capacity
+        # The connections of each source, least recently active first.
+        self._sources: dict[str, OrderedDict[Connection, None]] = {}
+        self._priority_connections: OrderedDict[str, deque[Connection]] = OrderedDict()
+
+    def add(self, connection: Connection) -> None:
+        self._sources.setdefault(connection.source, OrderedDict())[connection] = None
+        self.connection_count += 1
+        if self.connection_count > self._capacity:
+            candidates = max(self._sources.values(), key=len)
+            next((item for item in candidates if not item.has_priority), connection).abort()
+
+    def remove(self, connection: Connection) -> None:
+        if connection in self._sources.get(connection.source, ()):
+            del self._sources[connection.source][connection]
+            self.connection_count -= 1
+            if not self._sources[connection.source]:
+                del self._sources[connection.source]
+
+    def record_activity(self, connection: Connection) -> None:
+        if connection in self._sources.get(connection.source, ()):
+            self._sources[connection.source].move_to_end(connection)
+
+    def has_priority(self, connection: Connection) -> bool:
+        return connection in self._priority_connections.get(connection.account_id, ())
+
+    def grant_priority(self, connection: Connection, account_id: str) -> None:
+        """Only the newest connections of the newest accounts keep it: a holder can flood too."""
+        connections = self._priority_connections.pop(account_id, deque())
+        if connection in connections:
+            connections.remove(connection)
+        connections.append(connection)
+        if len(connections) > MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT:
+            connections.popleft()
+        connection.account_id = account_id
+        self._priority_connections[account_id] = connections
+        if len(self._priority_connections) > _MAX_PRIORITY_ACCOUNTS:
+            self._priority_connections.popitem(last=False)
+
+    async def close_expired_connections(self) -> None:
+        """Run until cancelled, and then close every connection."""
+        try:
+            while True:
+                await asyncio.sleep(_SWEEP_INTERVAL_S)
+                self._close_connections(time.monotonic())
+        finally:
+            self._close_connections(math.inf)
+
+    def _close_connections(self, max_deadline: float) -> None:
+        for connections in list(self._sources.values()):
+            for connection in [item for item in connections if item.deadline <= max_deadline]:
+                connection.abort()

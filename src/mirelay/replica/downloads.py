@@ -1,0 +1,94 @@
+"""Large responses, sent in blocks so that a slow reader holds little memory for a bounded time."""
+
+import asyncio
+from collections.abc import AsyncGenerator
+from pathlib import Path
+
+from aiohttp import hdrs, web
+
+from mirelay.protocol.errors import ErrorCode, RequestError
+
+BLOCK_BYTES = 128 * 1024
+BLOCK_TIMEOUT_S = 30.0
+_WRITE_BUFFER_BYTES = 64 * 1024
+
+
+class Download(web.StreamResponse):
+    """A response that the middleware sends once it has acquired the client's quota."""
+
+    def __init__(self, blocks: AsyncGenerator[bytes, None], size_bytes: int) -> None:
+        super().__init__()
+        self.content_length = size_bytes
+        self._blocks = blocks
+
+    async def send(self, request: web.Request) -> None:
+        """Close the connection if the client stalls or the source fails after the headers."""
+        try:
+            block = await anext(self._blocks, b"")
+            if (transport := request.transport) is None or transport.is_closing():
+                return
+            transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
+            try:
+                await self.prepare(request)
+                while block and request.method != hdrs.METH_HEAD:
+                    async with asyncio.timeout(BLOCK_TIMEOUT_S):
+                        await self.write(block)
+                    block = await anext(self._blocks, b"")
+            except (OSError, RequestError):
+                transport.abort()
+        finally:
+            await self._blocks.aclose()
+
+
+def create_json_download(body: bytes) -> Download:
+    async def iterate_blocks() -> AsyncGenerator[bytes, None]:
+        for offset in range(0, len(body), BLOCK_BYTES):
+            yield body[offset : offset + BLOCK_BYTES]
+
+    download = Download(iterate_blocks(), len(body))
+    download.content_type = "application/json"
+    return download
+
+
+def create_file_download(request: web.Request, path: Path) -> Download:
+    """Unlike `web.FileResponse`, this has a timeout and refuses a bad range with an error code."""
+    try:
+        size_bytes = path.stat().st_size
+    except OSError as error:
+        raise _create_storage_error(error) from error
+    try:
+        start, stop, _ = request.http_range.indices(size_bytes)
+    except ValueError:
+        start = stop = 0
+    if start >= stop:
+        raise RequestError(
+            ErrorCode.INVALID_RANGE,
+            f"Range must be one interval of bytes that starts below {size_bytes}, "
+            f"got {request.headers.get(hdrs.RANGE, '')[:80]!r}.",
+        )
+    download = Download(_read_blocks(path, start, stop), stop - start)
+    download.headers[hdrs.ACCEPT_RANGES] = "bytes"
+    if hdrs.RANGE in request.headers:
+        download.set_status(web.HTTPPartialContent.status_code)
+        download.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{size_bytes}"
+    return download
+
+
+async def _read_blocks(path: Path, start: int, stop: int) -> AsyncGenerator[bytes, None]:
+    try:
+        with await asyncio.to_thread(path.open, "rb", buffering=0) as file:
+            file.seek(start)
+            while start < stop:
+                block = await asyncio.to_thread(file.read, min(BLOCK_BYTES, stop - start))
+                if not block:
+                    raise RequestError(
+                        ErrorCode.STORAGE_UNAVAILABLE, f"The file is truncated at {start} bytes."
+                    )
+                start += len(block)
+                yield block
+    except OSError as error:
+        raise _create_storage_error(error) from error
+
+
+def _create_storage_error(error: OSError) -> RequestError:
+    return RequestError(ErrorCode.STORAGE_UNAVAILABLE, f"Cannot read the file: {error.strerror}.")

@@ -1,0 +1,75 @@
+"""Passes a leader-only request to the leader, for a client that cannot reach it."""
+
+import asyncio
+
+import aiohttp
+from aiohttp import web
+
+from mirelay.protocol import api
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.http import CONNECTION, parse_integer, wait_until
+from mirelay.replica.runtime import ReplicaRuntime
+
+_TIMEOUT_MS = api.MAX_WAIT_MS + 1500  # Below the client's silence timeout.
+_FORWARDED_HEADERS = (api.MIN_INDEX_HEADER, api.UPLOAD_HEADER)
+
+
+class Forwarder:
+    def __init__(self, runtime: ReplicaRuntime, session: aiohttp.ClientSession) -> None:
+        self._runtime = runtime
+        self._core = runtime.core
+        self._session = session
+
+    def find_target(self, request: web.Request) -> int | None:
+        """Return the leader's id if the client names it as unreachable.
+
+        Only the public port forwards, and it forwards to the internal port, so there is no loop.
+        """
+        if api.UNREACHABLE_HEADER not in request.headers or CONNECTION not in request:
+            return None
+        replica_id = parse_integer(api.UNREACHABLE_HEADER, request.headers[api.UNREACHABLE_HEADER])
+        node = self._core.node
+        return replica_id if replica_id == node.leader_id and not node.is_leader else None
+
+    async def forward_request(
+        self, leader_id: int, request: web.Request, body: bytes
+    ) -> web.Response:
+        """Return the leader's response. Give up at once when another leader appears."""
+        node = self._core.node
+        exchange = asyncio.create_task(self._send_request(leader_id, request, body))
+        election = asyncio.create_task(
+            wait_until(self._runtime, lambda: node.leader_id != leader_id, _TIMEOUT_MS)
+        )
+        try:
+            await asyncio.wait([exchange, election], return_when=asyncio.FIRST_COMPLETED)
+            if exchange.done() and (response := exchange.result()) is not None:
+                return response
+        finally:
+            exchange.cancel()
+            election.cancel()
+        raise RequestError(
+            ErrorCode.OUTCOME_UNKNOWN,
+            f"Replica {leader_id} did not answer the forwarded request. Send it again.",
+            leader_id=node.leader_id,
+        )
+
+    async def _send_request(
+        self, leader_id: int, request: web.Request, body: bytes
+    ) -> web.Response | None:
+        headers = {
+            name: request.headers[name] for name in _FORWARDED_HEADERS if name in request.headers
+        }
+        url = self._core.peers.get_peer(leader_id).internal_url + request.path
+        params = {"offset": request.query.get("offset", "0")} if request.method == "PUT" else {}
+        try:
+            async with self._session.request(
+                request.method, url, params=params, headers=headers, data=body
+            ) as reply:
+                response = web.Response(
+                    body=await reply.read(), status=reply.status, content_type=reply.content_type
+                )
+        except (aiohttp.ClientError, OSError):
+            return None
+        if api.INDEX_HEADER in reply.headers:
+            response.headers[api.INDEX_HEADER] = reply.headers[api.INDEX_HEADER]
+        return response

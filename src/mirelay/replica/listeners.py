@@ -1,0 +1,136 @@
+"""Binds the two ports, and refuses what is not well-formed HTTP."""
+
+import asyncio
+import contextlib
+import resource
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+
+from aiohttp import hdrs, web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.connections import Connection, ConnectionTable
+from mirelay.replica.http import CONNECTION, create_error_response
+
+MAX_CONNECTIONS = 32_768
+MAX_HEADER_COUNT = 32
+MAX_HEADER_BYTES = 4096
+# For peers, validators, the log, blobs, downloads and sockets that await their eviction.
+_RESERVED_FILE_DESCRIPTORS = 1024
+_ACCEPTS_PER_ITERATION = 32
+_LISTEN_BACKLOG = 4096
+_READ_BUFFER_BYTES = 16 * 1024
+# How long the rest of a refused body is discarded, so that the client can read the refusal.
+_LINGERING_TIME_S = 2.0
+
+_RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+
+def raise_file_descriptor_limit() -> int:
+    """Return how many connections the public port may then have."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = MAX_CONNECTIONS + _RESERVED_FILE_DESCRIPTORS
+    if hard_limit != resource.RLIM_INFINITY:
+        limit = min(limit, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    return max(limit - _RESERVED_FILE_DESCRIPTORS, limit // 2)
+
+
+class _HttpProtocol(web.RequestHandler):
+    def __init__(self, server: web.Server) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,  # A compressed body is then just a malformed one.
+            max_line_size=MAX_HEADER_BYTES,
+            max_field_size=MAX_HEADER_BYTES,
+            max_headers=MAX_HEADER_COUNT,
+            read_bufsize=_READ_BUFFER_BYTES,
+            lingering_time=_LINGERING_TIME_S,
+        )
+        self.connection: Connection | None = None
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp answers a parser error in plain text, and logs a traceback for it."""
+        if not isinstance(exc, HttpProcessingError):
+            return super().handle_error(request, status, exc, message)
+        error = RequestError(ErrorCode.MALFORMED_REQUEST, f"Invalid HTTP: {exc.message}")
+        response = create_error_response(error)
+        response.force_close()
+        return response
+
+
+@contextlib.asynccontextmanager
+async def serve_public_port(
+    app: web.Application, host: str, port: int, context: ssl.SSLContext, table: ConnectionTable
+) -> AsyncIterator[None]:
+    async with _create_http_server(app) as server:
+        # Outside the application, which answers `Expect` before any middleware runs.
+        server.request_handler = partial(_handle_public_request, server.request_handler)
+
+        def create_connection() -> Connection:
+            protocol = _HttpProtocol(server)
+            protocol.connection = Connection(table, protocol, context)
+            return protocol.connection
+
+        listener = await asyncio.get_running_loop().create_server(
+            create_connection, host, port, backlog=_ACCEPTS_PER_ITERATION
+        )
+        # asyncio uses `backlog` both for the kernel's queue and as its batch size for `accept`.
+        for socket in listener.sockets:
+            with socket.dup() as duplicate:
+                duplicate.listen(_LISTEN_BACKLOG)
+        with contextlib.closing(listener):
+            yield
+
+
+@contextlib.asynccontextmanager
+async def serve_internal_port(
+    app: web.Application, host: str, port: int, context: ssl.SSLContext
+) -> AsyncIterator[None]:
+    async with _create_http_server(app) as server:
+        listener = await asyncio.get_running_loop().create_server(
+            partial(_HttpProtocol, server), host, port, ssl=context
+        )
+        with contextlib.closing(listener):
+            yield
+
+
+@contextlib.asynccontextmanager
+async def _create_http_server(app: web.Application) -> AsyncIterator[web.Server]:
+    runner = web.AppRunner(app, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        if runner.server is None:
+            raise RuntimeError("AppRunner.setup created no server.")
+        yield runner.server
+    finally:
+        await runner.cleanup()
+
+
+async def _handle_public_request(
+    handler: _RequestHandler, request: web.BaseRequest
+) -> web.StreamResponse:
+    protocol = request.protocol
+    if not isinstance(protocol, _HttpProtocol) or (connection := protocol.connection) is None:
+        raise RuntimeError(f"{protocol} does not belong to the public port.")
+    request[CONNECTION] = connection
+    with connection.suspend_timeout():
+        await connection.wait_for_turn()
+        # This also spares the work for a client that has given up while it waited.
+        if request.transport is None:
+            return web.Response(status=ErrorCode.REQUEST_TIMEOUT.http_status)
+        if (value := request.headers.get(hdrs.EXPECT, "100-continue")).lower() != "100-continue":
+            message = f"The header Expect is {value!r}; only '100-continue' is supported."
+            return create_error_response(RequestError(ErrorCode.MALFORMED_REQUEST, message))
+        return await handler(request)

@@ -1,0 +1,100 @@
+"""What surrounds every handler: monotonic reads, error responses and per-client quotas."""
+
+from contextlib import AbstractContextManager, nullcontext
+
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.downloads import Download, create_json_download
+from mirelay.replica.http import CONNECTION, create_error_response, parse_integer, wait_until
+from mirelay.replica.quotas import ConcurrencyLimit, Quotas
+from mirelay.replica.runtime import ReplicaRuntime
+
+MAX_BUFFERED_RESPONSE_BYTES = 32 * 1024
+INVALID_REQUEST_DELAY_S = 1.0
+
+_ROUTING_ERROR_CODES = {404: ErrorCode.NOT_FOUND, 405: ErrorCode.METHOD_NOT_ALLOWED}
+_RETRYABLE_STATUSES = {code.http_status for code in ErrorCode if code.is_retryable}
+
+
+class ProtocolMiddleware:
+    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas) -> None:
+        self._runtime = runtime
+        self._core = runtime.core
+        self._quotas = quotas
+
+    @web.middleware
+    async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            if request.path != "/v1/replica":
+                await self._wait_for_client_index(request)
+            response = self._add_index(_stream_if_large(await handler(request)))
+            if isinstance(response, Download):
+                with _acquire_client_quota(request, self._quotas.downloads):
+                    await response.send(request)
+        except RequestError as error:
+            response = create_error_response(error)
+        except web.HTTPClientError as error:
+            code = _ROUTING_ERROR_CODES.get(error.status, ErrorCode.MALFORMED_REQUEST)
+            message = f"{request.method} {request.path[:200]}: {error.reason}."
+            response = create_error_response(RequestError(code, message))
+        return self._add_index(self._limit_invalid_requests(request, response))
+
+    def _add_index(self, response: web.StreamResponse) -> web.StreamResponse:
+        """A forwarded response keeps the leader's index."""
+        if self._core.is_serving and not response.prepared:
+            response.headers.setdefault(INDEX_HEADER, str(self._core.applied_index))
+        return response
+
+    async def _wait_for_client_index(self, request: web.Request) -> None:
+        core = self._core
+        min_index = parse_integer(MIN_INDEX_HEADER, request.headers.get(MIN_INDEX_HEADER, "0"))
+        if core.applied_index >= min_index or not core.is_serving:
+            return  # The handlers that need the ledger refuse during recovery.
+        with _acquire_client_quota(request, self._quotas.long_polls):
+            await wait_until(self._runtime, lambda: core.applied_index >= min_index)
+        if connection := request.get(CONNECTION):
+            await connection.wait_for_turn()  # One entry wakes all long polls at once.
+        if core.applied_index < min_index:
+            raise RequestError(
+                ErrorCode.REPLICA_BEHIND,
+                f"This replica is at ledger index {core.applied_index}, below {min_index}.",
+            )
+
+    def _limit_invalid_requests(
+        self, request: web.Request, response: web.StreamResponse
+    ) -> web.StreamResponse:
+        """Slow down the offending connection only, since valid clients may share its address."""
+        connection = request.get(CONNECTION)
+        is_refused = response.status >= 400 and response.status not in _RETRYABLE_STATUSES
+        is_failed_lookup = request.method == hdrs.METH_GET and response.status == 404
+        if connection is None or not is_refused or is_failed_lookup:
+            return response
+        try:
+            self._quotas.invalid_requests.check(connection.quota_key)
+        except RequestError as error:
+            connection.delay_next_request(INVALID_REQUEST_DELAY_S)
+            # Valid clients act on the code of a conflict, such as `request_replayed`.
+            is_conflict = response.status == ErrorCode.STATE_CONFLICT.http_status
+            return response if is_conflict else create_error_response(error)
+        self._quotas.invalid_requests.charge(connection.quota_key, 1)
+        return response
+
+
+def _acquire_client_quota(
+    request: web.Request, limit: ConcurrencyLimit
+) -> AbstractContextManager[None]:
+    """Operator processes, which use the internal port, have no quota."""
+    if (connection := request.get(CONNECTION)) is None:
+        return nullcontext()
+    return limit.acquire(connection.quota_key, has_priority=connection.has_priority)
+
+
+def _stream_if_large(response: web.StreamResponse) -> web.StreamResponse:
+    body = response.body if isinstance(response, web.Response) else None
+    is_large = isinstance(body, bytes) and len(body) > MAX_BUFFERED_RESPONSE_BYTES
+    if isinstance(body, bytes) and is_large and response.content_type == "application/json":
+        return create_json_download(body)
+    return response

@@ -1,0 +1,86 @@
+"""The limits on rate and concurrency. docs/limits.md lists them."""
+
+import time
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from mirelay.protocol.errors import ErrorCode, RequestError
+
+# Beyond this, the least recently charged key gets a full bucket.
+MAX_KEY_COUNT = 65_536
+
+
+class RateLimit:
+    """One token bucket for each key."""
+
+    def __init__(self, unit: str, burst: float, rate_per_s: float) -> None:
+        self._unit = unit
+        self._burst = burst
+        self._rate_per_s = rate_per_s
+        self._full_times: OrderedDict[str, float] = OrderedDict()  # When each bucket is full again.
+
+    def check(self, key: str) -> None:
+        """Raise `rate_limited` if the bucket of `key` is empty."""
+        now = time.monotonic()
+        delay_s = self._full_times.get(key, now) - now - self._burst / self._rate_per_s
+        if delay_s >= 0:
+            raise RequestError(
+                ErrorCode.RATE_LIMITED,
+                f"{key} exceeded the limit of {self._burst:g} {self._unit} plus "
+                f"{60 * self._rate_per_s:g} a minute. Retry in {delay_s:.1f} s.",
+            )
+
+    def charge(self, key: str, cost: float) -> None:
+        """Take tokens, even into debt, since a cost may be known only after the work."""
+        now = time.monotonic()
+        self._full_times[key] = max(self._full_times.pop(key, now), now) + cost / self._rate_per_s
+        if len(self._full_times) > MAX_KEY_COUNT:
+            self._full_times.popitem(last=False)
+
+
+class ConcurrencyLimit:
+    """Bounds the operations in progress, for each key and in total."""
+
+    def __init__(self, unit: str, per_key: int, total: int) -> None:
+        self._unit = unit
+        self._max_key_count = per_key
+        self._max_total_count = total
+        self._counts: dict[str, int] = {}
+        self._total_count = 0
+
+    @contextmanager
+    def acquire(self, key: str, *, has_priority: bool = False) -> Iterator[None]:
+        """Raise `overloaded` instead of waiting. `has_priority` waives the total, not the key's."""
+        count = self._counts.get(key, 0)
+        if count >= self._max_key_count:
+            raise RequestError(ErrorCode.OVERLOADED, f"{key} has {count} {self._unit} in progress.")
+        if self._total_count >= self._max_total_count and not has_priority:
+            raise RequestError(
+                ErrorCode.OVERLOADED,
+                f"This replica has {self._total_count} {self._unit} in progress.",
+            )
+        self._counts[key] = count + 1
+        self._total_count += 1
+        try:
+            yield
+        finally:
+            self._total_count -= 1
+            if remaining_count := self._counts.pop(key) - 1:
+                self._counts[key] = remaining_count
+
+
+class Quotas:
+    """One address may be a NAT for thousands of clients, so it may use half of each total."""
+
+    def __init__(self) -> None:
+        self.invalid_requests = RateLimit("invalid requests", burst=256, rate_per_s=16)
+        self.ledger_writes = RateLimit("KiB of ledger writes", burst=64, rate_per_s=1 / 60)
+        self.rebuild_time = RateLimit("seconds of rebuilds", burst=60, rate_per_s=0.25)
+        self.rebuilds = ConcurrencyLimit("rebuilds", per_key=32, total=64)
+        self.long_polls = ConcurrencyLimit("long polls", per_key=512, total=1024)
+        self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256)
+        self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
+        self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
+        self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
+        self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)
