@@ -149,6 +149,23 @@ def test_converging_model_forfeits_no_honest_turn():
             chain.history.append(child, result.effect)
 
 
+@pytest.mark.parametrize(
+    ("factor", "decision", "reason_code"),
+    [(-1, Decision.REJECT, ReasonCode.NO_SLOPE), (1.7, Decision.INCONCLUSIVE, ReasonCode.HARM)],
+)
+def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, reason_code):
+    chain = create_chain("classifier", 10)
+    child, parent = chain.train_child(), chain.history.head
+    child.parameters[:] = parent.parameters + factor * (child.parameters - parent.parameters)
+    child_loss, parent_loss = (
+        chain.runner.compute_mean_loss(weights, chain.context.secret_data)
+        for weights in (child, parent)
+    )
+    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.05)
+    result = chain.check_child(child)
+    assert (result.decision, result.reason_code) == (decision, reason_code)
+
+
 def test_insufficient_evidence_is_inconclusive():
     chain = create_chain("classifier", 10)
     child = chain.train_child()

@@ -78,7 +78,17 @@ def _run_checks(
     check_weights(calibration, history.head, child)
     probe = SlopeProbe(evaluator, history, child)
     check_span_share(probe, calibration)
-    check_harm(evaluator, calibration, context.secret_data, history.head, child)
+    # Harm near the limit must not earn a refund for a turn that a later check would reject.
+    undecided_harm = None
+    try:
+        check_harm(evaluator, calibration, context.secret_data, history.head, child)
+    except CheckFailedError as failure:
+        if failure.is_conclusive:
+            raise
+        undecided_harm = failure
     check_public_overfit(probe, context.public_data, context.secret_data)
     target_effect = compute_target_effect(calibration, history)
-    return check_slope(probe, calibration, context.secret_data, target_effect)
+    slope = check_slope(probe, calibration, context.secret_data, target_effect)
+    if undecided_harm is not None:
+        raise undecided_harm
+    return slope
