@@ -73,6 +73,14 @@ The gate first stopped at any inconclusive check. Over 400 turns of the tiny var
 was clearly negative. The gate now continues after inconclusive harm, and a later rejection takes
 precedence. The tiny variant was measured again on new seeds.
 
+## An unexplained honest forfeit
+
+In 8 default chains of 80 turns (seeds 3000 to 3007), `public_overfit` rejected one honest
+Dirichlet 0.1 turn of 853 honest turns, far more often than 4.5 standard errors predict. One
+untested explanation: the public and secret estimates each fit their own logit scale, on as few as
+128 examples, and the standard error ignores that noise. Sharing one scale would remove it. These
+chains ran before the change to inconclusive harm, and refunded 10 of 64 sign flips.
+
 ## A second task
 
 The masked autoencoder in the tests (8,000 parameters, AdamW, BatchNorm) uses the same margins. Its
