@@ -236,6 +236,23 @@ def test_replaced_process_cannot_form_a_quorum(network):
     network.commit_request(HOLDER, SUBMISSION)
 
 
+def test_power_loss_during_a_replacement_stalls_until_the_successor_starts(network):
+    """A cold start needs every replica, and the leader's log already excludes the old process."""
+    old_machine = network.followers[0]
+    member = create_member(Role.REPLICA, old_machine.identity.index, generation=1)
+    last_index = network.leader.log.get_last_index()
+    network.isolate_machines([network.leader])
+    network.post_request(OPERATOR_KEY, commands.ReplaceMember(member))
+    network.run_until(lambda: network.leader.log.get_last_index() > last_index)
+    network.lose_power()
+    network.set_blocked_links(())
+    network.run_for(10_000)
+    assert network.find_leader() is None
+    network.stop_machine(old_machine)
+    network.start_machine(network.add_machine(member.index))
+    network.run_until(network.has_converged)
+
+
 def test_deposed_leader_reports_an_unknown_outcome(network):
     network.isolate_machines([network.leader])
     outcomes = network.post_request(HOLDER, SUBMISSION)

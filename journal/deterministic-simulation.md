@@ -1,0 +1,125 @@
+# Deterministic simulation of whole replicas
+
+## Problem
+
+The consensus simulator checks Raft alone. The promises also depend on the blob rules, ledger time, the
+scheduler and the state machine, and their failures need coincidences of a few milliseconds. Real
+processes meet too few of those, and cannot replay one.
+
+## Design
+
+`tests/deterministic/` is a second host of the production `ReplicaCore`. One seeded generator decides
+every delay, fault, nonce and draw. A run has 9 s of faults on 1, 3 or 5 replicas, with four contributor
+devices, two validators and an operator. Then everything heals, and the run requires a new version, every
+turn settled, and the whole log and all blobs on every replica.
+
+| Option | Why not, or why |
+|---|---|
+| The real runtime and HTTP handlers on a virtual event loop | It covers more code, but threads, SQLite and TLS would each need a substitute. Not built. |
+| **The core, with a host that repeats the handlers' few calls** | Chosen: 59 ms of CPU per seed. The runtime, repair and handlers are left to the tests on real processes. |
+
+For speed, ticks and consensus heartbeats are 200 ms apart, delays are multiples of 10 ms so that inputs
+share one `advance`, a blob is only its reference, and signatures are constants. Their gains were not
+measured separately.
+
+Half of the faults wait for a critical moment: a stored blob, a proposed submission, an acknowledgment or
+the end of a window. At most a minority of replicas has lost data that is not yet repaired.
+
+The checkers import neither the ledger nor the scheduler. Three of them need a tolerance or an assumption:
+
+- **Durability** is checked at every commit. A copy that a fault destroys after the proposal still
+  counts, and so does a corrupt copy that nobody has read yet, since no protocol can notice either in time.
+- **Ledger time** may exceed the time with a majority by one step of 250 ms per outage, plus 700 ms by
+  which the clock can trail and then catch up.
+- **An honest holder** must never forfeit anything. Her own link never loses two replies in a row, and an
+  outage cuts a replica off from all clients. The leader cannot tell a holder who alone is cut off from one
+  who left.
+
+## Results
+
+    python -m tests.deterministic.simulator --seed-count 100000 --jobs 10
+
+At commit b174ad9, on 10 cores of a shared AMD EPYC machine: **0 of 100,000 seeds failed**, in 590 s.
+Seeds below 8,000 had been used to find the bugs below.
+
+| Covered | Count |
+|---|---|
+| Clusters of 1 / 3 / 5 replicas | 12,500 / 62,500 / 25,000 |
+| Simulated time | 381 hours |
+| Ledger entries | 5,719,023 |
+| Faults of 19 kinds | 837,602 |
+| Power losses of all machines | 41,585 |
+| Old or empty disks, logs and blob stores | 136,318 |
+| Lost or corrupt blobs | 93,969 |
+| Replacements | 18,614 |
+| Versions, and those accepted during the fault phase | 485,704 and 357,500 |
+| Turns paid / superseded / abandoned | 443,212 / 122,478 / 46,615 |
+| Turns voided / rejected / overturned | 33,529 / 28,809 / 18,963 |
+
+Defective builds, each with `--seed-count 500 --mutant NAME`:
+
+| Mutant | Failing seeds | Violation |
+|---|---|---|
+| `pay_before_window_closes` | 493 | `early_payment` |
+| `disable_blob_gating` | 266 | `not_durable` |
+| `serve_before_catching_up` | 233 | `stale_read` |
+| `accept_sibling_versions` | 155 | `lineage` |
+| `refund_rejected_turns` | 131 | `wrong_settlement` |
+| `disable_recovery` | 26 | `fork`, or an invariant of consensus |
+| `disable_acknowledgment_limit` | 17 | `no_progress`, `not_durable` |
+| `count_time_without_quorum` | 16 | `fast_clock` |
+| `ignore_failed_repairs` | 10 | `no_progress` |
+| `ignore_disruptions` | 5 | `honest_loss` |
+
+The first version of `ignore_disruptions` survived 320 seeds. It removed only one of two rules that void a
+turn, and honest turns were shorter than a lease. It now removes both, and a tenth of honest turns outlast
+a lease.
+
+## Bugs
+
+**A lost blob of an uncommitted entry stopped the ledger** (4 of 200 seeds). The only replica with the
+entry could not vote, and a cold start needs every vote. The first idea was to truncate the log and
+restart as an old disk, which needs a new node and a definite answer from every peer. The fix changes no
+disk: after a failed fetch, the replica votes like an old disk that ends at its commit index. That vote
+counts only in a unanimous quorum, whose intact majority protects every commit, and the new leader
+overwrites the entry. Safety does not depend on why the fetch failed. If the entry is known to be
+committed, the replica still abstains.
+
+**Answers went backward across a restart** (4 of 200 seeds). A replica served as soon as it had reached the
+commit index of any request, which a delayed request or a new leader understates. It now waits for a
+request that names its own boot nonce, and for a committed entry of that leader's term. It also applies
+nothing until its term is durable. Serving only the durable log would be simpler, but a leader with a hung
+disk would then stop the network while its followers can commit.
+
+**An honest holder paid for a client outage** (2 of 1,600 seeds). The turn was voided only if the leader
+was still without polls at the expiry. If another contributor's poll came first, she paid the fee. Any
+silence of half a lease since the assignment now voids the turn.
+
+**An honest holder paid before she could name her turn** (1 of 8,000 seeds). Only a poll with the
+`turn_id` renewed the lease, and short outages delayed the reply that carries it. Renewing on her first poll
+alone left the same seed failing. All her polls now count until one names the turn.
+
+The following were found by reading, and have directed tests.
+
+**Catching up decoded each entry about 120 times.** Retransmissions were decoded again, and a pipelined
+request displaced the held one. For an empty disk, 3,100 entries and 1,024 blobs, decodes fell from 372,650
+to 6,466. The simulated time stayed at 11 s, which the blob transfers determine. Releasing the held request
+after each blob was rejected without a measurement: every partial acceptance makes the leader send its whole
+window again.
+
+**A priority ticket could lose the front of the queue.** The next turn went out before a superseded standby
+had polled, and a ticket that the draw had already called was not promoted.
+
+**A holder could grow the request queue without limit**, because her requests are urgent. A signer now has
+16 urgent requests at most.
+
+## Limits
+
+- A power loss during a replacement can stop the ledger: a replica that has the uncommitted entry refuses the
+  old process, and a cold start needs all replicas. The operator must stop the old process and then start its
+  successor. While the old one runs, the successor may start only after the receipt.
+- A blob that no replica holds stops the ledger if its entry is known to be committed, and always with one
+  replica, until a copy is restored.
+- A leader whose blob disk is full keeps leading. Its turns are voided at no cost, and none succeeds.
+- Uploads take no simulated time. A leader whose blob disk hangs without an error is not modelled.
+- Outages that each last under half a lease and hit only one holder's polls look like her own absence.
