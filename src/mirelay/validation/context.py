@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.validation.calibration import Calibration
+from mirelay.validation.evaluator import ExampleMapper, map_examples_locally
 
 
 @dataclass(frozen=True)
@@ -15,3 +16,4 @@ class ValidationContext:
     calibration: Calibration
     secret_data: Dataset
     public_data: Dataset
+    map_examples: ExampleMapper = map_examples_locally

@@ -1,7 +1,7 @@
 """Paired comparisons of two models on a growing random sample."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -13,6 +13,16 @@ from mirelay.weights.model_weights import Weights
 
 # Bounds the memory that decoded examples occupy.
 _MAX_CHUNK_SIZE = 1024
+
+# Maps example indices and a seed to an array whose axis 1 has one entry per index.
+ExampleFunction = Callable[[Indices, int], Losses]
+# Returns the result of the function for the indices and the seed. It may divide the indices and
+# obtain some results from other validators, so every forward pass of the gate goes through it.
+ExampleMapper = Callable[[ExampleFunction, Indices, int], Losses]
+
+
+def map_examples_locally(function: ExampleFunction, indices: Indices, seed: int) -> Losses:
+    return function(indices, seed)
 
 
 @dataclass(frozen=True)
@@ -36,8 +46,14 @@ class Estimate:
 class Evaluator:
     """Draws the examples for the checks of one turn, and counts their cost."""
 
-    def __init__(self, runner: ModelRunner, random_generator: np.random.Generator) -> None:
+    def __init__(
+        self,
+        runner: ModelRunner,
+        random_generator: np.random.Generator,
+        map_examples: ExampleMapper = map_examples_locally,
+    ) -> None:
         self._runner = runner
+        self._map_examples = map_examples
         self._random_generator = random_generator
         self.example_count = 0
 
@@ -58,16 +74,20 @@ class Evaluator:
         logit_scales: Sequence[float] = (),
     ) -> Losses:
         """Return losses of shape (2, examples, scales), with equal randomness for both models."""
-        batches = list(self._runner.load_batches(dataset, indices))
+
+        def compute_losses(indices: Indices, seed: int) -> Losses:
+            batches = list(self._runner.load_batches(dataset, indices))
+            return np.stack(
+                [
+                    self._runner.compute_batch_losses(
+                        weights, batches, seed=seed, logit_scales=logit_scales
+                    )
+                    for weights in models
+                ]
+            )
+
         seed = int(self._random_generator.integers(1 << 63))
-        losses = np.stack(
-            [
-                self._runner.compute_batch_losses(
-                    weights, batches, seed=seed, logit_scales=logit_scales
-                )
-                for weights in models
-            ]
-        )
+        losses = self._map_examples(compute_losses, indices, seed)
         self.example_count += len(indices)
         is_finite = np.isfinite(losses).all(axis=(1, 2))
         if not is_finite.all():

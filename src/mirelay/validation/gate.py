@@ -53,7 +53,7 @@ def check_submission(
 
     `random_generator` selects the examples, so the contributor must not be able to predict it.
     """
-    evaluator = Evaluator(context.runner, random_generator)
+    evaluator = Evaluator(context.runner, random_generator, context.map_examples)
     try:
         slope = _run_checks(context, evaluator, history, child)
     except CheckFailedError as failure:
