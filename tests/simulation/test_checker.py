@@ -3,7 +3,7 @@
 import pytest
 
 from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE, find_violations
-from mirelay.simulation.history import Outage
+from mirelay.simulation.history import AccountCreated, FaultInjected, MajorityOutage, Outage
 from tests.simulation.sample_run import HOLDER, create_sample_run
 
 CASES = []
@@ -183,6 +183,26 @@ def count_time_without_majority(run):
     run.records += [Outage(0, "kill", 5.0, 15.0), Outage(2, "kill", 10.0, 13.0)]
 
 
+@expect_violation("check_ledger_time", "more than real time")
+def count_time_in_a_partition_without_majority(run):
+    run.records.append(MajorityOutage(10.0, 13.0))
+
+
+def add_fault_during_expiry(run, name, account_ids):
+    end_s = run.find_entry(run.find_events("turn_closed", turn_id=3)[0])["time_ms"] / 1000
+    run.records.append(
+        FaultInjected(
+            "pause", name, "none", (name,), account_ids, end_s - 1, end_s, True, False, ()
+        )
+    )
+
+
+@expect_violation("check_outage_costs", "turn 3 cost its honest holder 100 credits")
+def charge_for_an_outage(run):
+    run.records.append(AccountCreated(HOLDER.public_key, "honest"))
+    add_fault_during_expiry(run, "replica-0", {})
+
+
 @expect_violation("check_ledger_time", "decreases")
 def reverse_clock(run):
     run.entries[5]["time_ms"] = 0
@@ -267,6 +287,13 @@ def test_concurrent_reads_and_minority_outages_are_not_violations():
     run = create_sample_run()
     run.replace_record(run.find_exchanges("/v1/head")[0], received_s=1000.0)
     run.records += [Outage(0, "kill", 5.0, 15.0), Outage(1, "kill", 15.0, 25.0)]
+    assert find_violations(*run.create_views()) == []
+
+
+def test_holder_whose_own_machine_failed_may_pay_a_fee():
+    run = create_sample_run()
+    charge_for_an_outage(run)
+    add_fault_during_expiry(run, "honest-0", {"honest-0": HOLDER.public_key})
     assert find_violations(*run.create_views()) == []
 
 

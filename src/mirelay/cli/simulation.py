@@ -120,6 +120,8 @@ def _run_and_report(
     else:
         print_summary(console, report)
     _fail_on_violations(report.promise_violations)
+    if report.process_failures:
+        raise click.ClickException("\n".join(["Processes failed:", *report.process_failures]))
     if directory is None:
         shutil.rmtree(run_directory)
         console.print("The temporary files are deleted. Use --directory to keep them.")

@@ -4,7 +4,7 @@ import asyncio
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Self
@@ -64,10 +64,21 @@ class LocalCluster:
         arguments: Iterable[str] = (),
         environment: Mapping[str, str] | None = None,
     ) -> subprocess.Popen[bytes]:
+        command = [*self.get_command(role, index), *arguments]
+        return self.start_command(role, index, command, environment)
+
+    def start_command(
+        self,
+        role: Role,
+        index: int,
+        command: Sequence[str],
+        environment: Mapping[str, str] | None = None,
+    ) -> subprocess.Popen[bytes]:
+        """Start a node with `command`, which may wrap the result of `get_command`."""
         if (previous := self.processes.get((role, index))) and previous.poll() is None:
             raise RuntimeError(f"{role} {index} is already running as process {previous.pid}")
         process = self.process_group.start_process(
-            [*self.get_command(role, index), *arguments],
+            command,
             self.get_log_path(role, index),
             {**_ENVIRONMENT, **(environment or {})},
         )

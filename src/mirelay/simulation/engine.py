@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Coroutine, Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import psutil
@@ -19,12 +21,18 @@ from mirelay.protocol.api import Books
 from mirelay.protocol.network import Role
 from mirelay.simulation.checker.promises import find_violations, load_run
 from mirelay.simulation.crashes import raise_if_crashed
+from mirelay.simulation.faults.injector import FaultInjector
+from mirelay.simulation.faults.settings import Trigger
+from mirelay.simulation.faults.summary import find_process_failures
+from mirelay.simulation.faults.testbed import SHARED_SOURCE, Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
+from mirelay.simulation.load import BackgroundLoad
 from mirelay.simulation.monitor import monitor_replica
 from mirelay.simulation.narration import Narrator
 from mirelay.simulation.observation import observe_replica
 from mirelay.simulation.population import Population
 from mirelay.simulation.preparation import PreparedNetwork, prepare_network
+from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder
 from mirelay.simulation.reference import run_reference_relay
 from mirelay.simulation.relay import Relay
@@ -46,7 +54,9 @@ async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) 
             contextlib.closing(HistoryWriter(directory / HISTORY_DIRECTORY_NAME, "harness")) as log,
             LocalCluster(network.layout, directory / "logs") as cluster,
         ):
-            result = await _Run(scenario, network, cluster, directory, log, narrator).execute()
+            async with _create_testbed(scenario, cluster, directory, log) as testbed:
+                run = _Run(scenario, network, cluster, testbed, directory, log, narrator)
+                result = await run.execute()
     ledger, history = load_run(directory)
     violations = find_violations(ledger, history)
     reference = None
@@ -54,7 +64,17 @@ async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) 
         narrator.print_line("Running the ideal relay to the same test loss.")
         final_loss = result.losses[result.progress.head_version]
         reference = await run_reference_relay(scenario, network, result.losses[0], final_loss)
-    return create_report(scenario, result, history, violations, reference)
+    failures = find_process_failures(history, cluster.log_directory)
+    return create_report(scenario, result, history, violations, reference, failures)
+
+
+def _create_testbed(
+    scenario: Scenario, cluster: LocalCluster, directory: Path, history: HistoryWriter
+) -> contextlib.AbstractAsyncContextManager[Testbed | None]:
+    """Without faults, processes run without a launcher and connect without proxies."""
+    if not scenario.faults.is_enabled:
+        return contextlib.nullcontext()
+    return Testbed(cluster, scenario.population.honest_count, directory, history)
 
 
 class _Run:
@@ -65,6 +85,7 @@ class _Run:
         scenario: Scenario,
         network: PreparedNetwork,
         cluster: LocalCluster,
+        testbed: Testbed | None,
         directory: Path,
         history: HistoryWriter,
         narrator: Narrator,
@@ -72,11 +93,18 @@ class _Run:
         self._scenario = scenario
         self._network = network
         self._cluster = cluster
+        self._testbed = testbed
         self._directory = directory
         self._history = history
         self._narrator = narrator
         self._operator = Operator.load(network.layout.directory)
-        self._population = Population(scenario, cluster, directory, history)
+        self._population = Population(scenario, cluster, directory, history, testbed)
+        self._progress = RunProgress(self._population.behaviors)
+        self._injector: FaultInjector | None = None
+        if testbed is not None:
+            self._injector = FaultInjector(
+                scenario, testbed, self._progress, history, narrator.print_line
+            )
 
     async def execute(self) -> RunResult:
         await self._start_cluster()
@@ -85,7 +113,13 @@ class _Run:
         async with NetworkClient(invite, timeout_s=math.inf, observer=recorder) as client:
             self._population.start_actors(network)
             relay = Relay(
-                self._scenario, client, self._operator.key, self._population, self._narrator
+                self._scenario,
+                client,
+                self._operator.key,
+                self._population,
+                self._narrator,
+                self._progress,
+                self._injector,
             )
             synchronizer = WeightsSynchronizer(
                 client, self._directory / "scorer", cache_size=2 * ANCHOR_LENGTH
@@ -95,7 +129,7 @@ class _Run:
                     relay.run(),
                     relay.watch_for_stall(self._check_processes),
                     self._narrator.print_events(relay.progress, scorer),
-                    self._monitor_replicas(),
+                    *self._create_background_work(),
                 )
         self._population.stop_actors()
         return RunResult(
@@ -113,7 +147,7 @@ class _Run:
             f"{scenario.validator_count}, honest contributors: {scenario.population.honest_count}, "
             f"model parameters: {self._network.runner.manifest.parameter_count:,}."
         )
-        cluster.start_nodes(Role.REPLICA)
+        (self._testbed or cluster).start_nodes(Role.REPLICA)
         await cluster.wait_until_serving()
         replicas = [
             {
@@ -132,7 +166,19 @@ class _Run:
         write_file_atomically(
             self._directory / CLUSTER_FILE_NAME, msgspec.json.format(msgspec.json.encode(content))
         )
-        cluster.start_nodes(Role.VALIDATOR)
+        (self._testbed or cluster).start_nodes(Role.VALIDATOR)
+
+    def _create_background_work(self) -> Iterator[Coroutine[Any, Any, None]]:
+        testbed = self._testbed
+        yield testbed.supervise_nodes() if testbed else self._monitor_replicas()
+        if self._scenario.load.is_enabled:
+            yield BackgroundLoad(
+                self._scenario,
+                testbed.create_invite(SHARED_SOURCE) if testbed else self._cluster.invite,
+                self._operator,
+                self._history,
+                lambda: testbed and testbed.triggers.fire_trigger(Trigger.ACKNOWLEDGMENT),
+            ).run()
 
     async def _monitor_replicas(self) -> None:
         async with NetworkClient(self._cluster.invite) as client:
@@ -146,6 +192,8 @@ class _Run:
     def _check_processes(self) -> None:
         """Raise if an actor or a validator crashed. The network must survive any replica's exit."""
         self._population.check_processes()
+        if self._testbed is not None:
+            return  # It records the exits of its nodes, and restarts them.
         for (role, index), process in self._cluster.processes.items():
             # Polling also reaps a killed replica, so that its process id does not look alive.
             if process.poll() is not None and role is Role.VALIDATOR:
@@ -167,6 +215,8 @@ class _Run:
         receipt = await self._operator.set_paused(True)
         async with NetworkClient(invite, min_index=receipt.ledger_index) as client:
             head = await export_ledger(client, path)
+        if self._injector is not None:
+            self._injector.stop_minority()
         observations = await asyncio.gather(
             *(
                 observe_replica(invite, index, head, self._directory)

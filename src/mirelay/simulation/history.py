@@ -51,6 +51,35 @@ class Outage(Record, frozen=True, tag="outage"):
     end_s: float
 
 
+class MajorityOutage(Record, frozen=True, tag="majority_outage"):
+    """An interval throughout which no replica could exchange messages with a majority."""
+
+    start_s: float
+    end_s: float
+
+
+class FaultInjected(Record, frozen=True, tag="fault_injected"):
+    kind: str
+    target: str
+    trigger: str
+    node_names: tuple[str, ...]
+    account_ids: dict[str, str]  # Of the contributors among the nodes, by name.
+    start_s: float
+    end_s: float
+    has_fired: bool  # False if it met no traffic, write or clock read that it could affect.
+    is_leader_affected: bool
+    pending_turn_ids: tuple[int, ...]
+
+
+class ProcessExit(Record, frozen=True, tag="process_exit"):
+    """A node ended although the harness did not kill it."""
+
+    node_name: str
+    exit_code: int
+    is_expected: bool  # It reported an error after a fault of its disk.
+    time_s: float
+
+
 class ReplicaObservation(Record, frozen=True, tag="replica_observation"):
     """What one live replica served at the end of the run."""
 
@@ -84,7 +113,16 @@ class LateSubmission(Record, frozen=True, tag="late_submission"):
 
 
 _DECODER = msgspec.json.Decoder(
-    _Header | Exchange | Outage | ReplicaObservation | AccountCreated | TurnTrained | LateSubmission
+    _Header
+    | Exchange
+    | Outage
+    | MajorityOutage
+    | FaultInjected
+    | ProcessExit
+    | ReplicaObservation
+    | AccountCreated
+    | TurnTrained
+    | LateSubmission
 )
 
 

@@ -10,6 +10,7 @@ from rich.text import Text
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import Outcome
+from mirelay.simulation.faults.summary import FaultSummary
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import Report
 from mirelay.simulation.scoring import AnchorScorer
@@ -72,6 +73,19 @@ def _describe_settlement(closed: events.TurnClosed) -> str:
     )
 
 
+def _describe_faults(faults: FaultSummary) -> dict[str, str]:
+    kinds = ", ".join(f"{count} {kind}" for kind, count in faults.counts_by_kind.items())
+    return {
+        "Faults": f"{faults.count} in {faults.elapsed_s:.0f} s: {kinds}",
+        "Without a majority": f"{faults.majority_outage_s:.0f} s",
+    } | {
+        f"Leader {kind}": f"{loss.count} times, commit delay p50 {loss.commit_delay_p50_s:.2f} s, "
+        f"p95 {loss.commit_delay_p95_s:.2f} s, max {loss.commit_delay_max_s:.2f} s; "
+        f"{loss.surviving_turn_count} of {loss.honest_turn_count} honest turns survived"
+        for kind, loss in faults.leader_losses.items()
+    }
+
+
 def print_summary(console: Console, report: Report) -> None:
     table = Table("Behavior", "Turns", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
@@ -88,6 +102,7 @@ def print_summary(console: Console, report: Report) -> None:
         and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
         "Books": f"{books.funded} funded = {books.balances} balances + {books.reward_pool} pool "
         f"+ {books.forfeited_pool} forfeited",
+        **(_describe_faults(report.faults) if report.faults else {}),
         "Promise violations": str(report.promise_violation_count),
     }
     for label, text in rows.items():

@@ -1,7 +1,9 @@
 """Creates the accounts of a run, and starts and stops their processes."""
 
+import functools
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,6 +13,8 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.local_cluster import LocalCluster
 from mirelay.simulation.actor_config import AccountPlan, ActorConfig
 from mirelay.simulation.crashes import raise_if_crashed
+from mirelay.simulation.faults.settings import NodeRole
+from mirelay.simulation.faults.testbed import Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, AccountCreated, HistoryWriter
 from mirelay.simulation.preparation import PreparedNetwork
 from mirelay.simulation.scenario import HONEST, VANISH, Scenario
@@ -27,13 +31,19 @@ class Population:
     """
 
     def __init__(
-        self, scenario: Scenario, cluster: LocalCluster, directory: Path, history: HistoryWriter
+        self,
+        scenario: Scenario,
+        cluster: LocalCluster,
+        directory: Path,
+        history: HistoryWriter,
+        testbed: Testbed | None,
     ) -> None:
         self.behaviors: dict[str, str] = {}  # By account id.
         self._scenario = scenario
         self._cluster = cluster
         self._directory = directory
         self._history = history
+        self._testbed = testbed
         self._operator = Operator.load(cluster.layout.directory)
         self._vanishing_plans: list[AccountPlan] = []
         self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
@@ -43,9 +53,9 @@ class Population:
         deposit = network.deposit
         # Enough for an honest account to keep contributing even if it loses every deposit.
         honest_credits = deposit * (self._scenario.turn_count + 1)
-        for shard in network.honest_shards:
+        for index, shard in enumerate(network.honest_shards):
             plan = self._create_account(ScriptedTurn(HONEST, 0), shard, honest_credits)
-            self._start_actor(Path(plan.state_directory).name, [plan])
+            self._start_honest_actor(index, plan)
         plans = [
             self._create_account(turn, network.cheater_shard, deposit)
             for turn in create_schedule(self._scenario)
@@ -76,12 +86,17 @@ class Population:
         for process in self._processes.values():
             process.kill()
             process.wait()
+        for node in self._testbed.list_nodes(NodeRole.HONEST) if self._testbed else ():
+            node.kill_process()
 
     def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
         index = len(self.behaviors)
         kind = turn.behavior if turn.behavior in (HONEST, VANISH) else "cheater"
         state = StateDirectory(self._directory / "actors" / f"{kind}-{index}")
-        state.initialize(self._cluster.invite)
+        testbed = self._testbed
+        state.initialize(
+            testbed.create_invite(state.path.name) if testbed else self._cluster.invite
+        )
         account_id = state.load_key().public_key
         self.behaviors[account_id] = turn.behavior
         self._history.write_record(AccountCreated(account_id, turn.behavior))
@@ -95,7 +110,27 @@ class Population:
             seed=index,
         )
 
+    def _start_honest_actor(self, index: int, plan: AccountPlan) -> None:
+        """With faults, the testbed owns the process, and restarts it."""
+        directory = Path(plan.state_directory)
+        if self._testbed is None:
+            self._start_actor(directory.name, [plan])
+            return
+        command = self._prepare_command(directory.name, [plan])
+        spawn = functools.partial(self._spawn_process, directory.name)
+        node = self._testbed.add_node(NodeRole.HONEST, index, command, spawn, directory)
+        node.account_id = plan.account_id
+        node.start_if_due()
+
     def _start_actor(self, name: str, plans: list[AccountPlan]) -> None:
+        self._plans[name] = plans
+        self._processes[name] = self._spawn_process(name, self._prepare_command(name, plans))
+
+    def _spawn_process(self, name: str, command: Sequence[str]) -> subprocess.Popen[bytes]:
+        log_path = self._get_log_path(name)
+        return self._cluster.process_group.start_process(command, log_path, _ENVIRONMENT)
+
+    def _prepare_command(self, name: str, plans: list[AccountPlan]) -> list[str]:
         config = ActorConfig(
             name=name,
             task=self._scenario.task.name,
@@ -104,12 +139,7 @@ class Population:
         )
         config_path = self._directory / "actors" / f"{name}.json"
         config_path.write_bytes(msgspec.json.encode(config))
-        self._plans[name] = plans
-        self._processes[name] = self._cluster.process_group.start_process(
-            [sys.executable, "-m", "mirelay.simulation.actor", str(config_path)],
-            self._get_log_path(name),
-            _ENVIRONMENT,
-        )
+        return [sys.executable, "-m", "mirelay.simulation.actor", str(config_path)]
 
     def _get_log_path(self, name: str) -> Path:
         return self._cluster.log_directory / f"{name}.log"

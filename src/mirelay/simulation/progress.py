@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import events
+from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import Outcome
 
@@ -81,11 +82,11 @@ class RunProgress:
         self.max_audit_backlog = max(self.max_audit_backlog, len(self._unaudited_ids))
 
 
-async def follow_ledger(client: NetworkClient) -> AsyncIterator[tuple[list[Event], float]]:
-    """Yield the events of new entries, which may be none, with the time of their arrival."""
+async def follow_ledger(client: NetworkClient) -> AsyncIterator[tuple[list[LedgerEntry], float]]:
+    """Yield new entries with the time of their arrival."""
     next_index = 1
     while True:
         await client.get_head(min_index=next_index)
         entries = await client.get_ledger(next_index)
         next_index += len(entries)
-        yield [event for entry in entries for event in entry.events], time.monotonic()
+        yield entries, time.monotonic()

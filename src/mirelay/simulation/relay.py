@@ -4,9 +4,11 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.commands import FundPool, SetPaused
 from mirelay.protocol.signing import SigningKey
+from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.narration import Narrator
 from mirelay.simulation.population import Population
 from mirelay.simulation.progress import RunProgress, follow_ledger
@@ -28,8 +30,11 @@ class Relay:
         operator_key: SigningKey,
         population: Population,
         narrator: Narrator,
+        progress: RunProgress,
+        injector: FaultInjector | None,
     ) -> None:
-        self.progress = RunProgress(population.behaviors)
+        self.progress = progress
+        self._injector = injector
         self._scenario = scenario
         self._client = client
         self._operator_key = operator_key
@@ -38,27 +43,43 @@ class Relay:
         self._is_funded = False
 
     async def run(self) -> None:
+        await run_concurrently([self._follow_turns(), self._inject_faults()])
+        await self._narrator.wait_until_printed()
+
+    async def _inject_faults(self) -> None:
+        if self._injector is not None:
+            await self._injector.run()
+            # An idle ledger has no next entry, and `_follow_turns` decides only after one.
+            await self._client.submit_request(self._operator_key, FundPool(1))
+
+    async def _follow_turns(self) -> None:
         progress, turn_count = self.progress, self._scenario.turn_count
-        async for new_events, now_s in follow_ledger(self._client):
-            for event in new_events:
-                progress.apply_event(event, now_s)
-                self._narrator.add_event(event)
+        async for entries, now_s in follow_ledger(self._client):
+            for entry in entries:
+                for event in entry.events:
+                    progress.apply_event(event, now_s)
+                    self._narrator.add_event(event)
+                if self._injector is not None:
+                    self._injector.observe_entry(entry)
             is_complete = progress.accepted_count >= turn_count and progress.is_paused
-            if is_complete and not progress.open_ids:
+            if is_complete and not progress.open_ids and not self._is_last_turn_held():
                 break
             await self._fund_pool_when_ready()
             self._population.release_vanishing_holders(progress.head_version)
             await self._limit_assignments()
-        await self._narrator.wait_until_printed()
 
     async def watch_for_stall(self, check_processes: Callable[[], None]) -> None:
         timeout_s = self._scenario.get_stall_timeout_s()
-        last_counts, last_progress_s = (0, 0), time.monotonic()
+        last_counts, last_progress_s = (0, 0, 0), time.monotonic()
         while time.monotonic() - last_progress_s < timeout_s:
             await asyncio.sleep(_WATCHDOG_INTERVAL_S)
             check_processes()
             progress = self.progress
-            counts = (progress.accepted_count, len(progress.open_ids - progress.pending_ids))
+            counts = (
+                progress.accepted_count,
+                len(progress.open_ids - progress.pending_ids),
+                self._injector.fired_count if self._injector and self._is_last_turn_held() else 0,
+            )
             if counts != last_counts:
                 last_counts, last_progress_s = counts, time.monotonic()
         raise RunStalledError(
@@ -66,6 +87,7 @@ class Relay:
             f"{self.progress.accepted_count} of {self._scenario.turn_count} turns accepted and "
             f"turns {sorted(self.progress.open_ids)} open. A majority of the replicas and one "
             "validator must be running."
+            + (f" {self._injector.describe_active_faults()}" if self._injector else "")
         )
 
     async def _fund_pool_when_ready(self) -> None:
@@ -81,11 +103,23 @@ class Relay:
     async def _limit_assignments(self) -> None:
         """Pause while the turn in progress may be the last, so that the count ends up exact."""
         progress = self.progress
-        possible_count = progress.accepted_count + bool(progress.pending_ids)
-        should_pause = possible_count >= self._scenario.turn_count or self._is_schedule_late()
+        should_pause = (
+            self._count_possible_turns() >= self._scenario.turn_count
+            or self._is_last_turn_held()
+            or self._is_schedule_late()
+        )
         # The next page of the ledger includes the request, because reads are monotonic.
         if should_pause != progress.is_paused:
             await self._client.submit_request(self._operator_key, SetPaused(should_pause))
+
+    def _count_possible_turns(self) -> int:
+        return self.progress.accepted_count + bool(self.progress.pending_ids)
+
+    def _is_last_turn_held(self) -> bool:
+        """The last turn follows the faults, so that it shows progress after healing."""
+        is_injecting = self._injector is not None and not self._injector.is_finished
+        is_last = self._count_possible_turns() >= self._scenario.turn_count - 1
+        return is_injecting and is_last and bool(self.progress.turns)
 
     def _is_schedule_late(self) -> bool:
         """With very short turns, the run could end while a scripted account is still starting."""

@@ -10,6 +10,7 @@ import numpy as np
 from mirelay.protocol.api import Books
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.checker.promises import Violation
+from mirelay.simulation.faults.summary import FaultSummary, summarize_faults
 from mirelay.simulation.history import History, LateSubmission, TurnTrained
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.reference import ReferenceResult
@@ -62,6 +63,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int
     promise_violation_count: int
     promise_violations: list[Violation]
+    process_failures: list[str]
+    faults: FaultSummary | None
     behaviors: dict[str, BehaviorSummary]
     books: Books
     reference: ReferenceResult | None
@@ -85,6 +88,7 @@ def create_report(
     history: History,
     violations: list[Violation],
     reference: ReferenceResult | None,
+    process_failures: Sequence[str] = (),
 ) -> Report:
     progress, turns = result.progress, list(result.progress.turns.values())
     start_s = turns[0].assigned_s
@@ -124,6 +128,8 @@ def create_report(
         step_count=result.step_count,
         promise_violation_count=len(violations),
         promise_violations=violations,
+        process_failures=list(process_failures),
+        faults=summarize_faults(history, progress),
         behaviors=behaviors,
         books=result.books,
         reference=reference,

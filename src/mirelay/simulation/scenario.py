@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from mirelay.protocol.types import Message, Natural, Positive
+from mirelay.simulation.faults.settings import FaultSettings, NodeRole
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
 HONEST = "honest"
@@ -59,6 +60,17 @@ class PopulationSettings(Message, frozen=True, kw_only=True):
                 raise ValueError(f"cheater_mix has {behavior!r}, which is not a way to cheat")
 
 
+class LoadSettings(Message, frozen=True, kw_only=True):
+    """Background requests of accounts that take no turns."""
+
+    writes_per_second: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+    reads_per_second: Annotated[float, Meta(ge=0, le=10_000)] = 0.0
+
+    @property
+    def is_enabled(self) -> bool:
+        return bool(self.writes_per_second or self.reads_per_second)
+
+
 class Scenario(Message, frozen=True, kw_only=True):
     """The defaults are the demo."""
 
@@ -75,6 +87,17 @@ class Scenario(Message, frozen=True, kw_only=True):
     data: DataSettings = msgspec.field(default_factory=DataSettings)
     population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)
     parameters: dict[str, int] = msgspec.field(default_factory=dict)  # Fields of `Parameters`.
+    load: LoadSettings = msgspec.field(default_factory=LoadSettings)
+    faults: FaultSettings = msgspec.field(default_factory=FaultSettings)
+
+    def __post_init__(self) -> None:
+        self.faults.check_node_names(
+            {
+                NodeRole.REPLICA: self.replica_count,
+                NodeRole.VALIDATOR: self.validator_count,
+                NodeRole.HONEST: self.population.honest_count,
+            }
+        )
 
     def get_stall_timeout_s(self) -> float:
         """Return the longest time without progress. The default exceeds the gate's timeout."""

@@ -2,7 +2,11 @@
 
 from collections.abc import Iterator
 
-from mirelay.simulation.checker.exchanges import get_observed_versions, select_requests
+from mirelay.simulation.checker.exchanges import (
+    get_acknowledged_index,
+    get_observed_versions,
+    select_requests,
+)
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import Exchange, History, ReplicaObservation
 
@@ -11,7 +15,7 @@ def check_acknowledged_requests(ledger: LedgerView, history: History) -> Iterato
     for request_id, attempts in select_requests(history).items():
         applied_index = ledger.applied_indices.get(request_id)
         for attempt in attempts:
-            index = _get_acknowledged_index(attempt)
+            index = get_acknowledged_index(attempt)
             if index is not None and index != applied_index:
                 yield (
                     f"request {request_id} was acknowledged to {attempt.client_id} at index "
@@ -46,12 +50,3 @@ def check_stored_weights(ledger: LedgerView, history: History) -> Iterator[str]:
                     f"replica {observation.replica_id} rebuilt version {version} with hash "
                     f"{served_hashes.get(version)}, expected {expected_hash}"
                 )
-
-
-def _get_acknowledged_index(attempt: Exchange) -> int | None:
-    body = attempt.response
-    if not isinstance(body, dict):
-        return None
-    is_receipt = attempt.status == 200 and body.get("refusal") is None
-    is_replay = body.get("code") == "request_replayed"
-    return body.get("ledger_index") if is_receipt or is_replay else None

@@ -15,6 +15,15 @@ def select_requests(history: History) -> dict[str, list[Exchange]]:
     return attempts
 
 
+def get_acknowledged_index(attempt: Exchange) -> int | None:
+    body = attempt.response
+    if not isinstance(body, dict):
+        return None
+    is_receipt = attempt.status == 200 and body.get("refusal") is None
+    is_replay = body.get("code") == "request_replayed"
+    return body.get("ledger_index") if is_receipt or is_replay else None
+
+
 def get_head_version(exchange: Exchange) -> int | None:
     """Return the version that the response presents as the newest, if it presents one."""
     field = {"/v1/head": "version", "/v1/status": "version", "/v1/presence": "head_version"}.get(

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from mirelay.simulation.checker import books, durability, lineage, reads, rewards
+from mirelay.simulation.checker import books, durability, lineage, outages, reads, rewards
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, History
 
@@ -24,6 +24,7 @@ CHECKS_BY_PROMISE: dict[int, tuple[Check, ...]] = {
         reads.check_replica_agreement,
         reads.check_refusals,
         reads.check_idempotence,
+        outages.check_outage_costs,
     ),
     4: (rewards.check_single_reward, rewards.check_payment_conditions, rewards.check_ledger_time),
     5: (

@@ -118,6 +118,8 @@ def _compare_read(ledger: LedgerView, exchange: Exchange, index: int) -> _Compar
             yield "balance", body["balance"], ledger.get_balance(account_id, index)
             sponsored_balance = ledger.get_balance(f"sponsored:{account_id}", index)
             yield "sponsored_balance", body["sponsored_balance"], sponsored_balance
+        case ["requests", request_id] if body.get("refusal") is None:
+            yield "ledger_index", body["ledger_index"], ledger.applied_indices.get(request_id)
         case ["turns", _]:
             yield from _compare_turn(ledger, body, index)
         case ["presence"] if body.get("turn"):

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from mirelay.simulation.checker.exchanges import select_requests
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
-from mirelay.simulation.history import Exchange, History, Outage
+from mirelay.simulation.history import Exchange, History, MajorityOutage, Outage
 
 # The timestamp of an entry may be one clock step older than the entry.
 CLOCK_TOLERANCE_S = 0.5
@@ -49,7 +49,7 @@ def check_ledger_time(ledger: LedgerView, history: History) -> Iterator[str]:
     for previous, entry in itertools.pairwise(ledger.entries):
         if entry["time_ms"] < previous["time_ms"]:
             yield f"ledger time decreases at index {entry['index']}"
-    outages = find_majority_outages(history.select_records(Outage), ledger.replica_count)
+    outages = find_majority_outages(history, ledger.replica_count)
 
     def compute_offset_s(index: int, instant_s: float) -> float:
         outage_s = sum(max(0.0, min(instant_s, end_s) - start_s) for start_s, end_s in outages)
@@ -78,8 +78,13 @@ def check_ledger_time(ledger: LedgerView, history: History) -> Iterator[str]:
             lowest_offset_s = math.inf
 
 
-def find_majority_outages(outages: list[Outage], replica_count: int) -> list[tuple[float, float]]:
+def find_majority_outages(history: History, replica_count: int) -> list[tuple[float, float]]:
     """Return the intervals without a majority, each less the time that detection may take."""
+    outages = history.select_records(Outage) + [
+        Outage(replica_id, "no_majority", outage.start_s, outage.end_s)
+        for outage in history.select_records(MajorityOutage)
+        for replica_id in range(replica_count)
+    ]
     boundaries = sorted({instant for o in outages for instant in (o.start_s, o.end_s)})
     intervals: list[tuple[float, float]] = []
     for start_s, end_s in itertools.pairwise(boundaries):

@@ -1,0 +1,1 @@
+"""Injects faults into the real processes of a run, from outside their code."""

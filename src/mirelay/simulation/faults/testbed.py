@@ -1,0 +1,190 @@
+"""The nodes of a run and the links between them, with the supervision of both."""
+
+import asyncio
+import contextlib
+import functools
+import sys
+import time
+import tomllib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import NoReturn, Self
+
+import msgspec
+import tomli_w
+
+from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.consensus.write_counter import get_default_counter_path
+from mirelay.operator.local_cluster import LocalCluster
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ConfigError
+from mirelay.protocol.tokens import Invite
+from mirelay.simulation.faults.links import Link
+from mirelay.simulation.faults.nodes import Node, Process
+from mirelay.simulation.faults.settings import NodeRole
+from mirelay.simulation.faults.triggers import TriggerBoard
+from mirelay.simulation.history import HistoryWriter, MajorityOutage, ProcessExit
+
+# The source of all clients that no fault selects: cheaters, vanishing holders and the load.
+SHARED_SOURCE = "clients"
+POLL_INTERVAL_S = 0.05
+_STATUS_INTERVAL_S = 0.1
+_ERROR_EXIT_CODE = 1
+
+
+class Testbed:
+    """Routes every process through proxies. Only the harness's own clients connect directly."""
+
+    def __init__(
+        self, cluster: LocalCluster, honest_count: int, directory: Path, history: HistoryWriter
+    ) -> None:
+        if sys.platform != "linux":
+            raise ConfigError(f"A scenario with faults needs Linux, and this is {sys.platform}.")
+        self.nodes: list[Node] = []
+        self.links: dict[tuple[str, str], Link] = {}  # By source and destination.
+        self.triggers = TriggerBoard()
+        self._cluster = cluster
+        self._honest_count = honest_count
+        self._control_root = directory / "faults"
+        self._history = history
+        self._outage_start_s: float | None = None
+
+    async def __aenter__(self) -> Self:
+        layout = self._cluster.layout
+        for role in Role:
+            for index in range(layout.count_nodes(role)):
+                node = self.add_node(
+                    NodeRole(role),
+                    index,
+                    self._cluster.get_command(role, index),
+                    functools.partial(self._cluster.start_command, role, index),
+                    layout.get_data_directory(role, index),
+                )
+                await self._route_member(node, layout.get_config_path(role, index))
+        for source in (SHARED_SOURCE, *(f"honest-{i}" for i in range(self._honest_count))):
+            await self._create_links(source, self._cluster.invite.urls)
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        for node in self.nodes:
+            node.kill_process()
+            if node.counter_path is not None:
+                node.counter_path.unlink(missing_ok=True)
+        for link in self.links.values():
+            await link.close()
+
+    @property
+    def replicas(self) -> list[Node]:
+        return self.list_nodes(NodeRole.REPLICA)
+
+    @property
+    def minority_count(self) -> int:
+        return len(self.replicas) // 2
+
+    def list_nodes(self, *roles: NodeRole) -> list[Node]:
+        return [node for node in self.nodes if node.role in roles]
+
+    def add_node(
+        self,
+        role: NodeRole,
+        index: int,
+        command: Sequence[str],
+        spawn: Callable[[Sequence[str]], Process],
+        data_directory: Path,
+    ) -> Node:
+        log_path = self._cluster.log_directory / f"{role}-{index}.log"
+        node = Node(role, index, command, spawn, data_directory, self._control_root, log_path)
+        self.nodes.append(node)
+        return node
+
+    def start_nodes(self, role: Role) -> None:
+        for node in self.list_nodes(NodeRole(role)):
+            node.start_if_due()
+
+    def create_invite(self, name: str) -> Invite:
+        """Return an invite with the proxies of the client `name`."""
+        source = name if (name, self.replicas[0].name) in self.links else SHARED_SOURCE
+        urls = tuple(self.links[source, replica.name].url for replica in self.replicas)
+        return msgspec.structs.replace(self._cluster.invite, urls=urls)
+
+    def find_leader(self) -> Node | None:
+        """Return the leader of the highest known term, if it is running."""
+        statuses = [node.status for node in self.replicas if node.status]
+        term = max((status.term for status in statuses), default=0)
+        leader_ids = [s.replica_id for s in statuses if s.is_leader and s.term == term]
+        return self.replicas[leader_ids[0]] if leader_ids else None
+
+    def track_majority(self) -> None:
+        """Record the intervals without a majority. Call this when a fault starts or ends."""
+        now_s = time.monotonic()
+        if not self._has_majority():
+            self._outage_start_s = self._outage_start_s or now_s
+        elif self._outage_start_s is not None:
+            self._history.write_record(MajorityOutage(self._outage_start_s, now_s))
+            self._outage_start_s = None
+
+    async def supervise_nodes(self) -> NoReturn:
+        """Restart every process that is down without a fault, and poll the replicas' states."""
+        async with NetworkClient(self._cluster.invite) as client:
+            await run_until_first_exit(
+                self._restart_nodes(), *(self._poll_status(client, node) for node in self.replicas)
+            )
+
+    def _has_majority(self) -> bool:
+        """Whether some running replica can exchange messages with a majority."""
+        names = [node.name for node in self.replicas if node.is_running]
+
+        def can_exchange(first: str, second: str) -> bool:
+            return not (
+                self.links[first, second].is_blocked or self.links[second, first].is_blocked
+            )
+
+        return any(
+            sum(can_exchange(name, peer) for peer in names if peer != name) >= self.minority_count
+            for name in names
+        )
+
+    async def _restart_nodes(self) -> NoReturn:
+        while True:
+            for node in self.nodes:
+                if (exit_code := node.reap_process()) is not None:
+                    is_expected = node.may_exit and exit_code == _ERROR_EXIT_CODE
+                    record = ProcessExit(node.name, exit_code, is_expected, time.monotonic())
+                    self._history.write_record(record)
+                node.start_if_due()
+            self.track_majority()
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _poll_status(self, client: NetworkClient, node: Node) -> NoReturn:
+        while True:
+            process, status = node.process, None
+            with contextlib.suppress(NetworkUnavailableError, RequestError):
+                status = await client.get_replica_status(node.index)
+            node.status = status if node.process is process and node.is_running else None
+            await asyncio.sleep(_STATUS_INTERVAL_S)
+
+    async def _create_links(self, source: str, urls: Sequence[str]) -> list[Link]:
+        links = [
+            Link(source, f"replica-{index}", url, self.triggers.observe_chunk)
+            for index, url in enumerate(urls)
+        ]
+        for link in links:
+            await link.start()
+            self.links[source, link.destination] = link
+        return links
+
+    async def _route_member(self, node: Node, config_path: Path) -> None:
+        config = tomllib.loads(await asyncio.to_thread(config_path.read_text))
+        peers = config["replicas"]
+        links = await self._create_links(node.name, [peer["internal_url"] for peer in peers])
+        for peer, link in zip(peers, links, strict=True):
+            peer["internal_url"] = link.url
+        if node.role is NodeRole.REPLICA:
+            # An explicit path, so that a power loss can delete the counter.
+            name = f"{config['network_id']}/{node.name}"
+            node.counter_path = get_default_counter_path(name) or node.control_directory / "counter"
+            config["write_counter_file"] = str(node.counter_path)
+        await asyncio.to_thread(config_path.write_text, tomli_w.dumps(config))
