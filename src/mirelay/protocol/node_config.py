@@ -2,13 +2,14 @@
 
 import tomllib
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
 from mirelay.protocol.types import Hash, Message, Natural
 
 _Config = TypeVar("_Config", bound=msgspec.Struct)
+_Port = Annotated[int, msgspec.Meta(ge=0, le=65_535)]
 
 
 class ConfigError(ValueError):
@@ -37,9 +38,13 @@ class NodeConfig(Message, frozen=True, kw_only=True):
 
 class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     host: str  # The interface that both ports bind to.
-    port: Natural
-    internal_port: Natural
+    port: _Port
+    internal_port: _Port
     write_counter_file: Path | None = None  # Default: a tmpfs path derived from the network id.
+
+    def __post_init__(self) -> None:
+        if self.index >= len(self.replicas):
+            raise ValueError(f"index={self.index}, but replicas has {len(self.replicas)} items")
 
 
 class ValidatorConfig(NodeConfig, frozen=True, kw_only=True):
@@ -53,10 +58,13 @@ def load_config(path: Path, config_type: type[_Config]) -> _Config:
     def resolve_path(field_type: type, value: object) -> Path:
         if not isinstance(value, str):
             raise TypeError(f"Expected a path as `str`, got `{type(value).__name__}`")
+        if "\0" in value:
+            raise ValueError(f"The path {value!r} contains a null character")
         return path.absolute().parent / Path(value).expanduser()
 
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         return msgspec.convert(document, config_type, dec_hook=resolve_path)
-    except (OSError, UnicodeError, tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    # RuntimeError covers deep nesting, and `~name` for an unknown user.
+    except (OSError, ValueError, RuntimeError, msgspec.ValidationError) as error:
         raise ConfigError(f"Cannot read {path}: {error}") from error
