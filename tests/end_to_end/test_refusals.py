@@ -110,7 +110,7 @@ async def test_oversized_requests(probe):
 
     for path in ("/v1/requests", "/v1/presence"):
         await probe.check_request(code, str(api.MAX_REQUEST_BYTES), body, path)
-        await probe.check_request(code, str(api.MAX_REQUEST_BYTES), stream_body(), path)
+        await probe.check_request(ErrorCode.LENGTH_REQUIRED, "Content-Length", stream_body(), path)
     max_bytes = (await probe.network.client.get_genesis()).parameters.max_upload_bytes
     oversized = BlobReference("1" * 64, max_bytes + 1)
     await probe.check_upload(code, str(max_bytes), key, oversized, b"x")

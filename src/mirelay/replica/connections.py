@@ -12,13 +12,14 @@ from contextlib import contextmanager
 from functools import partial
 from typing import cast
 
-from mirelay.replica.fair_queue import FairQueue
+from mirelay.replica.fair_queue import MAX_BATCH_LENGTH, FairQueue
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
 IDLE_TIMEOUT_S = 30.0
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 _MAX_PRIORITY_ACCOUNTS = 16
+_PRIORITY_READ_BYTES = 128 * 1024
 _SWEEP_INTERVAL_S = 1.0
 
 
@@ -88,18 +89,32 @@ class Connection(SSLProtocol):
         self._table.add(self)
 
     def connection_lost(self, exc: BaseException | None) -> None:
+        """Thousands of sockets can close at once, so the cleanup is queued too."""
         self._table.remove(self)
-        super().connection_lost(exc)
+        self._table.queue.enqueue(self.quota_key, partial(super().connection_lost, exc))
+
+    def eof_received(self) -> bool:  # type: ignore[override]
+        self._table.queue.enqueue(self.quota_key, self.abort)
+        return True  # The transport stays open until then.
+
+    def get_buffer(self, n: int) -> memoryview:
+        """Larger reads keep a holder's upload fast while a flood lengthens the loop iterations."""
+        return self._table.read_buffer[: None if self.has_priority else self.max_size]
 
     def buffer_updated(self, nbytes: int) -> None:
         """Queue the handshake, decryption and parsing. Meanwhile, the kernel holds further data."""
         self._socket_transport.pause_reading()
-        self._table.queue.enqueue(self.quota_key, partial(self._process_buffer, nbytes))
+        data = bytes(self._table.read_buffer[:nbytes])
+        self._table.queue.enqueue(self.quota_key, partial(self._process_data, data))
 
-    def _process_buffer(self, byte_count: int) -> None:
-        if not self._socket_transport.is_closing():
-            self._socket_transport.resume_reading()  # First: flow control may pause it again.
-            super().buffer_updated(byte_count)
+    def _process_data(self, data: bytes) -> None:
+        self._socket_transport.resume_reading()  # First, since flow control may pause it again.
+        for offset in range(0, len(data), self.max_size):
+            if self._socket_transport.is_closing():
+                return
+            block = data[offset : offset + self.max_size]
+            super().get_buffer(len(block))[: len(block)] = block
+            super().buffer_updated(len(block))
 
 
 class ConnectionTable:
@@ -107,6 +122,7 @@ class ConnectionTable:
 
     def __init__(self, capacity: int) -> None:
         self.queue = FairQueue()
+        self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
         self._capacity = capacity
         # The connections of each source, least recently active first.
@@ -152,11 +168,15 @@ class ConnectionTable:
         try:
             while True:
                 await asyncio.sleep(_SWEEP_INTERVAL_S)
-                self._close_connections(time.monotonic())
+                for index, connection in enumerate(self._list_connections(time.monotonic())):
+                    if index % MAX_BATCH_LENGTH == 0:
+                        await asyncio.sleep(0)
+                    if connection.deadline <= time.monotonic():
+                        connection.abort()
         finally:
-            self._close_connections(math.inf)
-
-    def _close_connections(self, max_deadline: float) -> None:
-        for connections in list(self._sources.values()):
-            for connection in [item for item in connections if item.deadline <= max_deadline]:
+            for connection in self._list_connections(math.inf):
                 connection.abort()
+
+    def _list_connections(self, max_deadline: float) -> list[Connection]:
+        groups = self._sources.values()
+        return [item for group in groups for item in group if item.deadline <= max_deadline]

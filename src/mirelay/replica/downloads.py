@@ -7,6 +7,7 @@ from pathlib import Path
 from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.http import CONNECTION
 
 BLOCK_BYTES = 128 * 1024
 BLOCK_TIMEOUT_S = 30.0
@@ -31,6 +32,8 @@ class Download(web.StreamResponse):
             try:
                 await self.prepare(request)
                 while block and request.method != hdrs.METH_HEAD:
+                    if connection := request.get(CONNECTION):
+                        await connection.wait_for_turn()  # Encryption takes the event loop's time.
                     async with asyncio.timeout(BLOCK_TIMEOUT_S):
                         await self.write(block)
                     block = await anext(self._blocks, b"")
@@ -60,7 +63,8 @@ def create_file_download(request: web.Request, path: Path) -> Download:
         start, stop, _ = request.http_range.indices(size_bytes)
     except ValueError:
         start = stop = 0
-    if start >= stop:
+    # aiohttp reads the empty suffix "-0" as the whole file.
+    if start >= stop or request.headers.get(hdrs.RANGE, "").rstrip("0").endswith("=-"):
         raise RequestError(
             ErrorCode.INVALID_RANGE,
             f"Range must be one interval of bytes that starts below {size_bytes}, "

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import resource
 import ssl
+import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
@@ -14,7 +15,9 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.connections import Connection, ConnectionTable
 from mirelay.replica.http import CONNECTION, create_error_response
 
-MAX_CONNECTIONS = 32_768
+# With twice as many, a full garbage collection or a reset of all connections takes as long as an
+# election timeout (journal/input-limits.md).
+MAX_CONNECTIONS = 8192
 MAX_HEADER_COUNT = 32
 MAX_HEADER_BYTES = 4096
 # For peers, validators, the log, blobs, downloads and sockets that await their eviction.
@@ -52,7 +55,9 @@ class _HttpProtocol(web.RequestHandler):
             read_bufsize=_READ_BUFFER_BYTES,
             lingering_time=_LINGERING_TIME_S,
         )
-        self.connection: Connection | None = None
+        # Weak, because this object is in a cycle with its parser. Otherwise the TLS buffers of
+        # closed connections would accumulate until one long garbage collection.
+        self.get_connection: Callable[[], Connection | None] = lambda: None
 
     def handle_error(
         self,
@@ -80,8 +85,9 @@ async def serve_public_port(
 
         def create_connection() -> Connection:
             protocol = _HttpProtocol(server)
-            protocol.connection = Connection(table, protocol, context)
-            return protocol.connection
+            connection = Connection(table, protocol, context)
+            protocol.get_connection = weakref.ref(connection)
+            return connection
 
         listener = await asyncio.get_running_loop().create_server(
             create_connection, host, port, backlog=_ACCEPTS_PER_ITERATION
@@ -122,14 +128,20 @@ async def _handle_public_request(
     handler: _RequestHandler, request: web.BaseRequest
 ) -> web.StreamResponse:
     protocol = request.protocol
-    if not isinstance(protocol, _HttpProtocol) or (connection := protocol.connection) is None:
-        raise RuntimeError(f"{protocol} does not belong to the public port.")
+    if not isinstance(protocol, _HttpProtocol) or not (connection := protocol.get_connection()):
+        raise web.HTTPRequestTimeout  # Nobody receives it: the connection is closed.
     request[CONNECTION] = connection
+    if is_chunked := hdrs.TRANSFER_ENCODING in request.headers:
+        protocol.close()  # Stops the parser, for which one-byte chunks are expensive.
     with connection.suspend_timeout():
         await connection.wait_for_turn()
-        # This also spares the work for a client that has given up while it waited.
-        if request.transport is None:
-            return web.Response(status=ErrorCode.REQUEST_TIMEOUT.http_status)
+        if is_chunked:
+            message = "Send Content-Length; Transfer-Encoding is not supported."
+            response = create_error_response(RequestError(ErrorCode.LENGTH_REQUIRED, message))
+            response.force_close()
+            return response
+        if request.transport is None:  # The client gave up while it waited.
+            raise web.HTTPRequestTimeout
         if (value := request.headers.get(hdrs.EXPECT, "100-continue")).lower() != "100-continue":
             message = f"The header Expect is {value!r}; only '100-continue' is supported."
             return create_error_response(RequestError(ErrorCode.MALFORMED_REQUEST, message))

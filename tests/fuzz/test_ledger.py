@@ -1,0 +1,122 @@
+"""Mutated requests and exports raise only the documented errors, and never break a promise."""
+
+import json
+from collections import Counter
+
+import msgspec
+from msgspec.structs import replace
+
+from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
+from mirelay.protocol import commands
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.entries import ENTRY_DECODER, PROPOSAL_DECODER, Proposal
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose
+from mirelay.protocol.types import decode_json, encode_canonical_json
+from tests.fuzz.mutation import iterate_generators, mutate_document, mutate_json
+from tests.ledger.driver import (
+    CHALLENGER,
+    HOLDER,
+    OPERATOR,
+    STANDBY,
+    UNREGISTERED,
+    VALIDATORS,
+    WINDOW_MS,
+    LedgerDriver,
+    create_submission,
+)
+from tests.ledger.promise_oracle import PromiseOracle
+
+
+def create_busy_ledger():
+    """Turn 1 is accepted and challenged, and turn 2 is in training."""
+    driver = LedgerDriver.create_funded()
+    driver.start_challenge(driver.complete_turn(STANDBY))
+    driver.start_turn(HOLDER)
+    return driver
+
+
+def list_valid_requests(driver):
+    member = replace(driver.state.genesis.members[0], generation=1)
+    return [
+        (UNREGISTERED, commands.RedeemVoucher(driver.create_voucher(500))),
+        (CHALLENGER, commands.JoinQueue()),
+        (CHALLENGER, commands.LeaveQueue()),
+        (HOLDER, create_submission(2)),
+        (HOLDER, commands.WithdrawTurn(2)),
+        (STANDBY, commands.WithdrawCredits(5, "reference")),
+        (HOLDER, commands.OpenChallenge(1, 1000, "evidence")),
+        (VALIDATORS[0], commands.ReportGate(2, GateDecision.ACCEPT, "code", "text", 5)),
+        (VALIDATORS[1], commands.ReportAudit(1, False, "text", 5)),
+        (VALIDATORS[1], commands.ReportChallenge(1, True, "text")),
+        (OPERATOR, commands.FundPool(5)),
+        (OPERATOR, commands.SetPaused(True)),
+        (OPERATOR, commands.ReplaceMember(member)),
+        (OPERATOR, commands.RevertVersion(1, "text")),
+    ]
+
+
+def test_mutated_envelope_is_refused_unless_its_content_is_unchanged():
+    driver = create_busy_ledger()
+    message = driver.sign(HOLDER, create_submission(2))
+    for generator in iterate_generators(2000):
+        try:
+            data = mutate_json(generator, msgspec.json.encode(message))
+            mutated = decode_json(data, SIGNED_MESSAGE_DECODER)
+            mutated.verify_signature(driver.state.network_id, Purpose.REQUEST)
+        except RequestError:
+            continue
+        assert mutated == message
+
+
+def test_mutated_payload_is_refused_or_applied_without_breaking_a_promise():
+    outcomes = Counter()
+    for generator in iterate_generators(40):
+        driver = create_busy_ledger()
+        for key, request in generator.choices(list_valid_requests(driver), k=150):
+            message = driver.sign(key, request)
+            payload = mutate_json(generator, message.payload.encode()).decode(errors="replace")
+            message = replace(message, payload=payload)  # The leader has checked the signature.
+            try:
+                decide_command(driver.state, message)
+            except RequestError as error:
+                msgspec.json.encode(error.body)
+                outcomes[error.code] += 1
+                continue
+            # Followers decode what the leader encodes, and clients decode the resulting entry.
+            proposal = encode_canonical_json(Proposal(0, (message,)))
+            entry = driver.apply(*PROPOSAL_DECODER.decode(proposal).commands)
+            assert ENTRY_DECODER.decode(encode_canonical_json(entry)) == entry
+            outcomes["applied"] += 1
+        driver.advance_time(WINDOW_MS)
+        oracle = PromiseOracle(driver.entries[0])
+        for entry in driver.entries[1:]:
+            oracle.check_entry(entry)
+    assert outcomes["applied"] > 100
+    assert len(outcomes) > 8
+
+
+def test_mutated_export_is_refused_or_has_the_same_summary():
+    lines = create_busy_ledger().export_lines()
+    expected = verify_ledger(lines)
+    for generator in iterate_generators(600):
+        index = generator.randrange(len(lines))
+        line = mutate_json(generator, lines[index])
+        if generator.random() < 0.5:
+            line = forge_entry(generator, lines[index])
+        try:
+            summary = verify_ledger([*lines[:index], line, *lines[index + 1 :]])
+        except LedgerVerificationError:
+            continue
+        assert summary == expected
+
+
+def forge_entry(generator, line):
+    """Recompute the hash, so that the mutation reaches the state machine."""
+    line = json.dumps(mutate_document(generator, json.loads(line))).encode()
+    try:
+        entry = ENTRY_DECODER.decode(line)
+    except msgspec.DecodeError:
+        return line
+    return msgspec.json.encode(replace(entry, hash=entry.compute_hash()))

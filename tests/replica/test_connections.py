@@ -1,0 +1,147 @@
+"""The public listener in this process, with a small capacity and short timeouts."""
+
+import asyncio
+import resource
+import subprocess
+import sys
+
+import pytest
+from aiohttp import web
+
+from mirelay.operator.processes import reserve_ports
+from mirelay.protocol import tls
+from mirelay.protocol.errors import RequestError
+from mirelay.replica import connections, downloads, http
+from mirelay.replica.listeners import serve_public_port
+from tests.replica.raw_http import Endpoint, format_request
+
+CAPACITY = 8
+FILE_BYTES = 64 << 20
+SHORT_TIMEOUT_S = 0.05
+PING = format_request("POST", "/body")
+
+
+class Server:
+    def __init__(self, directory):
+        self.table = connections.ConnectionTable(CAPACITY)
+        self.download_ended = asyncio.Event()
+        self._path = directory / "file"
+        with self._path.open("wb") as file:
+            file.truncate(FILE_BYTES)
+        self.app = web.Application()
+        self.app.router.add_post("/body", self._read_body)
+        self.app.router.add_post("/priority", self._grant_priority)
+        self.app.router.add_get("/file", self._send_file)
+
+    async def _read_body(self, request):
+        try:
+            return web.Response(body=await http.read_body(request, 100))
+        except RequestError as error:
+            return http.create_error_response(error)
+
+    async def _grant_priority(self, request):
+        request[http.CONNECTION].grant_priority("holder")
+        return web.Response()
+
+    async def _send_file(self, request):
+        download = downloads.create_file_download(request, self._path)
+        await download.send(request)
+        self.download_ended.set()
+        return download
+
+    async def connect(self, request):
+        connection = await self.endpoint.connect()
+        assert (await connection.exchange(request)).status == 200
+        return connection
+
+
+@pytest.fixture
+async def server(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(connections, "_SWEEP_INTERVAL_S", 0.01)
+    for name in ("FIRST_REQUEST_TIMEOUT_S", "IDLE_TIMEOUT_S"):
+        monkeypatch.setattr(connections, name, 3600)
+    authority = tls.create_authority("test")
+    credentials = tls.issue_certificate(authority, tls.NodeIdentity("replica", 0, 0), ["127.0.0.1"])
+    path = tmp_path / "credentials.pem"
+    path.write_text(credentials.certificate_pem + credentials.private_key_pem)
+    context, server = tls.create_public_server_context(path, path), Server(tmp_path)
+    with reserve_ports(1) as (port,):
+        server.endpoint = Endpoint(f"https://127.0.0.1:{port}", authority.certificate_pem)
+        async with serve_public_port(server.app, "127.0.0.1", port, context, server.table):
+            sweeper = asyncio.create_task(server.table.close_expired_connections())
+            yield server
+            sweeper.cancel()
+            await asyncio.wait([sweeper])
+    assert server.table.connection_count == 0
+    assert not [record for record in caplog.get_records("call") if record.exc_info]
+
+
+async def test_unfinished_handshake_is_closed(server, monkeypatch):
+    monkeypatch.setattr(connections, "FIRST_REQUEST_TIMEOUT_S", SHORT_TIMEOUT_S)
+    with await server.endpoint.connect(is_encrypted=False) as connection:
+        connection.writer.write(b"\x16\x03\x01")
+        # asyncio's own handshake timeout is 60 s.
+        assert await asyncio.wait_for(connection.wait_until_closed(), 50) == 0
+
+
+@pytest.mark.parametrize("data", [b"", PING[:-2]], ids=["idle", "unfinished headers"])
+async def test_connection_without_a_next_request_is_closed(server, monkeypatch, data):
+    monkeypatch.setattr(connections, "IDLE_TIMEOUT_S", SHORT_TIMEOUT_S)
+    with await server.connect(PING + data) as connection:
+        assert await connection.wait_until_closed() == 0
+
+
+async def test_slow_upload_is_refused(server, monkeypatch):
+    monkeypatch.setattr(http, "BODY_TIMEOUT_S", SHORT_TIMEOUT_S)
+    reply = await server.endpoint.exchange(format_request("POST", "/body", b"data")[:-1])
+    assert reply.outcome == "request_timeout"
+
+
+async def test_slow_reader_is_closed(server, monkeypatch):
+    monkeypatch.setattr(downloads, "BLOCK_TIMEOUT_S", SHORT_TIMEOUT_S)
+    with await server.endpoint.connect() as connection:
+        connection.writer.write(format_request("GET", "/file"))
+        await server.download_ended.wait()
+        assert 0 < await connection.wait_until_closed() < FILE_BYTES
+
+
+async def test_full_table_evicts_the_least_recently_active_but_not_the_holder(server):
+    holder = await server.connect(format_request("POST", "/priority"))
+    active = await server.connect(PING)
+    flood = []
+    for _ in range(3 * CAPACITY):
+        flood.append(await server.connect(PING))
+        assert (await active.exchange(PING)).status == 200
+        assert server.table.connection_count <= CAPACITY
+    assert (await holder.exchange(PING)).status == 200
+    for connection in flood[: 2 * CAPACITY]:
+        assert await connection.wait_until_closed() == 0
+
+
+async def test_one_address_cannot_evict_the_connections_of_another(server, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(connections, "get_source", lambda host: "another address")
+        neighbor = await server.connect(PING)
+    flood = [await server.connect(PING) for _ in range(2 * CAPACITY)]
+    assert await flood[0].wait_until_closed() == 0
+    assert (await neighbor.exchange(PING)).status == 200
+
+
+async def test_holder_cannot_fill_the_table_with_priority_connections(server):
+    flood = [await server.connect(format_request("POST", "/priority")) for _ in range(CAPACITY)]
+    await server.connect(PING)
+    assert await flood[0].wait_until_closed() == 0
+
+
+def test_process_raises_its_file_descriptor_limit_and_keeps_a_reserve():
+    hard_limit = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 4096)
+    program = (
+        "from resource import *; from mirelay.replica import listeners;"
+        f"setrlimit(RLIMIT_NOFILE, (256, {hard_limit}));"
+        "print(listeners.raise_file_descriptor_limit(), getrlimit(RLIMIT_NOFILE)[0])"
+    )
+    capacity, soft_limit = map(
+        int, subprocess.check_output([sys.executable, "-c", program]).split()
+    )
+    assert soft_limit == hard_limit
+    assert 256 < capacity <= soft_limit - 512
