@@ -7,7 +7,10 @@ from typing import Any
 
 from mirelay.tasks.task import Task, TaskError
 
-BUILT_IN_TASKS = {"synthetic-images": "mirelay.tasks.synthetic_images:create_task"}
+BUILT_IN_TASKS = {
+    "synthetic-images": "mirelay.tasks.synthetic_images:create_task",
+    "masked-tokens": "mirelay.tasks.masked_tokens:create_task",
+}
 
 
 def load_task(name: str, options: Mapping[str, Any]) -> Task:

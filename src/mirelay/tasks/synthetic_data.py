@@ -6,20 +6,23 @@ a model keeps finding rare prototypes to learn and the task does not saturate.
 """
 
 import functools
-from typing import Annotated
 
 import msgspec
 import numpy as np
 import torch
 from blake3 import blake3
-from msgspec import Meta
 from numpy.typing import NDArray
 from torch.nn import functional
 
 from mirelay.tasks.synthetic_options import SyntheticImageOptions
-from mirelay.tasks.task import Batch, Indices, TaskError
+from mirelay.tasks.synthetic_sampling import (
+    DatasetDescription,
+    VariateTable,
+    create_zipf_distribution,
+    draw_group_distribution,
+)
+from mirelay.tasks.task import Batch, Indices
 
-DATASET_FORMAT_VERSION = 1
 COLOR_COUNT = 3
 
 _PROTOTYPE_SIZE = 6
@@ -37,17 +40,6 @@ _ROTATION, _ZOOM, _SHIFT_X, _SHIFT_Y, _BACKGROUND, _PIXEL_NOISE = range(4, 10)
 _COLUMN_COUNT = 10
 
 
-class DatasetDescription(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The content of a synthetic dataset file."""
-
-    format_version: Annotated[int, Meta(ge=DATASET_FORMAT_VERSION, le=DATASET_FORMAT_VERSION)]
-    seed: Annotated[int, Meta(ge=0)]
-    example_count: Annotated[int, Meta(ge=1, le=1 << 40)]
-    label_concentration: Annotated[float, Meta(gt=0, le=1e6)] | None
-    label_noise: Annotated[float, Meta(ge=0, le=1)]
-    feature_shift: Annotated[float, Meta(ge=0, le=10)]
-
-
 class SyntheticImageDataset:
     """Batches have "images" of shape (examples, 3, size, size) and integer "labels"."""
 
@@ -58,16 +50,14 @@ class SyntheticImageDataset:
         self.description = description
         self._label_offset = label_offset
         generator = np.random.default_rng(description.seed)
-        self._key = generator.integers(1 << 64, dtype=np.uint64)
+        self._variates = VariateTable(generator, description.example_count, _COLUMN_COUNT)
         color_cast = description.feature_shift * generator.normal(size=(2, COLOR_COUNT, 1, 1))
         self._color_gain = torch.tensor(np.exp(0.3 * color_cast[0]), dtype=torch.float32)
         self._color_offset = torch.tensor(0.5 * color_cast[1], dtype=torch.float32)
-        class_weights = np.ones(options.class_count)
-        if description.label_concentration is not None:
-            class_weights = generator.dirichlet(class_weights * description.label_concentration)
-        self._class_boundaries = _compute_boundaries(class_weights)
-        ranks = np.arange(1, options.prototypes_per_class + 1)
-        self._prototype_boundaries = _compute_boundaries(1 / ranks)
+        self._classes = draw_group_distribution(
+            generator, options.class_count, description.label_concentration
+        )
+        self._ranks = create_zipf_distribution(options.prototypes_per_class)
 
     def __len__(self) -> int:
         return self.description.example_count
@@ -79,10 +69,10 @@ class SyntheticImageDataset:
         return blake3(content).hexdigest()
 
     def get_groups(self, indices: Indices) -> Indices:
-        return self._choose_labels(self._draw_variates(indices, _NOISY_LABEL + 1))
+        return self._choose_labels(self._variates.compute_rows(indices, _NOISY_LABEL + 1))
 
     def load_batch(self, indices: Indices) -> Batch:
-        variates = self._draw_variates(indices, _COLUMN_COUNT)
+        variates = self._variates.compute_rows(indices)
         size = self._options.image_size
         images = self._render_prototypes(variates)
         background = _read_noise(variates[:, _BACKGROUND], _BACKGROUND_SIZE)
@@ -94,22 +84,8 @@ class SyntheticImageDataset:
             "labels": torch.from_numpy(self._choose_labels(variates)),
         }
 
-    def _draw_variates(self, indices: Indices, column_count: int) -> NDArray[np.float64]:
-        """Evaluate SplitMix64 at one counter per example and column, which allows any order."""
-        if len(indices) and not 0 <= indices.min() <= indices.max() < len(self):
-            raise TaskError(
-                f"indices range from {indices.min()} to {indices.max()}, "
-                f"but the dataset has {len(self)} examples"
-            )
-        counters = (indices[:, None] * _COLUMN_COUNT + np.arange(column_count)).astype(np.uint64)
-        state = counters * np.uint64(0x9E3779B97F4A7C15) + self._key
-        state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-        state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-        state ^= state >> np.uint64(31)
-        return np.asarray((state >> np.uint64(11)) / (1 << 53))
-
     def _choose_classes(self, variates: NDArray[np.float64]) -> Indices:
-        return np.searchsorted(self._class_boundaries, variates[:, _CLASS], side="right")
+        return self._classes.choose_indices(variates[:, _CLASS])
 
     def _choose_labels(self, variates: NDArray[np.float64]) -> Indices:
         class_count = self._options.class_count
@@ -122,7 +98,7 @@ class SyntheticImageDataset:
 
     def _render_prototypes(self, variates: NDArray[np.float64]) -> torch.Tensor:
         options = self._options
-        ranks = np.searchsorted(self._prototype_boundaries, variates[:, _PROTOTYPE], side="right")
+        ranks = self._ranks.choose_indices(variates[:, _PROTOTYPE])
         prototypes = _create_prototypes(options.class_count, options.prototypes_per_class)
         fields = torch.from_numpy(prototypes[self._choose_classes(variates), ranks])
         angle = _MAX_ROTATION_RADIANS * (2 * variates[:, _ROTATION] - 1)
@@ -136,11 +112,6 @@ class SyntheticImageDataset:
             align_corners=False,
         )
         return functional.grid_sample(fields, grid, padding_mode="border", align_corners=False)
-
-
-def _compute_boundaries(weights: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the inner boundaries that divide [0, 1) in proportion to `weights`."""
-    return np.cumsum(weights / weights.sum())[:-1]
 
 
 # RandomState has a frozen stream, so participants with different NumPy versions share one task.

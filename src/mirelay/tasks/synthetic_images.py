@@ -6,37 +6,25 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import torch
 from torch import Generator, Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.synthetic_data import (
-    COLOR_COUNT,
-    DATASET_FORMAT_VERSION,
-    DatasetDescription,
-    SyntheticImageDataset,
-)
+from mirelay.tasks.synthetic_data import COLOR_COUNT, SyntheticImageDataset
 from mirelay.tasks.synthetic_options import SyntheticImageOptions
+from mirelay.tasks.synthetic_sampling import DescriptionWriter, parse_options, read_description
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction, TaskError, TrainingRecipe
 
 _MOMENTUM = 0.9
 _ASSUMED_LABEL_NOISE = 0.1
 _CLASS_PSEUDOCOUNT = 0.01
-_MAX_DESCRIPTION_BYTES = 1 << 16
 
 
 def create_task(**options: Any) -> "SyntheticImageTask":
-    try:
-        return SyntheticImageTask(msgspec.convert(options, SyntheticImageOptions))
-    except msgspec.ValidationError as error:
-        raise TaskError(
-            f"invalid option for task 'synthetic-images': {error}; the options are "
-            f"{', '.join(SyntheticImageOptions.__struct_fields__)}"
-        ) from error
+    return SyntheticImageTask(parse_options("synthetic-images", options, SyntheticImageOptions))
 
 
-class SyntheticImageTask:
+class SyntheticImageTask(DescriptionWriter):
     """Implements `Task` and all of its optional abilities."""
 
     def __init__(self, options: SyntheticImageOptions) -> None:
@@ -102,37 +90,7 @@ class SyntheticImageTask:
         return compute_training_losses
 
     def load_dataset(self, path: Path) -> SyntheticImageDataset:
-        try:
-            with path.open(encoding="utf-8-sig") as file:
-                text = file.read(_MAX_DESCRIPTION_BYTES)
-            description = msgspec.json.decode(text, type=DatasetDescription)
-        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
-            raise TaskError(f"cannot read {path} as a synthetic dataset: {error}") from error
-        return SyntheticImageDataset(self._options, description)
-
-    def write_synthetic_dataset(
-        self,
-        path: Path,
-        *,
-        seed: int,
-        example_count: int,
-        label_concentration: float | None = None,
-        label_noise: float = 0.0,
-        feature_shift: float = 0.0,
-    ) -> None:
-        fields = {
-            "format_version": DATASET_FORMAT_VERSION,
-            "seed": seed,
-            "example_count": example_count,
-            "label_concentration": label_concentration,
-            "label_noise": label_noise,
-            "feature_shift": feature_shift,
-        }
-        try:
-            description = msgspec.convert(fields, DatasetDescription)
-        except msgspec.ValidationError as error:
-            raise TaskError(f"invalid synthetic dataset {fields}: {error}") from error
-        path.write_bytes(msgspec.json.encode(description) + b"\n")
+        return SyntheticImageDataset(self._options, read_description(path))
 
     def flip_labels(self, dataset: Dataset) -> SyntheticImageDataset:
         description = _require_synthetic(dataset).description

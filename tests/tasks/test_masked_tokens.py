@@ -1,0 +1,91 @@
+import math
+
+import numpy as np
+import pytest
+import torch
+
+from mirelay.tasks.masked_token_options import TINY_TOKEN_OPTIONS
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from mirelay.weights.manifest import TensorRole
+from tests.tasks.example_tasks import create_dataset
+
+INDICES = np.arange(2560)
+
+
+@pytest.fixture
+def task():
+    return load_task("masked-tokens", TINY_TOKEN_OPTIONS)
+
+
+def test_model_has_tied_frozen_and_buffer_tensors(task):
+    specs = {spec.name: spec for spec in ModelRunner(task).manifest.tensors}
+    assert specs["embedding.weight"].aliases == ("decoder.weight",)
+    assert specs["mask_embeddings"].role is TensorRole.FROZEN
+    assert specs["blocks.0.1.running_var"].role is TensorRole.BUFFER
+
+
+def test_example_depends_only_on_seed_and_index(task, tmp_path):
+    first, other = (create_dataset(task, tmp_path, seed) for seed in (1, 2))
+    tokens = first.load_batch(INDICES)["tokens"]
+    assert torch.equal(first.load_batch(INDICES[::-1])["tokens"], tokens.flip(0))
+    assert not torch.equal(other.load_batch(INDICES)["tokens"], tokens)
+    assert first.compute_fingerprint() != other.compute_fingerprint()
+
+
+@pytest.mark.parametrize(
+    ("options", "low", "high"),
+    [({"label_noise": 0.1}, 0.08, 0.17), ({"feature_shift": 4.0}, 0.05, 0.4)],
+)
+def test_noise_and_shift_replace_a_share_of_tokens(task, tmp_path, options, low, high):
+    clean, distorted = (
+        create_dataset(task, tmp_path, 1, **arguments).load_batch(INDICES)["tokens"]
+        for arguments in ({}, options)
+    )
+    assert low < (clean != distorted).float().mean() < high
+
+
+def test_label_concentration_skews_the_topics(task, tmp_path):
+    uniform, skewed = (
+        np.bincount(create_dataset(task, tmp_path, 1, **options).get_groups(INDICES)).max()
+        for options in ({}, {"label_concentration": 0.1})
+    )
+    assert skewed > 3 * uniform
+
+
+def test_model_cannot_see_masked_tokens(task):
+    model, masked_offsets = task.create_model().eval(), torch.tensor([[1, 5]])
+    tokens = torch.arange(8)[None]
+    changed = tokens.scatter(1, masked_offsets, 20)
+    assert torch.equal(model(tokens, masked_offsets), model(changed, masked_offsets))
+
+
+def test_turn_lowers_the_held_out_loss(task, tmp_path):
+    runner = ModelRunner(task)
+    parent, test_data = runner.create_initial_weights(0), create_dataset(task, tmp_path, 1, 1024)
+    result = runner.train_turn(
+        parent,
+        create_dataset(task, tmp_path, 2),
+        INDICES,
+        step_count=20,
+        time_limit_s=math.inf,
+        seed=0,
+    )
+    child_loss = runner.compute_mean_loss(result.weights, test_data)
+    assert child_loss < runner.compute_mean_loss(parent, test_data) - 0.1
+
+
+def test_logit_scale_of_one_gives_the_plain_loss(task, tmp_path):
+    runner = ModelRunner(task)
+    weights, dataset = runner.create_initial_weights(0), create_dataset(task, tmp_path, 1)
+    batches = runner.load_batches(dataset, INDICES)
+    scaled = runner.compute_batch_losses(weights, batches, seed=0, logit_scales=(0.5, 1.0))
+    plain = runner.compute_losses(weights, dataset, INDICES)
+    assert scaled[:, 1] == pytest.approx(plain, rel=1e-5)
+    assert scaled[:, 0] != pytest.approx(plain, rel=1e-3)
+
+
+def test_invalid_option_error_lists_the_options():
+    with pytest.raises(TaskError, match=r"'masked-tokens'.*sequence_length"):
+        load_task("masked-tokens", {"image_size": 8})
