@@ -23,7 +23,8 @@ needs no knowledge of blobs, and heartbeats keep flowing.
 Blobs can also disappear after the append, through corruption or a partly erased disk. That needs one
 hook in Raft, the acknowledgment limit: while a named blob is missing, the replica counts toward no later
 commit, does not vote and does not lead. The same rule covers start-up, scrub findings and "all of its
-ancestors".
+ancestors". It was too strict in one case, an uncommitted entry whose blob nobody has; see
+[deterministic-simulation.md](deterministic-simulation.md).
 
 ## Costs
 

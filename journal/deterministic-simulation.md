@@ -120,6 +120,7 @@ had polled, and a ticket that the draw had already called was not promoted.
   successor. While the old one runs, the successor may start only after the receipt.
 - A blob that no replica holds stops the ledger if its entry is known to be committed, and always with one
   replica, until a copy is restored.
-- A leader whose blob disk is full keeps leading. Its turns are voided at no cost, and none succeeds.
-- Uploads take no simulated time. A leader whose blob disk hangs without an error is not modelled.
+- Uploads take no simulated time, so a leader whose blob disk is full or hangs is left to the tests on real
+  processes. Reading for this list showed that such a leader kept leading while no turn could succeed. It
+  now resigns.
 - Outages that each last under half a lease and hit only one holder's polls look like her own absence.

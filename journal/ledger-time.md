@@ -24,8 +24,8 @@ cannot postpone pay for ever. An idle network writes nothing.
 ## Abandoned or voided
 
 An expiry costs a fee only if the network was demonstrably working. The turn is voided instead if, since
-its assignment, the leader changed, the clock stopped or the leader could not store an upload, or if no
-contributor at all reached the leader in the second half of the lease. The last case is a leader that is
+its assignment, the leader changed, the clock stopped or the leader could not store an upload promptly, or if there
+was half a lease in which no contributor at all reached the leader. The last case is a leader that is
 cut off from clients but not from its peers.
 
 Voiding a turn that the holder never acknowledged was considered and dropped. A voided turn keeps the front

@@ -13,6 +13,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome
+from mirelay.replica.data_directory import DataDirectory
 from tests.support.networks import INITIAL_BALANCE, WRITE_COUNTER_FILE, list_events
 from tests.support.waiting import wait_until
 
@@ -77,6 +78,22 @@ async def test_turn_in_progress_survives_a_leader_kill_after_its_upload(start_ne
     await network.validator.report_audit(turn.turn_id)
     assert (await network.wait_for_settlement(turn.turn_id)).outcome is Outcome.PAID
     await network.audit_ledger()
+
+
+async def test_leader_that_cannot_store_an_upload_resigns(start_network):
+    network = await start_network(3)
+    holder = await network.add_contributor()
+    turn = await holder.start_turn()
+    leader_id = await network.cluster.wait_until_serving()
+    directory = DataDirectory(network.cluster.layout.get_data_directory(Role.REPLICA, leader_id))
+    partial_directory = directory.blob_directory / "partial"
+    partial_directory.rmdir()
+    # A dangling link fails every write, also for root, and leaves the log writable.
+    partial_directory.symlink_to(directory.root / "missing")
+
+    await holder.submit_turn(turn)
+    await network.validator.report_gate(turn.turn_id)
+    assert (await network.wait_for_turn(turn.turn_id, lambda turn: turn.version)).version == 1
 
 
 async def test_lease_that_expires_across_a_leader_change_costs_nothing(start_network):

@@ -192,6 +192,12 @@ class RaftNode:
             self._become_follower()
         return index
 
+    def resign(self) -> None:
+        """Stop leading, and campaign only after every other replica has had its chance."""
+        if self._leader and self._config.replica_count > 1:
+            self._become_follower()
+            self._election_deadline_ms += 2 * self._config.election_timeout_ms
+
     def set_acknowledgment_limit(self, index: int | None) -> None:
         """Declare that the blobs of entry `index + 1` are missing, or with None that none are.
 

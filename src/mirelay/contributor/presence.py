@@ -81,7 +81,7 @@ class PresenceLoop:
             return _REFUSAL_RETRY_S
         self._reply_time, self._refusal_count = time.monotonic(), 0
         self._reply_event.set()
-        # Only a poll that names the turn renews its lease, and after a restart little is left.
+        # After a restart, only a poll that names the turn renews what is left of its lease.
         is_new_turn = self.turn_id not in (None, previous_turn_id)
         return 0.0 if is_new_turn else self.reply.poll_interval_ms / 1000
 

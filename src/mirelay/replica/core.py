@@ -123,6 +123,16 @@ class ReplicaCore:
         if blob == self.inventory.first_missing_blob:
             self.node.record_failed_repair()
 
+    def record_slow_upload(self) -> None:
+        """Note that this disk delays a holder's upload, so that a missed deadline costs nothing."""
+        if self.proposer is not None:
+            self.proposer.scheduler.clock.record_disruption()
+
+    def record_failed_upload(self) -> None:
+        """Note that this disk cannot store an upload. No turn can succeed under this leader."""
+        self.record_slow_upload()
+        self.node.resign()
+
     def advance(self, now_ms: int) -> Effects:
         self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)

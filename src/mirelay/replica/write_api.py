@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import msgspec
 from aiohttp import web
@@ -28,6 +30,8 @@ from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.scheduling.scheduler import Scheduler
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
+_SLOW_DISK_S = 0.5
+_HUNG_DISK_S = 10.0
 _PRESENCE_DECODER = msgspec.json.Decoder(api.Presence)
 _DECLARATION_DECODER = msgspec.json.Decoder(api.UploadDeclaration)
 
@@ -160,14 +164,15 @@ class WriteApi:
         if self._core.inventory.is_stored(segment):
             return segment.size_bytes
         try:
-            received_bytes = await asyncio.to_thread(self._append_chunk, segment, offset, chunk)
-            if received_bytes < segment.size_bytes:
-                return received_bytes
-            blob = await asyncio.to_thread(self._commit_blob, segment.hash)
+            with self._watch_disk():
+                received_bytes = await asyncio.to_thread(self._append_chunk, segment, offset, chunk)
+                if received_bytes < segment.size_bytes:
+                    return received_bytes
+                blob = await asyncio.to_thread(self._commit_blob, segment.hash)
         except BlobHashMismatchError as error:
             raise RequestError(ErrorCode.HASH_MISMATCH, f"Upload discarded: {error}.") from error
         except OSError as error:
-            self._scheduler.clock.record_disruption()
+            self._core.record_failed_upload()
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE, f"Cannot store the segment: {error.strerror}."
             ) from error
@@ -179,6 +184,20 @@ class WriteApi:
                 f"Segment {segment.hash} has {blob.size_bytes} bytes, not {segment.size_bytes}.",
             )
         return segment.size_bytes
+
+    @contextmanager
+    def _watch_disk(self) -> Iterator[None]:
+        """Report a disk that is slow or hangs, since it raises no error."""
+        loop = asyncio.get_running_loop()
+        timers = [
+            loop.call_later(_SLOW_DISK_S, self._core.record_slow_upload),
+            loop.call_later(_HUNG_DISK_S, self._core.record_failed_upload),
+        ]
+        try:
+            yield
+        finally:
+            for timer in timers:
+                timer.cancel()
 
     def _append_chunk(self, segment: BlobReference, offset: int, chunk: bytes) -> int:
         try:
