@@ -16,6 +16,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.administration import Operator
+from mirelay.operator.health import fetch_network_health
 from mirelay.operator.local_cluster import LocalCluster, reserve_replicas
 from mirelay.protocol.api import Books
 from mirelay.protocol.network import Role
@@ -48,7 +49,8 @@ CLUSTER_FILE_NAME = "cluster.json"
 async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) -> Report:
     """`directory` must be absolute and empty. No child process outlives this call."""
     narrator.print_line("Training version 0 and calibrating the gate.")
-    with reserve_replicas(scenario.replica_count) as replicas:
+    with reserve_replicas(scenario.replica_count) as local_replicas:
+        replicas = scenario.remote_replicas or local_replicas
         network = await prepare_network(scenario, replicas, directory)
         with (
             contextlib.closing(HistoryWriter(directory / HISTORY_DIRECTORY_NAME, "harness")) as log,
@@ -107,7 +109,11 @@ class _Run:
             )
 
     async def execute(self) -> RunResult:
-        await self._start_cluster()
+        await (
+            self._wait_for_remote_cluster()
+            if self._scenario.remote_replicas
+            else self._start_cluster()
+        )
         recorder = ExchangeRecorder(self._history, "harness")
         invite, network = self._cluster.invite, self._network
         async with NetworkClient(invite, timeout_s=math.inf, observer=recorder) as client:
@@ -139,6 +145,14 @@ class _Run:
             validator_cpu_s=self._measure_validator_cpu_s(),
             books=await self._collect_evidence(),
         )
+
+    async def _wait_for_remote_cluster(self) -> None:
+        self._narrator.print_line(
+            f"Copy each replica's and validator's directory from {self._cluster.layout.directory} "
+            "to its machine, and start it there."
+        )
+        while not (await fetch_network_health(self._cluster.invite)).is_healthy:  # noqa: ASYNC110
+            await asyncio.sleep(1)
 
     async def _start_cluster(self) -> None:
         cluster, scenario = self._cluster, self._scenario

@@ -5,6 +5,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.types import Message, Natural, Positive
 from mirelay.simulation.faults.settings import FaultSettings, NodeRole
 
@@ -89,8 +90,17 @@ class Scenario(Message, frozen=True, kw_only=True):
     parameters: dict[str, int] = msgspec.field(default_factory=dict)  # Fields of `Parameters`.
     load: LoadSettings = msgspec.field(default_factory=LoadSettings)
     faults: FaultSettings = msgspec.field(default_factory=FaultSettings)
+    # The addresses of replicas that are started by hand on other machines, as are the validators.
+    remote_replicas: tuple[ReplicaSpecification, ...] = ()
 
     def __post_init__(self) -> None:
+        if len(self.remote_replicas) not in (0, self.replica_count):
+            raise ValueError(
+                f"remote_replicas has {len(self.remote_replicas)} entries, "
+                f"but replica_count={self.replica_count}"
+            )
+        if self.remote_replicas and self.faults.is_enabled:
+            raise ValueError("faults apply only to local processes, but remote_replicas is set")
         self.faults.check_node_names(
             {
                 NodeRole.REPLICA: self.replica_count,
