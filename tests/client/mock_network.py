@@ -188,7 +188,7 @@ class MockNetwork:
     async def _get_replica(self, request):
         replica_id = request[REPLICA_ID]
         is_leader = replica_id == self.leader_id
-        status = api.ReplicaStatus(replica_id, True, is_leader, self.leader_id, 1, 1, 1, 0)
+        status = api.ReplicaStatus(replica_id, True, is_leader, self.leader_id, 1, 1, 1)
         return create_json_response(status)
 
     async def _get_network(self, request):

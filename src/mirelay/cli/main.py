@@ -29,6 +29,7 @@ _SECTIONS = {
         "network": _Subcommand("network", "Create and administer a network."),
         "replica": _Subcommand("replica", "Run a replica."),
         "validator": _Subcommand("validator", "Run a validator."),
+        "backup": _Subcommand("backup", "Back up and restore a replica."),
     },
     "Simulating": {
         "demo": _Subcommand("simulation", "Run a complete network on this machine."),

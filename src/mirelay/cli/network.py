@@ -2,18 +2,18 @@
 
 import shlex
 import sys
-from collections.abc import Iterator
 from pathlib import Path
 
 import click
-import msgspec
 
 from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.network_text import format_health
 from mirelay.operator.administration import Operator
-from mirelay.operator.health import NetworkHealth, ReplicaHealth, fetch_network_health
-from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.health import fetch_network_health
+from mirelay.operator.layout import CONFIG_FILE, NetworkLayout
+from mirelay.operator.replacement import replace_replica, replace_validator
 from mirelay.operator.specification import NetworkSpecification
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import load_config
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.tokens import encode_invite, encode_voucher
@@ -30,6 +30,14 @@ _directory_option = click.option(
     envvar="MIRELAY_NETWORK_DIRECTORY",
     show_envvar=True,
     help="The network's directory.",
+)
+_output_option = click.option(
+    "-o",
+    "--output",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="The new machine's directory. It must be missing or empty.",
 )
 
 
@@ -148,43 +156,68 @@ def revert_version(version: int, explanation: str, directory: Path, as_json: boo
     _print_receipt(f"Reverted version {version}", receipt, as_json)
 
 
+@network.group("replace")
+def replace_member() -> None:
+    """Replace a machine, and revoke its keys. After an interruption, repeat the command."""
+
+
+@replace_member.command("replica")
+@click.argument("index", type=click.IntRange(0))
+@_output_option
+@click.option("--host", help="The new DNS name or IP address. Default: unchanged.")
+@click.option("--bind-host", help="The interface to listen on. Default: the host.")
+@click.option("--port", type=click.IntRange(1, 65535), help="Default: unchanged.")
+@click.option("--internal-port", type=click.IntRange(1, 65535), help="Default: unchanged.")
+@_directory_option
+@json_option
+def replace_replica_machine(
+    index: int, output_directory: Path, directory: Path, as_json: bool, **address: object
+) -> None:
+    """Replace replica INDEX by one with new keys, which copies the data from its peers."""
+    fields = {name: value for name, value in address.items() if value is not None}
+    member = run_command(replace_replica(Operator.load(directory), index, output_directory, fields))
+    _print_replacement(member, output_directory, as_json)
+
+
+@replace_member.command("validator")
+@click.argument("index", type=click.IntRange(0))
+@_output_option
+@click.option(
+    "--secret-data",
+    type=click.Path(exists=True, path_type=Path),
+    required=True,
+    help="The network's secret data, which is copied to the new directory.",
+)
+@_directory_option
+@json_option
+def replace_validator_machine(
+    index: int, output_directory: Path, secret_data: Path, directory: Path, as_json: bool
+) -> None:
+    """Replace validator INDEX by one with new keys."""
+    operator = Operator.load(directory)
+    member = run_command(replace_validator(operator, index, output_directory, secret_data))
+    _print_replacement(member, output_directory, as_json)
+
+
 @network.command("status")
 @_directory_option
 @json_option
 def print_status(directory: Path, as_json: bool) -> None:
-    """Show each replica and the books. Exits with 1 unless all replicas follow one leader."""
+    """Show each replica and the books. Exits with 1 unless all are current and have a leader."""
     health = run_command(fetch_network_health(Operator.load(directory).invite))
-    print_result(health, as_json, "\n".join(_format_health(health)))
+    print_result(health, as_json, "\n".join(format_health(health)))
     if not health.is_healthy:
         sys.exit(1)
 
 
+def _print_replacement(member: Member, output_directory: Path, as_json: bool) -> None:
+    command = ["mirelay", member.role.value, str(output_directory / CONFIG_FILE)]
+    text = (
+        f"Replaced {member.role} {member.index} by generation {member.generation}. Start it:\n"
+        f"  {shlex.join(command)}"
+    )
+    print_result({"member": member, "command": command}, as_json, text)
+
+
 def _print_receipt(action: str, receipt: Receipt, as_json: bool) -> None:
     print_result(receipt, as_json, f"{action} at ledger index {receipt.ledger_index}.")
-
-
-def _format_health(health: NetworkHealth) -> Iterator[str]:
-    for replica in health.replicas:
-        yield f"replica {replica.replica_id}: {_format_replica(replica)}"
-    if (status := health.network) is None:
-        yield "No replica serves the ledger."
-        return
-    yield ""
-    yield f"{status.name}: version {status.version}, {'paused' if status.is_paused else 'running'}"
-    yield (
-        f"{status.account_count} accounts, {status.ticket_count} tickets, "
-        f"{len(status.open_turns)} open turns, audit backlog {status.audit_backlog}"
-    )
-    yield ""
-    for name, amount in msgspec.structs.asdict(status.books).items():
-        yield f"{name:<18}{amount:>16,}"
-
-
-def _format_replica(replica: ReplicaHealth) -> str:
-    if (status := replica.status) is None:
-        return f"unreachable ({replica.error})"
-    role = "leader" if status.is_leader else "follower" if status.is_serving else "recovering"
-    return (
-        f"{role}, term {status.term}, applied {status.applied_index} of {status.last_index} "
-        f"entries, {status.missing_blob_count} missing blobs"
-    )

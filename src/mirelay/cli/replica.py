@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from mirelay.cli.common import run_command
+from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
 from mirelay.protocol.node_config import ReplicaConfig, load_config
 from mirelay.replica.server import run_replica
 
@@ -19,6 +20,21 @@ from mirelay.replica.server import run_replica
     "only if recovery is blocked by a machine that will never return. Risk: if this disk is old, "
     "restored or empty, acknowledged versions and payments can be lost and the ledger can fork.",
 )
-def replica(config: Path, is_disk_trusted: bool) -> None:
+@click.option(
+    "--accept-data-loss",
+    "is_loss_accepted",
+    is_flag=True,
+    help="For a network with one replica, and for one start: continue from a log that has lost "
+    "committed entries.",
+)
+def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool) -> None:
     """Run the replica that the file CONFIG describes, until SIGINT or SIGTERM."""
-    run_command(run_replica(load_config(config, ReplicaConfig), is_disk_trusted=is_disk_trusted))
+    settings = load_config(config, ReplicaConfig)
+    try:
+        run_command(
+            run_replica(
+                settings, is_disk_trusted=is_disk_trusted, is_loss_accepted=is_loss_accepted
+            )
+        )
+    except (LogCorruptionError, LogFormatError, LogWriteError) as error:
+        raise click.ClickException(str(error)) from error

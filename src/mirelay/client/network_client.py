@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import re
 import ssl
 from collections.abc import Callable, Sequence
@@ -49,6 +50,8 @@ _MEMBER_REFRESH_INTERVAL_S = 2.0
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: msgspec.json.Decoder[Job | None] = msgspec.json.Decoder(Job | None)
 
+_logger = logging.getLogger(__name__)
+
 
 class ByteRange(msgspec.Struct, frozen=True):
     data: bytes
@@ -62,7 +65,8 @@ class NetworkClient:
     Every method retries across replicas. It raises `RequestError` for a final refusal, and
     `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
     No result is older than an earlier result, or than `min_index`. To extend that across restarts,
-    store the argument of `on_index_advanced` and pass it as `min_index`. With `is_internal`,
+    store the argument of `on_index_advanced` and pass it as `min_index`. Likewise, store the
+    argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas. With `is_internal`,
     `invite.urls` are the mutual TLS ports and `ssl_context` holds the client certificate.
     """
 
@@ -72,6 +76,7 @@ class NetworkClient:
         *,
         min_index: int = 0,
         on_index_advanced: Callable[[int], None] | None = None,
+        on_urls_changed: Callable[[tuple[str, ...]], None] = lambda urls: None,
         ssl_context: ssl.SSLContext | None = None,
         observer: Observer | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
@@ -83,12 +88,20 @@ class NetworkClient:
         self.replica_count = len(invite.urls)
         self._timeout_s = timeout_s
         self._is_internal = is_internal
+        self._on_urls_changed = on_urls_changed
+        self._stored_urls = invite.urls
+        self._replacement_count = 0
         self._genesis: Genesis | None = None
         self._members: Sequence[Member] = ()
         self._selector = ReplicaSelector(self.replica_count)
         ssl_context = ssl_context or create_client_context(invite.ca_pem)
         self._transport = Transport(
-            invite.urls, ssl_context, min_index, on_index_advanced, observer
+            invite.urls,
+            ssl_context,
+            min_index,
+            on_index_advanced,
+            observer,
+            self._check_replacement_count,
         )
 
     async def __aenter__(self) -> Self:
@@ -104,6 +117,11 @@ class NetworkClient:
     def index(self) -> int:
         """The highest ledger index that any response reflected."""
         return self._transport.index
+
+    @property
+    def urls(self) -> tuple[str, ...]:
+        """The URLs of the invite, updated with the replacements that this client has seen."""
+        return tuple(self._transport.urls)
 
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._ask_replica(REPLICA_STATUS_CALL, replica_id)
@@ -121,13 +139,7 @@ class NetworkClient:
             return description
 
         description = await self._execute(Call("GET", "/v1/network", decode))
-        self._members = description.members
-        for member in description.members:
-            url = member.internal_url if self._is_internal else member.url
-            # Original members keep the URL of the invite, which may name a proxy.
-            is_replacement = member.role is Role.REPLICA and member.generation > 0
-            if is_replacement and url is not None and member.index < self.replica_count:
-                self._transport.urls[member.index] = url
+        self._adopt_members(description.members)
         return description
 
     async def get_genesis(self) -> Genesis:
@@ -281,6 +293,27 @@ class NetworkClient:
     async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
         execution = CallExecution(self._transport, self._selector, call)
         return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
+
+    def _adopt_members(self, members: Sequence[Member]) -> None:
+        self._members = members
+        replicas = [member for member in members if member.role is Role.REPLICA]
+        self._replacement_count = sum(member.generation for member in replicas)
+        for member in replicas:
+            url = member.internal_url if self._is_internal else member.url
+            # Original members keep the URL of the invite, which may name a proxy.
+            if member.generation > 0 and url is not None and member.index < self.replica_count:
+                self._transport.urls[member.index] = url
+        if self.urls != self._stored_urls:
+            try:
+                self._on_urls_changed(self.urls)
+            except OSError as error:
+                _logger.warning("Cannot store the URLs of replaced replicas: %s", error)
+            else:
+                self._stored_urls = self.urls
+
+    def _check_replacement_count(self, replacement_count: int) -> None:
+        if replacement_count > self._replacement_count:
+            self._selector.failure_event.set()  # The replaced replica has failed, or will.
 
     async def _refresh_members(self) -> None:
         """A replica that fails may have been replaced by one with another URL and key."""

@@ -10,7 +10,7 @@ import msgspec
 
 from mirelay.client.calls import Attempt, Call, Observer, Response
 from mirelay.client.errors import InvalidResponseError
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, REPLACEMENTS_HEADER
 from mirelay.protocol.errors import ErrorBody, RequestError
 from mirelay.protocol.types import T
 
@@ -31,11 +31,13 @@ class Transport:
         min_index: int,
         on_index_advanced: Callable[[int], None] | None,
         observer: Observer | None,
+        on_replacement_count: Callable[[int], None],
     ) -> None:
         self.urls = list(urls)
         self.index = min_index
         self._on_index_advanced = on_index_advanced
         self._observer = observer
+        self._on_replacement_count = on_replacement_count
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
             timeout=aiohttp.ClientTimeout(),
@@ -104,6 +106,7 @@ class Transport:
             attempt.status = response.status
             if INDEX_HEADER in response.headers:
                 attempt.index = int(response.headers[INDEX_HEADER])
+            self._on_replacement_count(int(response.headers.get(REPLACEMENTS_HEADER, 0)))
             async for block in response.content.iter_any():
                 body += block
                 if len(body) > call.max_response_bytes:

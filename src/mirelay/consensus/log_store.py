@@ -1,5 +1,6 @@
 """The durable log in SQLite: verification, salvage, reads, writes and backups."""
 
+import glob
 import itertools
 import logging
 import sqlite3
@@ -146,20 +147,29 @@ class SqliteLogStore:
 
 
 def backup_log(source_path: Path, destination_path: Path) -> None:
-    """Write a verified snapshot of a log that another process may be writing to.
-
-    Unlike opening a `SqliteLogStore`, this never creates or salvages the source.
-    """
-    if not source_path.is_file():
-        raise FileNotFoundError(f"log {source_path} does not exist")
+    """Write a verified snapshot of a log that another process may be writing to."""
     if destination_path.exists():
         raise FileExistsError(f"backup destination {destination_path} already exists")
-    with _read_snapshot(source_path) as connection:
+    with read_log(source_path) as (hard_state, entries):
+        temporary_path = _build_database(destination_path, hard_state, entries)
+    _install_database(temporary_path, destination_path)
+
+
+@contextmanager
+def read_log(path: Path) -> Iterator[tuple[HardState, Iterator[Entry]]]:
+    """Yield a verified snapshot. Unlike `SqliteLogStore`, this never creates or salvages a log."""
+    if not path.is_file():
+        raise FileNotFoundError(f"log {path} does not exist")
+    with _read_snapshot(path) as connection:
         hard_state, tail = log_format.read_state(connection)
         _check_tail(log_format.read_tail(connection, tail.index), tail)
         with closing(log_format.read_entries(connection, 1, tail.index + 1)) as entries:
-            temporary_path = _build_database(destination_path, hard_state, entries)
-    _install_database(temporary_path, destination_path)
+            yield hard_state, entries
+
+
+def list_damaged_logs(path: Path) -> list[Path]:
+    """Return the files that salvages of the log `path` have set aside."""
+    return sorted(path.parent.glob(f"{glob.escape(path.name)}.damaged-*"))
 
 
 def _check_tail(tail: LogTail, expected_tail: LogTail) -> None:

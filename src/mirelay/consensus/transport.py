@@ -31,7 +31,12 @@ class PeerDirectory:
 
     def __init__(self, replica_id: int, peers: Sequence[Peer]) -> None:
         self.replica_id = replica_id
+        self.own_peer = peers[replica_id]  # This process, also after it has been replaced.
         self._peers = list(peers)
+
+    @property
+    def replica_count(self) -> int:
+        return len(self._peers)
 
     @property
     def peer_ids(self) -> list[int]:
@@ -65,7 +70,6 @@ class PeerTransport:
         self._peers = peers
         self._ssl_context = ssl_context
         self._deliver = deliver
-        self._own_url = peers.get_peer(peers.replica_id).internal_url
         self._outboxes: dict[int, deque[Message]] = {
             peer_id: deque(maxlen=_MAX_OUTBOX_LENGTH) for peer_id in peers.peer_ids
         }
@@ -76,10 +80,17 @@ class PeerTransport:
         self._wakeups[message.target].set()
 
     async def run(self) -> None:
-        """Keep a connection to every peer until cancelled."""
+        """Keep a connection to every peer until cancelled, or until one refuses this replica."""
         connector = aiohttp.TCPConnector(ssl=self._ssl_context)
-        async with aiohttp.ClientSession(connector=connector) as session:
-            await asyncio.gather(*(self._keep_connection(session, id_) for id_ in self._outboxes))
+        try:
+            async with (
+                aiohttp.ClientSession(connector=connector) as session,
+                asyncio.TaskGroup() as tasks,
+            ):
+                for peer_id in self._outboxes:
+                    tasks.create_task(self._keep_connection(session, peer_id))
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from None
 
     async def accept_connection(
         self, request: web.Request, identity: NodeIdentity
@@ -93,6 +104,12 @@ class PeerTransport:
             heartbeat=_PING_INTERVAL_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
         )
         await socket.prepare(request)
+        # After a pause of this process, aiohttp answers the pings of peers that have left.
+        with contextlib.suppress(ConnectionError):
+            await self._receive_frames(socket, identity)
+        return socket
+
+    async def _receive_frames(self, socket: web.WebSocketResponse, identity: NodeIdentity) -> None:
         async for frame in socket:
             if frame.type is not aiohttp.WSMsgType.BINARY or not self._peers.is_current(identity):
                 break
@@ -101,7 +118,6 @@ class PeerTransport:
             except InvalidMessageError as error:
                 _logger.warning("Closing the connection of %s: %s", identity, error)
                 break
-        return socket
 
     def _decode_frame(self, data: bytes, identity: NodeIdentity) -> Message:
         message = decode_message(data)
@@ -118,15 +134,26 @@ class PeerTransport:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                     socket = await session.ws_connect(
                         peer.internal_url + CONSENSUS_PATH,
-                        headers={_URL_HEADER: self._own_url},
+                        headers={_URL_HEADER: self._peers.own_peer.internal_url},
                         heartbeat=_PING_INTERVAL_S,
                         timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
                     )
                 async with socket:
                     await self._use_connection(socket, peer_id, peer)
             except (aiohttp.ClientError, OSError) as error:
+                self._check_refusal(error, peer_id)
                 _logger.debug("No connection to replica %d: %r", peer_id, error)
             await asyncio.sleep(_RECONNECT_DELAY_S)
+
+    def _check_refusal(self, error: Exception, peer_id: int) -> None:
+        """A replaced process receives no more entries, so it must stop answering clients."""
+        code = ErrorCode.MEMBER_REPLACED
+        if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
+            raise RequestError(
+                code,
+                f"Replica {peer_id} reports that generation {self._peers.own_peer.generation} of "
+                f"replica {self._peers.replica_id} was replaced. Do not start it again.",
+            ) from error
 
     async def _use_connection(
         self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer

@@ -61,6 +61,9 @@ class WriteCounter:
         self._path = path
         self._recorded_state: HardState | None = None
 
+    def has_record(self) -> bool:
+        return self._path is not None and self._path.exists()
+
     def is_disk_current(self, hard_state: HardState) -> bool:
         if self._path is None:
             return False

@@ -136,6 +136,8 @@ class Contributor:
         return True
 
     async def _prefetch_head(self, reply: PresenceReply) -> None:
+        # A ledger that was restored from a backup issues the same turn ids again.
+        self._submission_path.unlink(missing_ok=True)
         try:
             await self.worker.prepare_turn(reply.head_version)
         except NetworkUnavailableError as error:

@@ -11,6 +11,7 @@ import msgspec
 import platformdirs
 
 from mirelay.client.calls import Observer
+from mirelay.client.learned_urls import LearnedUrls
 from mirelay.client.network_client import DEFAULT_TIMEOUT_S, NetworkClient
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
@@ -91,8 +92,11 @@ class StateDirectory:
         self, *, timeout_s: float = DEFAULT_TIMEOUT_S, observer: Observer | None = None
     ) -> NetworkClient:
         """Return a client whose reads are monotonic across all runs with this directory."""
+        invite = self.load_invite()
+        learned_urls = LearnedUrls(self.path / "replicas.json", invite.urls)
         return NetworkClient(
-            self.load_invite(),
+            msgspec.structs.replace(invite, urls=learned_urls.load_urls()),
+            on_urls_changed=learned_urls.save_urls,
             min_index=self.load_index(),
             on_index_advanced=self.save_index,
             observer=observer,

@@ -14,6 +14,7 @@ from mirelay.operator.layout import (
     SIGNING_KEY_FILE,
     OperatorConfig,
     load_invite,
+    save_invite,
 )
 from mirelay.protocol.commands import FundPool, OperatorRequest, RevertVersion, SetPaused, Voucher
 from mirelay.protocol.node_config import ConfigError, load_config
@@ -31,7 +32,8 @@ _Message = TypeVar("_Message", bound=Message)
 class Operator:
     """Vouchers are issued offline. Every other method returns after its request is committed."""
 
-    def __init__(self, invite: Invite, key: SigningKey, pool_funding: int) -> None:
+    def __init__(self, directory: Path, invite: Invite, key: SigningKey, pool_funding: int) -> None:
+        self.directory = directory
         self.invite = invite
         self.key = key
         self.pool_funding = pool_funding
@@ -47,7 +49,11 @@ class Operator:
             )
         config = load_config(directory / CONFIG_FILE, OperatorConfig)
         key = load_key(directory / SIGNING_KEY_FILE)
-        return cls(load_invite(directory), key, config.pool_funding)
+        return cls(directory, load_invite(directory), key, config.pool_funding)
+
+    def save_urls(self, urls: tuple[str, ...]) -> None:
+        self.invite = msgspec.structs.replace(self.invite, urls=urls)
+        save_invite(self.directory, self.invite)
 
     def issue_voucher(self, amount: int, *, is_sponsored: bool = False) -> SignedMessage:
         voucher = _validate_message(Voucher(amount, is_sponsored))
@@ -86,7 +92,7 @@ class Operator:
 
     async def _submit_request(self, request: OperatorRequest) -> Receipt:
         _validate_message(request)
-        async with NetworkClient(self.invite) as client:
+        async with NetworkClient(self.invite, on_urls_changed=self.save_urls) as client:
             return await client.submit_request(self.key, request)
 
 

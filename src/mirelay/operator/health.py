@@ -1,43 +1,119 @@
 """The state of each replica and of the ledger, as an operator sees them."""
 
 import asyncio
+import contextlib
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.api import NetworkStatus, ReplicaStatus
+from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
 
 
+class ReplicaLag(msgspec.Struct, frozen=True):
+    """What a replica lacks, relative to the longest log among the replicas that answered."""
+
+    entry_count: int
+    blob_count: int
+    blob_bytes: int
+
+
 class ReplicaHealth(msgspec.Struct, frozen=True):
     replica_id: int
     status: ReplicaStatus | None
     error: str | None = None  # Why `status` is None.
+    lag: ReplicaLag | None = None
+
+    @property
+    def problem(self) -> str | None:
+        """Why the replica does not count toward a majority now, as a predicate."""
+        if self.status is None:
+            return "is unreachable"
+        if self.status.recovery_state is not RecoveryState.CURRENT:
+            return f"is {self.status.recovery_state.replace('_', ' ')}"
+        return "has no leader" if self.status.leader_id is None else None
 
 
 class NetworkHealth(msgspec.Struct, frozen=True):
     replicas: list[ReplicaHealth]
     network: NetworkStatus | None  # None if no replica serves.
+    stop_reason: str | None  # None while the ledger can commit.
 
     @property
     def is_healthy(self) -> bool:
-        return self.network is not None and find_common_leader(self.replicas) is not None
+        return (
+            self.network is not None
+            and find_common_leader(self.replicas) is not None
+            and not any(replica.problem for replica in self.replicas)
+        )
+
+
+def get_majority_count(replica_count: int) -> int:
+    return replica_count // 2 + 1
 
 
 async def fetch_network_health(invite: Invite) -> NetworkHealth:
     async with NetworkClient(invite, timeout_s=_LEDGER_TIMEOUT_S) as client:
-        replicas = await fetch_replica_health(client, range(client.replica_count))
-        if not any(replica.status and replica.status.is_serving for replica in replicas):
-            return NetworkHealth(replicas, None)
-        try:
-            return NetworkHealth(replicas, await client.get_status())
-        except NetworkUnavailableError:
-            return NetworkHealth(replicas, None)
+        replicas = add_lags(await fetch_replica_health(client, range(client.replica_count)))
+        network = None
+        if any(replica.status and replica.status.is_serving for replica in replicas):
+            with contextlib.suppress(NetworkUnavailableError):
+                network = await client.get_status()
+        return NetworkHealth(replicas, network, find_stop_reason(replicas))
+
+
+def add_lags(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
+    """A recovering replica cannot know of the blobs that only its peers' logs name."""
+    statuses = [replica.status for replica in replicas if replica.status]
+
+    def compute_lag(status: ReplicaStatus) -> ReplicaLag:
+        longest = max(statuses, key=lambda item: item.last_index)
+        return ReplicaLag(
+            longest.last_index - status.last_index,
+            max(longest.blob_count - status.blob_count, 0) + status.missing_blob_count,
+            max(longest.blob_bytes - status.blob_bytes, 0) + status.missing_blob_bytes,
+        )
+
+    return [
+        msgspec.structs.replace(replica, lag=replica.status and compute_lag(replica.status))
+        for replica in replicas
+    ]
+
+
+def find_stop_reason(replicas: list[ReplicaHealth]) -> str | None:
+    """Explain why the ledger cannot commit, and name the remedy. Return None if it can."""
+    statuses = [replica.status for replica in replicas if replica.status]
+    states = Counter(status.recovery_state for status in statuses)
+    voter_count = states[RecoveryState.CURRENT] + states[RecoveryState.CATCHING_UP]
+    majority_count = get_majority_count(len(replicas))
+    if voter_count >= majority_count and any(status.is_leader for status in statuses):
+        return None
+    if len(statuses) < majority_count:
+        remedy = "Start the unreachable replicas."
+    elif not any(status.last_index for status in statuses) and len(statuses) == len(replicas):
+        remedy = "Every log is empty. Restore a backup."
+    elif voter_count < majority_count and any(status.missing_blob_count for status in statuses):
+        remedy = "A replica that lacks blobs does not vote until a peer has supplied them."
+    elif voter_count < majority_count and len(statuses) < len(replicas):
+        remedy = (
+            "A recovering replica counts only while all replicas run. Start the unreachable ones, "
+            "with an empty data directory if a disk is lost."
+        )
+    else:
+        remedy = "If no leader is elected within seconds, check the replicas' internal ports."
+    problems = ", ".join(
+        f"replica {item.replica_id} {item.problem}" for item in replicas if item.problem
+    )
+    return (
+        f"It needs a leader and {majority_count} of {len(replicas)} replicas that vote, "
+        f"but {problems or 'the leader does not answer'}. {remedy}"
+    )
 
 
 async def fetch_replica_health(

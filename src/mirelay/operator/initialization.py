@@ -2,8 +2,7 @@
 
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from blake3 import blake3
@@ -11,15 +10,14 @@ from blake3 import blake3
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.initial_model import InitialModel, calibrate_model
 from mirelay.operator.layout import NetworkLayout
-from mirelay.operator.node_files import NodeWriter
+from mirelay.operator.node_files import NodeWriter, stage_directory
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
-from mirelay.protocol.node_config import ConfigError
+from mirelay.protocol.node_config import ConfigError, Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json, to_micros
 from mirelay.replica.data_directory import initialize_data_directory
-from mirelay.storage.files import create_directory, fsync_directory
 from mirelay.weights.segment import get_turn_byte_budget
 from mirelay.weights.snapshot import save_weights
 
@@ -34,7 +32,7 @@ def initialize_network(
 ) -> NetworkLayout:
     """Run `calibrate_model`, then `write_network`, after checking that both can start."""
     specification.check_data_paths()
-    with _stage_directory(output_directory) as staging_directory:
+    with stage_directory(output_directory) as staging_directory:
         model = calibrate_model(specification, on_progress)
         _write_directories(specification, model, NetworkLayout(staging_directory))
     return NetworkLayout(output_directory.absolute())
@@ -48,28 +46,9 @@ def write_network(
     `output_directory` must be missing or empty. It appears complete or not at all.
     """
     specification.check_data_paths()
-    with _stage_directory(output_directory) as staging_directory:
+    with stage_directory(output_directory) as staging_directory:
         _write_directories(specification, model, NetworkLayout(staging_directory))
     return NetworkLayout(output_directory.absolute())
-
-
-@contextmanager
-def _stage_directory(output_directory: Path) -> Iterator[Path]:
-    """Yield a private directory that becomes `output_directory` if the block succeeds."""
-    target = output_directory.resolve()
-    if target.exists() and (not target.is_dir() or any(target.iterdir())):
-        raise FileExistsError(
-            f"{output_directory} exists and is not an empty directory; it is never overwritten."
-        )
-    create_directory(target.parent)
-    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=target.parent) as name:
-        staging_directory = Path(name) / target.name
-        staging_directory.mkdir(mode=0o700)
-        yield staging_directory
-        fsync_directory(staging_directory)
-        # rename(2) fails if a concurrent process has filled the target in the meantime.
-        staging_directory.rename(target)
-    fsync_directory(target.parent)
 
 
 def _write_directories(
@@ -97,13 +76,30 @@ def _write_directories(
             weights=_compute_blob_reference(weights_path),
         )
         network_id = create_genesis_entry(genesis).hash
-        writer = NodeWriter(specification, layout, network_id, create_authority(specification.name))
-        writer.write_operator(operator_key)
-        for member, key in member_keys.items():
-            writer.write_member(member, key)
+        _write_nodes(specification, layout, network_id, operator_key, member_keys)
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
             initialize_data_directory(data_directory, genesis, [weights_path, public_data_path])
+
+
+def _write_nodes(
+    specification: NetworkSpecification,
+    layout: NetworkLayout,
+    network_id: str,
+    operator_key: SigningKey,
+    member_keys: Mapping[Member, SigningKey],
+) -> None:
+    replicas = specification.replicas
+    peers = tuple(Peer(replica.internal_url) for replica in replicas)
+    writer = NodeWriter(network_id, create_authority(specification.name), peers)
+    urls = tuple(replica.url for replica in replicas)
+    writer.write_operator(layout.operator_directory, operator_key, urls, specification.pool_funding)
+    for member, key in member_keys.items():
+        directory = layout.get_node_directory(member.role, member.index)
+        if member.role is Role.REPLICA:
+            writer.write_replica(directory, member, key, replicas[member.index])
+        else:
+            writer.write_validator(directory, member, key, specification.secret_data)
 
 
 def _generate_members(specification: NetworkSpecification) -> Mapping[Member, SigningKey]:

@@ -5,8 +5,9 @@ from pathlib import Path
 from typing import Literal
 
 from mirelay.protocol.network import Role
-from mirelay.protocol.tokens import Invite, decode_invite
+from mirelay.protocol.tokens import Invite, decode_invite, encode_invite
 from mirelay.protocol.types import Message, Natural
+from mirelay.storage.files import write_file_atomically
 
 CA_FILE = "ca.pem"
 CA_KEY_FILE = "ca.key"
@@ -27,6 +28,10 @@ class OperatorConfig(Message, frozen=True, kw_only=True):
 
 def load_invite(operator_directory: Path) -> Invite:
     return decode_invite((operator_directory / INVITE_FILE).read_text(encoding="utf-8-sig"))
+
+
+def save_invite(operator_directory: Path, invite: Invite) -> None:
+    write_file_atomically(operator_directory / INVITE_FILE, f"{encode_invite(invite)}\n".encode())
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,9 @@
 """Writes the self-contained directory of each process, and that of the operator."""
 
 import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -9,73 +12,100 @@ import msgspec
 import tomli_w
 
 from mirelay.operator import layout as names
-from mirelay.operator.layout import NetworkLayout, OperatorConfig
-from mirelay.operator.specification import NetworkSpecification
-from mirelay.protocol.network import Member, Role
+from mirelay.operator.layout import OperatorConfig, save_invite
+from mirelay.operator.specification import ReplicaSpecification
+from mirelay.protocol.network import Member
 from mirelay.protocol.node_config import Peer, ReplicaConfig, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials, NodeIdentity, issue_certificate
-from mirelay.protocol.tokens import Invite, encode_invite
-from mirelay.storage.files import create_directory, open_atomically, write_file_atomically
+from mirelay.protocol.tokens import Invite
+from mirelay.storage.files import (
+    create_directory,
+    fsync_directory,
+    open_atomically,
+    write_file_atomically,
+)
 from mirelay.storage.keys import save_key
 
-_PRIVATE_FILE_MODE = 0o600
+PRIVATE_FILE_MODE = 0o600
 _PRIVATE_DIRECTORY_MODE = 0o700
+
+
+@contextmanager
+def stage_directory(output_directory: Path) -> Iterator[Path]:
+    """Yield a private directory that becomes `output_directory` if the block succeeds."""
+    target = output_directory.resolve()
+    if target.exists() and (not target.is_dir() or any(target.iterdir())):
+        raise FileExistsError(
+            f"{output_directory} exists and is not an empty directory; it is never overwritten."
+        )
+    create_directory(target.parent)
+    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=target.parent) as name:
+        staging_directory = Path(name) / target.name
+        staging_directory.mkdir(mode=_PRIVATE_DIRECTORY_MODE)
+        yield staging_directory
+        fsync_directory(staging_directory)
+        # rename(2) fails if a concurrent process has filled the target in the meantime.
+        staging_directory.rename(target)
+    fsync_directory(target.parent)
 
 
 @dataclass(frozen=True)
 class NodeWriter:
-    specification: NetworkSpecification
-    layout: NetworkLayout
     network_id: str
     authority: Credentials
+    peers: tuple[Peer, ...]
 
-    def write_operator(self, key: SigningKey) -> None:
-        directory = self.layout.operator_directory
+    def write_operator(
+        self, directory: Path, key: SigningKey, urls: tuple[str, ...], pool_funding: int
+    ) -> None:
         self._create_node_directory(directory, key)
         _write_private_text(directory / names.CA_KEY_FILE, self.authority.private_key_pem)
-        urls = tuple(replica.url for replica in self.specification.replicas)
-        invite = Invite(self.network_id, self.authority.certificate_pem, urls)
-        write_file_atomically(directory / names.INVITE_FILE, f"{encode_invite(invite)}\n".encode())
-        _write_config(directory, OperatorConfig(pool_funding=self.specification.pool_funding))
+        save_invite(directory, Invite(self.network_id, self.authority.certificate_pem, urls))
+        _write_config(directory, OperatorConfig(pool_funding=pool_funding))
 
-    def write_member(self, member: Member, key: SigningKey) -> None:
-        directory = self.layout.get_node_directory(member.role, member.index)
+    def write_replica(
+        self, directory: Path, member: Member, key: SigningKey, address: ReplicaSpecification
+    ) -> None:
         self._create_node_directory(directory, key)
-        config: ReplicaConfig | ValidatorConfig
-        if member.role is Role.REPLICA:
-            replica = self.specification.replicas[member.index]
-            identity = NodeIdentity("replica", member.index, member.generation)
-            credentials = issue_certificate(self.authority, identity, [replica.host])
-            config = ReplicaConfig(
-                **self._get_common_fields(member),
-                host=replica.bind_host or replica.host,
-                port=replica.port,
-                internal_port=replica.internal_port,
-            )
-        else:
-            identity = NodeIdentity("validator", member.index, member.generation)
-            credentials = issue_certificate(self.authority, identity, [])
-            source = self.specification.secret_data
-            secret_data = Path(names.SECRET_DATA_NAME + source.suffix)
-            _copy_private_data(source, directory / secret_data)
-            config = ValidatorConfig(**self._get_common_fields(member), secret_data=secret_data)
-        certificate = credentials.certificate_pem.encode()
-        write_file_atomically(directory / names.CERTIFICATE_FILE, certificate)
-        _write_private_text(directory / names.TLS_KEY_FILE, credentials.private_key_pem)
+        identity = NodeIdentity("replica", member.index, member.generation)
+        self._write_certificate(directory, identity, [address.host])
+        config = ReplicaConfig(
+            **self._get_common_fields(member),
+            host=address.bind_host or address.host,
+            port=address.port,
+            internal_port=address.internal_port,
+        )
+        _write_config(directory, config)
+
+    def write_validator(
+        self, directory: Path, member: Member, key: SigningKey, secret_data: Path
+    ) -> None:
+        self._create_node_directory(directory, key)
+        identity = NodeIdentity("validator", member.index, member.generation)
+        self._write_certificate(directory, identity, [])
+        copy_path = Path(names.SECRET_DATA_NAME + secret_data.suffix)
+        _copy_private_data(secret_data, directory / copy_path)
+        config = ValidatorConfig(**self._get_common_fields(member), secret_data=copy_path)
         _write_config(directory, config)
 
     def _create_node_directory(self, directory: Path, key: SigningKey) -> None:
-        directory.mkdir(mode=_PRIVATE_DIRECTORY_MODE)
+        directory.mkdir(mode=_PRIVATE_DIRECTORY_MODE, exist_ok=True)
         save_key(key, directory / names.SIGNING_KEY_FILE)
         write_file_atomically(directory / names.CA_FILE, self.authority.certificate_pem.encode())
+
+    def _write_certificate(self, directory: Path, identity: NodeIdentity, hosts: list[str]) -> None:
+        credentials = issue_certificate(self.authority, identity, hosts)
+        certificate = credentials.certificate_pem.encode()
+        write_file_atomically(directory / names.CERTIFICATE_FILE, certificate)
+        _write_private_text(directory / names.TLS_KEY_FILE, credentials.private_key_pem)
 
     def _get_common_fields(self, member: Member) -> dict[str, Any]:
         return {
             "network_id": self.network_id,
             "index": member.index,
             "generation": member.generation,
-            "replicas": tuple(Peer(item.internal_url) for item in self.specification.replicas),
+            "replicas": self.peers,
             "data_directory": Path(names.DATA_DIRECTORY),
             "ca_file": Path(names.CA_FILE),
             "certificate_file": Path(names.CERTIFICATE_FILE),
@@ -92,7 +122,7 @@ def _write_config(directory: Path, config: msgspec.Struct) -> None:
 
 
 def _write_private_text(path: Path, text: str) -> None:
-    write_file_atomically(path, text.encode(), mode=_PRIVATE_FILE_MODE)
+    write_file_atomically(path, text.encode(), mode=PRIVATE_FILE_MODE)
 
 
 def _copy_private_data(source: Path, destination: Path) -> None:
@@ -102,5 +132,5 @@ def _copy_private_data(source: Path, destination: Path) -> None:
         for child in source.iterdir():
             _copy_private_data(child, destination / child.name)
         return
-    with source.open("rb") as reader, open_atomically(destination, mode=_PRIVATE_FILE_MODE) as file:
+    with source.open("rb") as reader, open_atomically(destination, mode=PRIVATE_FILE_MODE) as file:
         shutil.copyfileobj(reader, file)

@@ -2,7 +2,7 @@
 
 import ipaddress
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -70,7 +70,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
             raise ValueError(
                 f"replicas has {len(self.replicas)} entries, expected one of {REPLICA_COUNTS}"
             )
-        self._check_ports()
+        check_distinct_ports(self.replicas)
         self.create_uncalibrated_parameters()
 
     def get_validator_count(self) -> int:
@@ -107,15 +107,16 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         except msgspec.ValidationError as error:
             raise ValueError(f"parameters is invalid: {error}") from error
 
-    def _check_ports(self) -> None:
-        keys_by_address: dict[tuple[str, int], str] = {}
-        for index, replica in enumerate(self.replicas):
-            host = LOOPBACK_HOST if replica.host.lower() == "localhost" else replica.host.lower()
-            for name, port in (("port", replica.port), ("internal_port", replica.internal_port)):
-                key = f"replicas[{index}].{name}"
-                first_key = keys_by_address.setdefault((host, port), key)
-                if first_key != key:
-                    raise ValueError(f"{key}={port} duplicates {first_key} on host {host}")
+
+def check_distinct_ports(replicas: Sequence[ReplicaSpecification]) -> None:
+    keys_by_address: dict[tuple[str, int], str] = {}
+    for index, replica in enumerate(replicas):
+        host = LOOPBACK_HOST if replica.host.lower() == "localhost" else replica.host.lower()
+        for name, port in (("port", replica.port), ("internal_port", replica.internal_port)):
+            key = f"replicas[{index}].{name}"
+            first_key = keys_by_address.setdefault((host, port), key)
+            if first_key != key:
+                raise ValueError(f"{key}={port} duplicates {first_key} on host {host}")
 
 
 def _derive_durations(turn_ms: int) -> Mapping[str, int]:

@@ -13,6 +13,8 @@ from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Nat
 
 MIN_INDEX_HEADER = "Mirelay-Min-Index"  # Request: the highest ledger index that the client saw.
 INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer reflects.
+# Response: the sum of the replicas' generations. When it grows, read `/v1/network` again.
+REPLACEMENTS_HEADER = "Mirelay-Replacements"
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
 UNREACHABLE_HEADER = "Mirelay-Unreachable"
@@ -67,6 +69,20 @@ class NetworkStatus(Message, frozen=True):
     books: Books
 
 
+class RecoveryState(StrEnum):
+    RECOVERING = "recovering"  # Its disk may be old, so it counts only in a unanimous quorum.
+    REPAIRING = "repairing"  # It lacks blobs that its log names, and does not vote.
+    CATCHING_UP = "catching_up"  # It votes, but has not reached the leader's commit index yet.
+    CURRENT = "current"
+
+
+class ScrubProgress(Message, frozen=True):
+    checked_count: int = 0  # Blobs, in the current pass.
+    total_count: int = 0
+    pass_count: int = 0  # Completed since the process started.
+    damaged_count: int = 0  # Found since the process started.
+
+
 class ReplicaStatus(Message, frozen=True):
     """Answered in every state, also during recovery."""
 
@@ -77,7 +93,13 @@ class ReplicaStatus(Message, frozen=True):
     term: int
     last_index: int
     applied_index: int
-    missing_blob_count: int
+    recovery_state: RecoveryState = RecoveryState.CURRENT
+    blob_count: int = 0  # Named by this replica's log, whether stored or missing.
+    blob_bytes: int = 0
+    missing_blob_count: int = 0
+    missing_blob_bytes: int = 0
+    scrub: ScrubProgress = ScrubProgress()
+    repair_error: str | None = None  # Why a blob that the replica needs is not arriving.
 
 
 class Presence(Message, frozen=True):

@@ -25,6 +25,7 @@ class ErrorCode(StrEnum):
     UNKNOWN_ACCOUNT = "unknown_account", 404
     METHOD_NOT_ALLOWED = "method_not_allowed", 405
     REQUEST_TIMEOUT = "request_timeout", 408
+    MEMBER_REPLACED = "member_replaced", 410
     LENGTH_REQUIRED = "length_required", 411
     REQUEST_TOO_LARGE = "request_too_large", 413
     INVALID_RANGE = "invalid_range", 416

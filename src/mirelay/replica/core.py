@@ -80,6 +80,11 @@ class ReplicaCore:
             blob for blob in self.held_blobs if not self.inventory.is_stored(blob)
         ]
 
+    @property
+    def has_needed_blobs(self) -> bool:
+        inventory = self.inventory
+        return inventory.missing_count > 0 or not all(map(inventory.is_stored, self.held_blobs))
+
     def get_ledger(self) -> Ledger:
         """Return the committed ledger, or refuse until this replica has caught up once."""
         if self._ledger is None or not self.is_serving:

@@ -22,6 +22,11 @@ class DataDirectory:
         return self.root / "log.sqlite"
 
     @property
+    def write_counter_path(self) -> Path:
+        """Used only by a single replica."""
+        return self.root / "write-counter"
+
+    @property
     def blob_directory(self) -> Path:
         return self.root / "store"
 

@@ -33,13 +33,15 @@ class InternalApi:
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
         identity = _get_identity(request)
-        if identity.role == "replica":
-            is_current = self._core.peers.is_current(identity)
-        else:
-            member = self._core.get_ledger().state.members.get((Role.VALIDATOR, identity.index))
-            is_current = member is not None and identity.generation >= member.generation
-        if not is_current:
+        generation = self._get_current_generation(identity)
+        if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
+        if identity.generation < generation:
+            raise RequestError(
+                ErrorCode.MEMBER_REPLACED,
+                f"Generation {identity.generation} of {identity.role} {identity.index} was "
+                f"replaced by generation {generation}. Do not start it again.",
+            )
         return await handler(request)
 
     async def accept_peer(self, request: web.Request) -> web.StreamResponse:
@@ -64,6 +66,14 @@ class InternalApi:
         if poll.job_id is None:
             await wait_until(self._runtime, take_job)
         return create_json_response(job)
+
+    def _get_current_generation(self, identity: NodeIdentity) -> int | None:
+        if identity.role == "replica":
+            peers = self._core.peers
+            is_known = identity.index < peers.replica_count
+            return peers.get_peer(identity.index).generation if is_known else None
+        member = self._core.get_ledger().state.members.get((Role.VALIDATOR, identity.index))
+        return None if member is None else member.generation
 
 
 def _get_identity(request: web.Request) -> NodeIdentity:

@@ -26,7 +26,11 @@ class _CoreCollector(Collector):
         yield "is_leader", "1 on the leader.", core.proposer is not None
         yield "term", "Consensus term.", core.node.term
         yield "applied_index", "Last applied ledger index.", core.applied_index
-        yield "missing_blobs", "Blobs that are being fetched.", len(core.needed_blobs)
+        yield (
+            "missing_blobs",
+            "Blobs that the log names and the disk lacks.",
+            core.inventory.missing_count,
+        )
         if core.proposer is not None:
             online_count = core.proposer.scheduler.presence.online_count
             yield "online_accounts", "Accounts that are polling.", online_count

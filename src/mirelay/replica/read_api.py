@@ -28,7 +28,6 @@ class ReadApi:
     @property
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.get("/v1/replica", self.get_replica),
             web.get("/v1/network", self.get_network),
             web.get("/v1/status", self.get_status),
             web.get("/v1/head", self.get_head),
@@ -44,21 +43,6 @@ class ReadApi:
     @property
     def _state(self) -> LedgerState:
         return self._core.get_ledger().state
-
-    async def get_replica(self, request: web.Request) -> web.Response:
-        core = self._core
-        return create_json_response(
-            api.ReplicaStatus(
-                replica_id=core.peers.replica_id,
-                is_serving=core.is_serving,
-                is_leader=core.proposer is not None,
-                leader_id=core.node.leader_id,
-                term=core.node.term,
-                last_index=core.node.last_index,
-                applied_index=core.applied_index,
-                missing_blob_count=len(core.needed_blobs),
-            )
-        )
 
     async def get_network(self, request: web.Request) -> web.Response:
         ledger = self._core.get_ledger()

@@ -1,22 +1,29 @@
 """Keeps the blob store equal to what the log names: fetch, scrub and collect garbage."""
 
 import asyncio
+import errno
 import logging
 import random
 import time
+from collections import deque
+from collections.abc import Callable
 
 import aiohttp
+from msgspec.structs import replace
 
+from mirelay.protocol.api import ScrubProgress
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
-_FETCH_CONCURRENCY = 4
+_FETCH_CONCURRENCY = 4  # For each of the two queues.
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=3)
 _FETCH_RETRY_DELAY_S = 0.2
 _SCRUB_INTERVAL_S = 5.0
 _SCRUB_IDLE_FACTOR = 20  # The scrubber uses at most a twentieth of the disk's time.
+_MAX_SCRUB_IDLE_S = 60.0  # A process that was paused must not idle for 20 times the pause.
 _COLLECTION_INTERVAL_S = 10.0
+_PEER_ERRORS = (aiohttp.ClientError, TimeoutError, BlobHashMismatchError, PartialOffsetError)
 
 _logger = logging.getLogger(__name__)
 
@@ -25,6 +32,8 @@ class BlobRepair:
     def __init__(
         self, runtime: ReplicaRuntime, store: BlobStore, session: aiohttp.ClientSession
     ) -> None:
+        self.scrub_progress = ScrubProgress()
+        self.fetch_error: str | None = None  # Why the most recent failed fetch failed.
         self._runtime = runtime
         self._core = runtime.core
         self._store = store
@@ -32,36 +41,69 @@ class BlobRepair:
         self._fetching_hashes: set[str] = set()
 
     async def run(self) -> None:
+        core = self._core
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._scrub_blobs())
             tasks.create_task(self._collect_garbage())
-            for _ in range(_FETCH_CONCURRENCY):
-                tasks.create_task(self._fetch_needed_blobs())
+            # The blobs of new entries have their own workers, so they never wait for a repair.
+            for list_blobs in (lambda: core.held_blobs, lambda: core.inventory.missing_blobs):
+                queue: deque[BlobReference] = deque()
+                for _ in range(_FETCH_CONCURRENCY):
+                    tasks.create_task(self._fetch_queued_blobs(queue, list_blobs))
 
     async def verify_blob(self, blob_hash: str) -> bool:
         """Return whether an intact copy is stored. If not, a copy that the log names is fetched."""
-        is_intact = await asyncio.to_thread(self._store.verify, blob_hash)
+        is_intact = await asyncio.to_thread(self._verify_file, blob_hash)
         if not is_intact and not self._store.contains(blob_hash):
             self._runtime.record_lost_blob(blob_hash)
         return is_intact
 
-    async def _fetch_needed_blobs(self) -> None:
+    def _verify_file(self, blob_hash: str) -> bool:
+        try:
+            return self._store.verify(blob_hash)
+        except OSError as error:
+            if error.errno != errno.EIO:  # Only an unreadable sector is damage to the file.
+                raise
+        self._store.delete(blob_hash)
+        return False
+
+    async def _fetch_queued_blobs(
+        self, queue: deque[BlobReference], list_blobs: Callable[[], list[BlobReference]]
+    ) -> None:
+        """The queue is refilled only when it is empty, so a failing blob starves no other."""
         while True:
-            await self._runtime.are_blobs_needed.wait()
-            blobs = (b for b in self._core.needed_blobs if b.hash not in self._fetching_hashes)
-            if (blob := next(blobs, None)) is None:
+            if not queue:
+                await self._runtime.are_blobs_needed.wait()
+                queue.extend(filter(self._should_fetch, list_blobs()))
+            if not queue:
                 self._runtime.are_blobs_needed.clear()
-                continue
-            self._fetching_hashes.add(blob.hash)
+            elif self._should_fetch(blob := queue.popleft()):
+                self._fetching_hashes.add(blob.hash)
+                await self._repair_blob(blob)
+                self._fetching_hashes.remove(blob.hash)
+
+    def _should_fetch(self, blob: BlobReference) -> bool:
+        return blob.hash not in self._fetching_hashes and not self._core.inventory.is_stored(blob)
+
+    async def _repair_blob(self, blob: BlobReference) -> None:
+        try:
             if await self._fetch_blob(blob):
                 self._runtime.record_stored_blob(blob)
-            else:
-                self._core.record_failed_fetch(blob)
-                await asyncio.sleep(_FETCH_RETRY_DELAY_S)
-            self._fetching_hashes.remove(blob.hash)
+                if not self._core.has_needed_blobs:
+                    self.fetch_error = None
+                return
+            self._core.record_failed_fetch(blob)
+            message = f"no peer supplies blob {blob.hash}"
+        except OSError as error:
+            message = f"cannot store blob {blob.hash}: {error.strerror or error}"
+        if self.fetch_error is None:
+            _logger.warning("Repair is delayed: %s", message)
+        self.fetch_error = message
+        await asyncio.sleep(_FETCH_RETRY_DELAY_S)
 
     async def _fetch_blob(self, blob: BlobReference) -> bool:
-        if await asyncio.to_thread(self._store.verify, blob.hash):
+        """Return False if no peer supplies `blob`. A failure of the local disk raises OSError."""
+        if await asyncio.to_thread(self._verify_file, blob.hash):
             return True
         peer_ids = self._core.peers.peer_ids
         random.shuffle(peer_ids)
@@ -70,13 +112,8 @@ class BlobRepair:
         for peer_id in peer_ids:
             try:
                 await self._download_blob(self._core.peers.get_peer(peer_id).internal_url, blob)
-            except (
-                aiohttp.ClientError,
-                OSError,
-                BlobHashMismatchError,
-                PartialOffsetError,
-            ) as error:
-                _logger.info("Cannot fetch %s from replica %d: %r", blob.hash, peer_id, error)
+            except _PEER_ERRORS as error:
+                _logger.debug("Cannot fetch %s from replica %d: %r", blob.hash, peer_id, error)
             else:
                 return True
         return False
@@ -97,12 +134,37 @@ class BlobRepair:
 
     async def _scrub_blobs(self) -> None:
         while True:
-            for blob in self._core.inventory.named_blobs:
+            blobs = deque(self._core.inventory.named_blobs)
+            # A pass can outlast a process. From a fixed start, it would never reach the end.
+            blobs.rotate(random.randint(0, len(blobs)))
+            self.scrub_progress = replace(
+                self.scrub_progress, checked_count=0, total_count=len(blobs)
+            )
+            for blob in blobs:
                 started_s = time.monotonic()
-                if self._core.inventory.is_stored(blob) and not await self.verify_blob(blob.hash):
-                    _logger.warning("Blob %s is lost or corrupt, and will be repaired.", blob.hash)
-                await asyncio.sleep(_SCRUB_IDLE_FACTOR * (time.monotonic() - started_s))
+                is_damaged = await self._scrub_blob(blob)
+                progress = self.scrub_progress
+                self.scrub_progress = replace(
+                    progress,
+                    checked_count=progress.checked_count + 1,
+                    damaged_count=progress.damaged_count + is_damaged,
+                )
+                idle_s = _SCRUB_IDLE_FACTOR * (time.monotonic() - started_s)
+                await asyncio.sleep(min(idle_s, _MAX_SCRUB_IDLE_S))
+            progress = self.scrub_progress
+            self.scrub_progress = replace(progress, pass_count=progress.pass_count + 1)
             await asyncio.sleep(_SCRUB_INTERVAL_S)
+
+    async def _scrub_blob(self, blob: BlobReference) -> bool:
+        """Return whether a blob that counted as stored is lost or corrupt."""
+        try:
+            if not self._core.inventory.is_stored(blob) or await self.verify_blob(blob.hash):
+                return False
+        except OSError as error:
+            _logger.warning("Cannot scrub blob %s: %s", blob.hash, error)
+            return False
+        _logger.warning("Blob %s is lost or corrupt, and will be repaired.", blob.hash)
+        return True
 
     async def _collect_garbage(self) -> None:
         """Delete uploads that no entry names and that two successive passes found unused."""
@@ -113,19 +175,23 @@ class BlobRepair:
             # Until it has caught up, a replica's log may lack the entries that name its blobs.
             if not self._core.is_serving:
                 continue
-            unnamed_hashes = set(self._core.inventory.unnamed_hashes)
+            inventory = self._core.inventory
+            unnamed_hashes = set(inventory.unnamed_hashes)
             unused_hashes = unnamed_hashes.union(partial_hashes) - self._list_used_hashes()
             # No await from here on: nothing may start to use a blob before it is deleted.
             for blob_hash in unused_hashes & suspect_hashes:
-                self._store.discard_partial(blob_hash)
-                if blob_hash in unnamed_hashes:
-                    self._runtime.record_lost_blob(blob_hash)
-                    self._store.delete(blob_hash)
+                # Waiting for a thread's fsync would delay consensus messages.
+                with self._store.try_lock(blob_hash) as is_locked:
+                    if is_locked and not inventory.is_missing(blob_hash):
+                        self._store.discard_partial(blob_hash)
+                    if is_locked and blob_hash in unnamed_hashes:
+                        self._runtime.record_lost_blob(blob_hash)
+                        self._store.delete(blob_hash)
             suspect_hashes = unused_hashes
 
     def _list_used_hashes(self) -> set[str]:
         core = self._core
-        hashes = {blob.hash for blob in (*core.held_blobs, *core.inventory.missing_blobs)}
+        hashes = {blob.hash for blob in core.held_blobs}
         if core.proposer is not None:
             hashes |= core.proposer.scheduler.leases.reserved_hashes
         return hashes | self._fetching_hashes

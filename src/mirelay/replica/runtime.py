@@ -128,7 +128,7 @@ class ReplicaRuntime:
         for request_id, outcome in effects.outcomes:
             if future := self._outcomes.pop(request_id, None):
                 future.set_result(outcome)
-        if core.needed_blobs:
+        if core.has_needed_blobs:
             self.are_blobs_needed.set()
         if self._update_role() or effects.entries:
             self._changed.set()

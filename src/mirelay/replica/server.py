@@ -1,7 +1,6 @@
 """Assembles a replica process from its configuration."""
 
 import asyncio
-import logging
 import random
 import secrets
 import tempfile
@@ -13,12 +12,12 @@ from aiohttp import web
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.transport import PeerDirectory
-from mirelay.consensus.write_counter import WriteCounter, get_default_counter_path
 from mirelay.protocol import tls
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.connections import ConnectionTable
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.data_directory import DataDirectory
+from mirelay.replica.disk_trust import check_disk, check_only_copy, open_write_counter
 from mirelay.replica.entry_cache import EntryCache
 from mirelay.replica.forwarding import Forwarder
 from mirelay.replica.internal_api import InternalApi
@@ -35,6 +34,7 @@ from mirelay.replica.read_api import BLOB_PATH, ReadApi
 from mirelay.replica.repair import BlobRepair
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.served_files import ServedFiles
+from mirelay.replica.status import StatusApi
 from mirelay.replica.write_api import WriteApi
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import lock_directory
@@ -43,20 +43,22 @@ from mirelay.storage.snapshots import SnapshotCache
 
 _SNAPSHOT_COUNT = 4
 
-_logger = logging.getLogger(__name__)
 
-
-async def run_replica(config: ReplicaConfig, *, is_disk_trusted: bool = False) -> None:
-    """Serve until cancelled. `is_disk_trusted` is the operator's override of recovery."""
+async def run_replica(
+    config: ReplicaConfig, *, is_disk_trusted: bool = False, is_loss_accepted: bool = False
+) -> None:
+    """Serve until cancelled. The flags are the operator's overrides of `disk_trust`."""
     directory = DataDirectory(config.data_directory)
-    ca_pem = config.ca_file.read_text(encoding="ascii")
+    ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
     client_context = tls.create_client_context(ca_pem, config.certificate_file, config.tls_key_file)
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory.root))
         log = stack.enter_context(closing(SqliteLogStore(directory.log_path)))
         blobs = BlobStore(directory.blob_directory)
-        counter = _open_write_counter(config)
-        core = _create_core(config, log, blobs, _check_disk(log, counter, is_disk_trusted))
+        counter = open_write_counter(config)
+        if len(config.replicas) == 1:
+            check_only_copy(directory, log, counter, is_loss_accepted)
+        core = _create_core(config, log, blobs, check_disk(log, counter, is_disk_trusted))
         cache_file = stack.enter_context(tempfile.TemporaryFile(dir=directory.root))  # noqa: SIM115
         runtime = ReplicaRuntime(core, log, counter, EntryCache(cache_file), client_context)
         connector = aiohttp.TCPConnector(ssl=client_context, limit=0)  # The quotas bound it.
@@ -67,7 +69,9 @@ async def run_replica(config: ReplicaConfig, *, is_disk_trusted: bool = False) -
         files = ServedFiles(runtime, blobs, snapshots, repair, quotas)
         write_api = WriteApi(runtime, blobs, quotas, Forwarder(runtime, session))
         connections = ConnectionTable(raise_file_descriptor_limit())
-        public_app, internal_app = _create_applications(config, runtime, quotas, files, write_api)
+        public_app, internal_app = _create_applications(
+            config, runtime, quotas, files, write_api, StatusApi(core, repair)
+        )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls.create_public_server_context(*credentials)
         internal_context = tls.create_mutual_server_context(ca_pem, *credentials)
@@ -78,22 +82,6 @@ async def run_replica(config: ReplicaConfig, *, is_disk_trusted: bool = False) -
             serve_internal_port(internal_app, config.host, config.internal_port, internal_context)
         )
         await _run_until_failure(runtime, repair, files, connections)
-
-
-def _open_write_counter(config: ReplicaConfig) -> WriteCounter:
-    name = f"{config.network_id}/{config.index}/{config.generation}"
-    return WriteCounter(config.write_counter_file or get_default_counter_path(name))
-
-
-def _check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) -> bool:
-    """Return whether the replica may vote at once, instead of recovering first."""
-    if is_overridden and (log.was_damaged or log.get_last_index() == 0):
-        raise ValueError("Cannot trust this disk: its log is empty or damaged.")
-    is_current = not log.was_damaged and counter.is_disk_current(log.load_hard_state())
-    if not (is_current or is_overridden):
-        counter.clear()
-    _logger.info("The log ends at index %d; is_disk_current=%s", log.get_last_index(), is_current)
-    return is_current or is_overridden
 
 
 def _create_core(
@@ -120,16 +108,24 @@ def _create_applications(
     quotas: Quotas,
     files: ServedFiles,
     write_api: WriteApi,
+    status_api: StatusApi,
 ) -> tuple[web.Application, web.Application]:
     read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
     internal_api = InternalApi(runtime)
-    routes = [*read_api.routes, *write_api.routes, create_metrics_route(runtime.core)]
+    routes = [
+        *status_api.routes,
+        *read_api.routes,
+        *write_api.routes,
+        create_metrics_route(runtime.core),
+    ]
     middleware = ProtocolMiddleware(runtime, quotas).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(middlewares=[middleware, internal_api.refuse_replaced_nodes])
     internal_app.add_routes([*internal_api.routes, web.get(BLOB_PATH, read_api.get_any_blob)])
     internal_app.add_routes(route for route in routes if route.path != BLOB_PATH)
+    for app in (public_app, internal_app):
+        app.on_response_prepare.append(status_api.add_replacement_count)
     return public_app, internal_app
 
 

@@ -5,6 +5,8 @@ import os
 import shutil
 import tempfile
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -21,6 +23,7 @@ from mirelay.storage.files import (
 from mirelay.storage.hashes import check_hash, list_hash_names
 
 FORMAT_MARKER = b"mirelay blob store 1\n"
+_BLOB_DIRECTORY = "blobs"
 _READ_SIZE = 1 << 20
 
 
@@ -69,7 +72,7 @@ class BlobStore:
     """
 
     def __init__(self, directory: Path) -> None:
-        self._blob_directory = directory / "blobs"
+        self._blob_directory = directory / _BLOB_DIRECTORY
         self._partial_directory = directory / "partial"
         # One lock per first hash byte serializes the mutations of a blob and of its partial.
         self._hash_locks = [threading.RLock() for _ in range(256)]
@@ -131,6 +134,17 @@ class BlobStore:
         """Remove a blob if it is stored. It may reappear after a power loss."""
         with self._get_lock(blob_hash):
             self.get_path(blob_hash).unlink(missing_ok=True)
+
+    @contextmanager
+    def try_lock(self, blob_hash: str) -> Iterator[bool]:
+        """Yield whether this thread can change the blob and its partial without waiting."""
+        lock = self._get_lock(blob_hash)
+        is_locked = lock.acquire(blocking=False)
+        try:
+            yield is_locked
+        finally:
+            if is_locked:
+                lock.release()
 
     def get_partial_size(self, blob_hash: str) -> int:
         """Return the offset of the next append, which is 0 if no write has started."""
@@ -204,6 +218,11 @@ class BlobStore:
             fsync_directory(self._blob_directory)
             with self._visibility_lock:
                 self._unsynced_hashes.remove(blob_hash)
+
+
+def get_blob_path(directory: Path, blob_hash: str) -> Path:
+    """Locate a blob in the store of another process, which must not be opened."""
+    return directory / _BLOB_DIRECTORY / check_hash(blob_hash)
 
 
 def _hash_file(path: Path) -> str:

@@ -21,10 +21,9 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.node_config import ConfigError, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
-from mirelay.protocol.tls import create_client_context
-from mirelay.protocol.tokens import Invite
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
+from mirelay.validation.connection import create_validator_client
 from mirelay.validation.context import ValidationContext
 from mirelay.validation.history_cache import HistoryCache
 from mirelay.validation.jobs import JobRunner
@@ -44,7 +43,7 @@ async def run_validator(config: ValidatorConfig) -> None:
     if not await asyncio.to_thread(config.secret_data.exists):
         raise ConfigError(f"secret_data does not exist: {config.secret_data}")
     with lock_directory(config.data_directory), ThreadPoolExecutor(1, "validator") as executor:
-        async with _create_client(config) as client:
+        async with create_validator_client(config) as client:
             public_data_path = config.data_directory / "public-data"
             genesis = await _wait_for_genesis(client, public_data_path)
             context = await asyncio.wrap_future(
@@ -59,15 +58,6 @@ async def run_validator(config: ValidatorConfig) -> None:
                 _follow_head(client, histories, is_ready),
                 _serve_jobs(client, key, runner, is_ready),
             )
-
-
-def _create_client(config: ValidatorConfig) -> NetworkClient:
-    ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
-    return NetworkClient(
-        Invite(config.network_id, ca_pem, tuple(peer.internal_url for peer in config.replicas)),
-        ssl_context=create_client_context(ca_pem, config.certificate_file, config.tls_key_file),
-        is_internal=True,
-    )
 
 
 async def _wait_for_genesis(client: NetworkClient, public_data_path: Path) -> Genesis:

@@ -1,0 +1,191 @@
+"""Online backups of a replica, and their restoration (journal/backup.md).
+
+A backup is a data directory with a manifest. Its log is replaced last and atomically, so an
+interrupted update leaves the previous backup intact.
+"""
+
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
+from mirelay.consensus.log_store import SqliteLogStore, backup_log, list_damaged_logs, read_log
+from mirelay.consensus.messages import Entry
+from mirelay.ledger.machine import create_genesis_entry
+from mirelay.protocol.commands import CreateNetwork
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.types import BlobReference, Hash, Message
+from mirelay.replica.data_directory import DataDirectory
+from mirelay.replica.disk_trust import open_write_counter
+from mirelay.replica.log_entries import get_named_blobs, iterate_operations
+from mirelay.storage.blobs import BlobStore, get_blob_path
+from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
+
+MANIFEST_FILE = "backup.json"
+_STAGED_LOG_FILE = "staged-log.sqlite"
+
+
+class BackupError(ValueError):
+    """A backup or a data directory that is damaged, incomplete or from another network."""
+
+
+class BackupSummary(Message, frozen=True):
+    network_id: str
+    last_index: int
+    blob_count: int
+    blob_bytes: int
+    copied_blob_count: int
+
+
+class _Manifest(Message, frozen=True):
+    format_version: Literal[1]
+    network_id: Hash
+
+
+@dataclass(frozen=True)
+class _LogContent:
+    network_id: str
+    last_entry: Entry
+    committed_entry: Entry  # The last one that the log knows to be committed.
+    blobs: list[BlobReference]
+
+    def create_summary(self, copied_blob_count: int) -> BackupSummary:
+        blob_bytes = sum(blob.size_bytes for blob in self.blobs)
+        return BackupSummary(
+            self.network_id, self.last_entry.index, len(self.blobs), blob_bytes, copied_blob_count
+        )
+
+
+def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummary:
+    """Create or update a backup. The replica may be running, and its files are only read."""
+    source, backup = DataDirectory(config.data_directory), DataDirectory(backup_directory)
+    if not (backup_directory / MANIFEST_FILE).exists():
+        _create_manifest(backup_directory, config.network_id)
+    with _open_backup(backup_directory, config.network_id), _stage_log(source, backup) as log_path:
+        # A blob is durable before a log names it, so the source has every blob of this copy.
+        content = _read_log_content(log_path, config.network_id)
+        if backup.log_path.exists():
+            _check_successor(_read_log_content(backup.log_path, config.network_id), log_path)
+        return content.create_summary(_copy_blobs(content.blobs, source, backup))
+
+
+def verify_backup(backup_directory: Path) -> BackupSummary:
+    """Check the log's checksums, and the hash of every blob that it names."""
+    backup = DataDirectory(backup_directory)
+    with _open_backup(backup_directory) as network_id:
+        content = _read_log_content(backup.log_path, network_id)
+        store = BlobStore(backup.blob_directory)
+        if hashes := [blob.hash for blob in content.blobs if not store.verify(blob.hash)]:
+            raise BackupError(
+                f"{len(hashes)} of {len(content.blobs)} blobs in {backup_directory} are missing or "
+                f"corrupt, such as {hashes[0]}. `mirelay backup create` copies them again."
+            )
+        return content.create_summary(0)
+
+
+def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSummary:
+    """Fill a data directory that has no log. The replica then starts as one with an old disk."""
+    backup, target = DataDirectory(backup_directory), DataDirectory(config.data_directory)
+    with _open_backup(backup_directory, config.network_id), lock_directory(target.root):
+        if target.log_path.exists() or list_damaged_logs(target.log_path):
+            raise BackupError(
+                f"{target.root} holds a log, which may be newer than the backup. "
+                "Move that directory aside first."
+            )
+        with _stage_log(backup, target) as log_path:
+            content = _read_log_content(log_path, config.network_id)
+            with closing(SqliteLogStore(log_path)) as log:
+                log.truncate(content.last_entry.index)  # This removes only the write ids.
+            open_write_counter(config).clear()
+            return content.create_summary(_copy_blobs(content.blobs, backup, target))
+
+
+def _create_manifest(directory: Path, network_id: str) -> None:
+    with lock_directory(directory):
+        if any(path.name != "lock" and path.name[0] != "." for path in directory.iterdir()):
+            raise BackupError(f"{directory} is neither empty nor a backup.")
+        manifest = msgspec.json.encode(_Manifest(1, network_id))
+        write_file_atomically(directory / MANIFEST_FILE, manifest + b"\n")
+
+
+@contextmanager
+def _open_backup(directory: Path, expected_network_id: str | None = None) -> Iterator[str]:
+    """Lock the backup, and yield its network id."""
+    try:
+        manifest = msgspec.json.decode((directory / MANIFEST_FILE).read_bytes(), type=_Manifest)
+    except (FileNotFoundError, msgspec.DecodeError) as error:
+        raise BackupError(f"{directory} has no valid {MANIFEST_FILE}: {error}") from error
+    if expected_network_id not in (None, manifest.network_id):
+        raise BackupError(
+            f"{directory} is a backup of network {manifest.network_id}, "
+            f"not of {expected_network_id}."
+        )
+    try:
+        with lock_directory(directory):
+            yield manifest.network_id
+    except (LogCorruptionError, LogFormatError, LogWriteError) as error:
+        raise BackupError(str(error)) from error
+
+
+@contextmanager
+def _stage_log(source: DataDirectory, target: DataDirectory) -> Iterator[Path]:
+    """Yield a verified copy of the log, which becomes the target's log if the block succeeds."""
+    staged_path = target.root / _STAGED_LOG_FILE
+    staged_path.unlink(missing_ok=True)
+    try:
+        backup_log(source.log_path, staged_path)
+        yield staged_path
+        staged_path.replace(target.log_path)
+        fsync_directory(target.root)
+    finally:
+        staged_path.unlink(missing_ok=True)
+
+
+def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
+    network_id = last_entry = committed_entry = None
+    blobs: dict[str, BlobReference] = {}
+    with read_log(path) as (hard_state, entries):
+        for last_entry in entries:
+            if last_entry.index <= max(hard_state.commit_index, 1):
+                committed_entry = last_entry
+            for operation in iterate_operations(last_entry):
+                blobs.update((blob.hash, blob) for blob in get_named_blobs(operation))
+                if isinstance(operation, CreateNetwork):
+                    network_id = create_genesis_entry(operation.genesis).hash
+    if last_entry is None or committed_entry is None:
+        raise BackupError("The log is empty. Wait until the replica has recovered.")
+    if network_id != expected_network_id:
+        raise BackupError(f"The log belongs to network {network_id}, not to {expected_network_id}.")
+    return _LogContent(network_id, last_entry, committed_entry, list(blobs.values()))
+
+
+def _check_successor(previous: _LogContent, log_path: Path) -> None:
+    """A scheduled backup of a replica that has just lost data must not destroy the last copy."""
+    has_committed_entry, position = False, (0, 0)
+    with read_log(log_path) as (_, entries):
+        for entry in entries:
+            has_committed_entry |= entry == previous.committed_entry
+            position = (entry.term, entry.index)
+    if not has_committed_entry or position < (previous.last_entry.term, previous.last_entry.index):
+        raise BackupError(
+            f"The replica's log, which ends at index {position[1]}, lacks entries of the existing "
+            f"backup, which ends at index {previous.last_entry.index}. Wait until the replica has "
+            "caught up, or use another directory."
+        )
+
+
+def _copy_blobs(blobs: list[BlobReference], source: DataDirectory, target: DataDirectory) -> int:
+    """Copy the blobs that `target` has no intact copy of, and return their number."""
+    store = BlobStore(target.blob_directory)
+    absent_hashes = [blob.hash for blob in blobs if not store.verify(blob.hash)]
+    for blob_hash in absent_hashes:
+        path = get_blob_path(source.blob_directory, blob_hash)
+        if not path.exists() or store.put_file(path) != blob_hash:
+            raise BackupError(
+                f"Blob {path} is missing or corrupt. A running replica repairs it from its peers."
+            )
+    return len(absent_hashes)

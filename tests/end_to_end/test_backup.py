@@ -1,0 +1,130 @@
+"""Backups of running replicas, disaster recovery, and the only copy of a single replica."""
+
+import asyncio
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.health import fetch_network_health
+from mirelay.protocol import events
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig, load_config
+from mirelay.replica.data_directory import DataDirectory
+from mirelay.replica.disk_trust import DataLossError
+from mirelay.replica.server import run_replica
+from mirelay.storage.blobs import get_blob_path
+from tests.support.commands import get_error_message, run_mirelay_json
+from tests.support.faults import flip_bit
+from tests.support.networks import WRITE_COUNTER_FILE, connect_network, list_events
+from tests.support.waiting import wait_until
+
+
+def get_config_path(network, replica_id):
+    return network.cluster.layout.get_config_path(Role.REPLICA, replica_id)
+
+
+def get_data_directory(network, replica_id):
+    return DataDirectory(network.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
+
+
+async def back_up_leader(network, backup_directory):
+    config_path = get_config_path(network, await network.cluster.wait_until_serving())
+    return run_mirelay_json("backup", "create", config_path, backup_directory)
+
+
+async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tmp_path):
+    network, backup_directory = await start_network(3), tmp_path / "backup"
+    cluster, holder = network.cluster, await network.add_contributor()
+    await network.pay_turn(holder)
+    first = await back_up_leader(network, backup_directory)
+    turn = await network.pay_turn(holder)
+    entries = await network.audit_ledger()
+    second = await back_up_leader(network, backup_directory)
+    assert first["copied_blob_count"] == first["blob_count"]
+    assert second["copied_blob_count"] == len(turn.submission.segments)
+    assert second["last_index"] == len(entries)
+
+    blob_hash = turn.submission.segments[0].hash
+    flip_bit(get_blob_path(DataDirectory(backup_directory).blob_directory, blob_hash))
+    assert blob_hash in get_error_message("backup", "verify", backup_directory)
+    assert (await back_up_leader(network, backup_directory))["copied_blob_count"] == 1
+    await network.pay_turn(holder)  # The backup lacks this version.
+    await network.pay_turn(holder)
+    await asyncio.gather(holder.go_offline(), network.validator.go_offline())
+
+    for replica_id in range(3):
+        cluster.kill_node(Role.REPLICA, replica_id)
+    restore_arguments = ("backup", "restore", backup_directory, get_config_path(network, 0))
+    assert "may be newer than the backup" in get_error_message(*restore_arguments)
+    for replica_id in range(3):
+        shutil.rmtree(get_data_directory(network, replica_id).root)
+    assert run_mirelay_json(*restore_arguments)["last_index"] == len(entries)
+    for replica_id in (0, 1):
+        cluster.start_node(Role.REPLICA, replica_id)
+    health = await wait_until(
+        lambda: fetch_network_health(network.invite),
+        lambda health: health.replicas[0].status and health.replicas[1].status,
+    )
+    assert "replica 0 is recovering" in health.stop_reason
+    assert "counts only while all replicas run" in health.stop_reason
+    assert health.replicas[1].lag.entry_count == len(entries)
+    assert health.replicas[1].lag.blob_bytes == second["blob_bytes"]
+    arguments = ("backup", "create", get_config_path(network, 1), backup_directory)
+    assert "The log is empty" in get_error_message(*arguments)
+    cluster.start_node(Role.REPLICA, 2)
+
+    async with connect_network(cluster, tmp_path) as restored:
+        async with NetworkClient(network.invite, min_index=holder.client.index, timeout_s=3) as old:
+            with pytest.raises(NetworkUnavailableError):
+                await old.get_head()
+        restored.directory = tmp_path / "restored"
+        restored.directory.mkdir()
+        assert (await restored.pay_turn(await restored.add_contributor())).version == 3
+        new_entries = await restored.audit_ledger()
+        hashes = [entry.hash for entry in new_entries]
+        assert hashes[: len(entries)] == [entry.hash for entry in entries]
+        assert len(list_events(new_entries, events.VersionAccepted)) == 3
+        await restored.check_weights(2)
+
+
+async def require_refusal(config, message):
+    for _ in range(2):  # The first refusal must not erase the evidence.
+        with pytest.raises(DataLossError, match=message):
+            await run_replica(config)
+
+
+async def test_single_replica_resumes_after_a_loss_only_on_request(start_network, tmp_path):
+    network, backup_directory = await start_network(1), tmp_path / "backup"
+    cluster, directory = network.cluster, get_data_directory(network, 0)
+    config_path = get_config_path(network, 0)
+    config_path.write_text(config_path.read_text().replace("write_counter_file", "# "))
+    config = load_config(config_path, ReplicaConfig)
+    (config_path.parent / WRITE_COUNTER_FILE).unlink()
+    cluster.kill_node(Role.REPLICA, 0)
+    cluster.start_node(Role.REPLICA, 0)
+    await network.pay_turn(await network.add_contributor())
+    last_index = (await back_up_leader(network, backup_directory))["last_index"]
+    await network.validator.go_offline()
+    cluster.kill_node(Role.REPLICA, 0)
+
+    # SQLite takes a damaged frame for a torn write, and drops all later transactions.
+    flip_bit(directory.log_path.with_name("log.sqlite-wal"))
+    await require_refusal(config, "lacks the last write")
+    arguments = ("backup", "create", config_path, backup_directory)
+    assert "lacks entries of the existing backup" in get_error_message(*arguments)
+    shutil.rmtree(directory.root)
+    await require_refusal(config, "is empty")
+
+    shutil.rmtree(directory.root)
+    run_mirelay_json("backup", "restore", backup_directory, config_path)
+    with closing(sqlite3.connect(directory.log_path)) as connection, connection:
+        connection.execute("UPDATE entries SET data = zeroblob(9) WHERE id = ?", (last_index,))
+    await require_refusal(config, f"salvaged.*after index {last_index - 1} may be lost")
+    for flags in (["--accept-data-loss"], []):
+        cluster.start_node(Role.REPLICA, 0, flags)
+        await cluster.wait_until_serving()
+        cluster.kill_node(Role.REPLICA, 0)
