@@ -94,7 +94,7 @@ class PeerTransport:
 
     async def accept_connection(
         self, request: web.Request, identity: NodeIdentity
-    ) -> web.WebSocketResponse:
+    ) -> web.StreamResponse:
         if not self._peers.is_current(identity) or identity.index not in self._outboxes:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current peer.")
         # A replica with an empty disk and an old configuration learns of a replacement this way.
@@ -103,10 +103,12 @@ class PeerTransport:
         socket = web.WebSocketResponse(
             heartbeat=_PING_INTERVAL_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
         )
-        await socket.prepare(request)
-        # After a pause of this process, aiohttp answers the pings of peers that have left.
-        with contextlib.suppress(ConnectionError):
+        try:
+            await socket.prepare(request)
             await self._receive_frames(socket, identity)
+        except ConnectionError:
+            # The handshake's reply and each pong are writes, which fail once the peer has left.
+            return web.Response()
         return socket
 
     async def _receive_frames(self, socket: web.WebSocketResponse, identity: NodeIdentity) -> None:
