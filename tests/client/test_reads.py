@@ -56,10 +56,12 @@ async def test_result_is_withheld_if_the_index_cannot_be_stored(mock):
     def fail_to_store(index):
         raise OSError("No space left on device")
 
-    async with mock.create_client(on_index_advanced=fail_to_store) as client:
+    seen = []
+    async with mock.create_client(on_index_advanced=fail_to_store, observer=seen.append) as client:
         with pytest.raises(OSError, match="No space"):
             await client.get_versions(0)
         assert client.index == 0
+    assert [attempt.failure for attempt in seen] == ["No space left on device"]
 
 
 async def test_replicas_of_another_network_are_refused(mock):

@@ -71,7 +71,11 @@ class Transport:
             except (aiohttp.ClientError, OSError, ValueError) as error:
                 attempt.failure = str(error) or type(error).__name__
                 raise AttemptError(attempt.failure) from error
-            self._advance_index(attempt.index or 0)
+            try:
+                self._advance_index(attempt.index or 0)
+            except OSError as error:
+                attempt.failure = str(error)  # The caller never sees this response.
+                raise
             if isinstance(result, ErrorBody):
                 raise RequestError.from_body(result)
             return result
