@@ -47,4 +47,8 @@ async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    asyncio.run(run_actor(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=ActorConfig)))
+    actor_config = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=ActorConfig)
+    try:
+        asyncio.run(run_actor(actor_config))
+    except* OSError as group:
+        sys.exit(f"Error: {group.exceptions[0]}")  # As `mirelay contribute` reports it.

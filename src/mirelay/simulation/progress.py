@@ -1,7 +1,7 @@
 """The harness's live view of the ledger, with the time at which it saw each step of a turn."""
 
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass, field
 
 from mirelay.client.network_client import NetworkClient
@@ -9,6 +9,8 @@ from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import Outcome
+
+LedgerFeed = AsyncGenerator[tuple[list[LedgerEntry], float], None]
 
 
 @dataclass
@@ -82,7 +84,7 @@ class RunProgress:
         self.max_audit_backlog = max(self.max_audit_backlog, len(self._unaudited_ids))
 
 
-async def follow_ledger(client: NetworkClient) -> AsyncIterator[tuple[list[LedgerEntry], float]]:
+async def follow_ledger(client: NetworkClient) -> LedgerFeed:
     """Yield new entries with the time of their arrival."""
     next_index = 1
     while True:

@@ -1,6 +1,7 @@
 """Drives a serving network from its first assignment until every turn is settled."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -11,7 +12,7 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.narration import Narrator
 from mirelay.simulation.population import Population
-from mirelay.simulation.progress import RunProgress, follow_ledger
+from mirelay.simulation.progress import LedgerFeed, RunProgress, follow_ledger
 from mirelay.simulation.scenario import HONEST, Scenario
 from mirelay.simulation.schedule import get_release_limit
 
@@ -43,24 +44,20 @@ class Relay:
         self._is_funded = False
 
     async def run(self) -> None:
-        await run_concurrently([self._follow_turns(), self._inject_faults()])
+        injector = self._injector
+        feed = injector.follow_ledger() if injector else follow_ledger(self._client)
+        async with contextlib.aclosing(feed):
+            await run_concurrently(
+                [self._follow_turns(feed), *([injector.run()] if injector else [])]
+            )
         await self._narrator.wait_until_printed()
 
-    async def _inject_faults(self) -> None:
-        if self._injector is not None:
-            await self._injector.run()
-            # An idle ledger has no next entry, and `_follow_turns` decides only after one.
-            await self._client.submit_request(self._operator_key, FundPool(1))
-
-    async def _follow_turns(self) -> None:
+    async def _follow_turns(self, feed: LedgerFeed) -> None:
         progress, turn_count = self.progress, self._scenario.turn_count
-        async for entries, now_s in follow_ledger(self._client):
-            for entry in entries:
-                for event in entry.events:
-                    progress.apply_event(event, now_s)
-                    self._narrator.add_event(event)
-                if self._injector is not None:
-                    self._injector.observe_entry(entry)
+        async for entries, now_s in feed:
+            for event in (event for entry in entries for event in entry.events):
+                progress.apply_event(event, now_s)
+                self._narrator.add_event(event)
             is_complete = progress.accepted_count >= turn_count and progress.is_paused
             if is_complete and not progress.open_ids and not self._is_last_turn_held():
                 break

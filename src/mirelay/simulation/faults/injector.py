@@ -1,6 +1,7 @@
 """Runs the fault schedule of a scenario, and records each fault in the history."""
 
 import asyncio
+import contextlib
 import random
 import time
 from collections import Counter
@@ -10,6 +11,7 @@ from mirelay.client.concurrency import run_concurrently
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.simulation.faults.actions import Injection, run_action, wait_until
+from mirelay.simulation.faults.leader_feed import follow_leader
 from mirelay.simulation.faults.nodes import Node
 from mirelay.simulation.faults.schedule import draw_faults, is_within_fault_model, select_nodes
 from mirelay.simulation.faults.settings import (
@@ -22,7 +24,7 @@ from mirelay.simulation.faults.settings import (
 )
 from mirelay.simulation.faults.testbed import POLL_INTERVAL_S, Testbed
 from mirelay.simulation.history import FaultInjected, HistoryWriter
-from mirelay.simulation.progress import RunProgress
+from mirelay.simulation.progress import LedgerFeed, RunProgress
 from mirelay.simulation.scenario import Scenario
 
 # A trigger may never occur again, for example after the last turn.
@@ -50,11 +52,13 @@ class FaultInjector:
         self._saved_hashes: set[str] = set()
         self._lost_replicas: list[Node] = []
 
-    def observe_entry(self, entry: LedgerEntry) -> None:
-        for event in entry.events:
-            if isinstance(event, events.TurnSubmitted):
-                self._saved_hashes.update(segment.hash for segment in event.segments)
-        self._testbed.triggers.observe_entry(entry)
+    async def follow_ledger(self) -> LedgerFeed:
+        """Triggered faults start at the consumer's next await, when it has applied the entries."""
+        async with contextlib.aclosing(follow_leader(self._testbed, self._history)) as feed:
+            async for entries, time_s in feed:
+                for entry in entries:
+                    self._observe_entry(entry)
+                yield entries, time_s
 
     def describe_active_faults(self) -> str:
         nodes = [n for n in self._testbed.nodes if n.active_kinds or not n.is_recovered]
@@ -82,6 +86,12 @@ class FaultInjector:
         for node in self._generator.sample(self._testbed.replicas, self._testbed.minority_count):
             node.kill_process()
             self._announce(f"Stopped {node.name} for the final check.")
+
+    def _observe_entry(self, entry: LedgerEntry) -> None:
+        for event in entry.events:
+            if isinstance(event, events.TurnSubmitted):
+                self._saved_hashes.update(segment.hash for segment in event.segments)
+        self._testbed.triggers.observe_entry(entry)
 
     async def _run_scheduled_fault(self, fault: ScheduledFault) -> None:
         await asyncio.sleep(fault.at_seconds)

@@ -46,6 +46,7 @@ class Testbed:
         self.nodes: list[Node] = []
         self.links: dict[tuple[str, str], Link] = {}  # By source and destination.
         self.triggers = TriggerBoard()
+        self.direct_invite = cluster.invite
         self._cluster = cluster
         self._honest_count = honest_count
         self._control_root = directory / "faults"
@@ -65,7 +66,7 @@ class Testbed:
                 )
                 await self._route_member(node, layout.get_config_path(role, index))
         for source in (SHARED_SOURCE, *(f"honest-{i}" for i in range(self._honest_count))):
-            await self._create_links(source, self._cluster.invite.urls)
+            await self._create_links(source, self.direct_invite.urls)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -108,7 +109,7 @@ class Testbed:
         """Return an invite with the proxies of the client `name`."""
         source = name if (name, self.replicas[0].name) in self.links else SHARED_SOURCE
         urls = tuple(self.links[source, replica.name].url for replica in self.replicas)
-        return msgspec.structs.replace(self._cluster.invite, urls=urls)
+        return msgspec.structs.replace(self.direct_invite, urls=urls)
 
     def find_leader(self) -> Node | None:
         """Return the leader of the highest known term, if it is running."""
@@ -128,7 +129,7 @@ class Testbed:
 
     async def supervise_nodes(self) -> NoReturn:
         """Restart every process that is down without a fault, and poll the replicas' states."""
-        async with NetworkClient(self._cluster.invite) as client:
+        async with NetworkClient(self.direct_invite) as client:
             await run_until_first_exit(
                 self._restart_nodes(), *(self._poll_status(client, node) for node in self.replicas)
             )
