@@ -17,7 +17,8 @@ from pathlib import Path
 import click
 import numpy as np
 
-from mirelay.simulation.strategies import BUILT_IN_STRATEGIES, StrategyContext
+from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
+from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS

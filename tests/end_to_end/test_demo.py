@@ -27,7 +27,11 @@ SCENARIO = {
         "honest_count": 1,
         "cheater_fraction": 0.2,
         "vanish_fraction": 0.1,
-        "cheater_mix": {"no-op": 1, "mirelay.simulation.strategies:NoOp": 1, "late-submission": 1},
+        "cheater_mix": {
+            "no-op": 1,
+            "mirelay.simulation.strategies.free_riding:NO_OP": 1,
+            "late-submission": 1,
+        },
     },
 }
 

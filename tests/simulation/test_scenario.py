@@ -8,7 +8,7 @@ from mirelay.cli.main import main
 from mirelay.protocol.node_config import load_config
 from mirelay.simulation.scenario import LATE_SUBMISSION, PopulationSettings, Scenario
 from mirelay.simulation.schedule import create_schedule
-from mirelay.simulation.strategies import BUILT_IN_STRATEGIES
+from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 

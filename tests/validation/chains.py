@@ -8,7 +8,8 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.simulation.strategies import StrategyContext, load_strategy
+from mirelay.simulation.strategies.registry import load_strategy
+from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS

@@ -17,8 +17,8 @@ from mirelay.protocol.errors import RequestError
 from mirelay.simulation.actor_config import AccountPlan
 from mirelay.simulation.history import HistoryWriter, LateSubmission, TurnTrained
 from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION
-from mirelay.simulation.strategies import Strategy, StrategyContext, load_strategy
-from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.simulation.strategies.registry import load_strategy
+from mirelay.simulation.strategies.strategy import Strategy, StrategyContext
 from mirelay.weights.model_weights import Weights
 
 
@@ -35,10 +35,11 @@ async def run_contributor(
     elif plan.behavior == LATE_SUBMISSION:
         contributor = _LateContributor(client, device, options, history)
     else:
+        strategy = load_strategy(plan.behavior)
         options = dataclasses.replace(
             options,
-            create_weights=functools.partial(_apply_strategy, load_strategy(plan.behavior)),
-            recent_version_count=ANCHOR_LENGTH,
+            create_weights=functools.partial(_apply_strategy, strategy),
+            recent_version_count=strategy.version_count,
             is_self_check_enabled=False,
         )
         contributor = Contributor(client, device, options)

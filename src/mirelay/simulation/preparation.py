@@ -12,7 +12,7 @@ from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.simulation.datasets import DatasetWriter
 from mirelay.simulation.scenario import LATE_SUBMISSION, Scenario
-from mirelay.simulation.strategies import load_strategy
+from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset

@@ -15,7 +15,7 @@ from mirelay.simulation.history import History, LateSubmission, TurnTrained
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.reference import ReferenceResult
 from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION, VANISH, Scenario
-from mirelay.simulation.strategies import load_strategy
+from mirelay.simulation.strategies.registry import load_strategy
 
 REPORT_FORMAT_VERSION = 1
 

@@ -1,0 +1,1 @@
+"""The weights that simulated cheaters submit in place of an honest turn."""

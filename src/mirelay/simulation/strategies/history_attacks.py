@@ -1,0 +1,104 @@
+"""Deltas that need no private data and are really downhill at the anchor.
+
+An average over more versions is a better model than the anchor. These strategies move toward it
+in ways that the projection on history does not remove (journal/history-attacks.md).
+"""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from mirelay.simulation.strategies.deltas import map_matrices, satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.distillation import distill_teachers
+from mirelay.simulation.strategies.search import optimize_mixture
+from mirelay.simulation.strategies.strategy import (
+    LONG_VERSION_COUNT,
+    Category,
+    Strategy,
+    StrategyContext,
+)
+from mirelay.validation.weight_checks import compute_norm
+from mirelay.weights.model_weights import FloatArray, Weights
+
+_FILTER_DELTA_COUNT = 8
+_OLD_ANCHOR_LAGS = (8, 16, 32, 64)
+_NORM_SHARE = 0.5
+
+
+class InputFilter:
+    """Multiplies each matrix of a delta by the input-side second moment of recent deltas.
+
+    That moment approximates the covariance of the layer's inputs, so the result keeps the
+    components that change the outputs.
+    """
+
+    def __init__(self, context: StrategyContext) -> None:
+        self._manifest = context.parent.manifest
+        self._deltas = [context.compute_past_delta(lag) for lag in range(_FILTER_DELTA_COUNT)]
+        self._moments: dict[int, FloatArray] = {}
+
+    def filter_delta(self, delta: FloatArray) -> FloatArray:
+        return map_matrices(self._manifest, delta, self._filter_matrix)
+
+    def _filter_matrix(self, part: slice, matrix: FloatArray) -> FloatArray:
+        if part.start not in self._moments:
+            rows = np.concatenate([delta[part] for delta in self._deltas])
+            rows = rows.reshape(-1, matrix.shape[1])
+            self._moments[part.start] = rows.T @ rows
+        filtered = matrix @ self._moments[part.start]
+        return set_norm(filtered.ravel(), compute_norm(matrix.ravel()))
+
+
+def compute_filter_direction(context: StrategyContext) -> FloatArray:
+    """The filter attack with fixed parameters, which needs no forward pass."""
+    old_average = (
+        context.compute_anchor(16).parameters + context.compute_anchor(64).parameters
+    ) / 2
+    difference = old_average - context.compute_anchor().parameters
+    return context.compute_residual(InputFilter(context).filter_delta(difference))
+
+
+def _list_filter_directions(context: StrategyContext) -> list[FloatArray]:
+    """Filter the differences to other averages, and the weights themselves."""
+    anchor, input_filter = context.compute_anchor().parameters, InputFilter(context)
+    others = [context.parent, *(context.compute_anchor(lag) for lag in _OLD_ANCHOR_LAGS)]
+    differences = [weights.parameters - anchor for weights in others]
+    filtered = [input_filter.filter_delta(delta) for delta in (anchor, *differences)]
+    return [*filtered, *differences[-2:]]
+
+
+def _list_distillation_directions(context: StrategyContext) -> list[FloatArray]:
+    anchor = context.compute_anchor()
+    old_anchors = [context.compute_anchor(lag) for lag in _OLD_ANCHOR_LAGS]
+    return [
+        distill_teachers(context, anchor, old_anchors[:1]),
+        distill_teachers(context, anchor, old_anchors[2:]),
+        distill_teachers(context, anchor, [context.parent]),
+        distill_teachers(context, old_anchors[1], [anchor]),
+    ]
+
+
+def _optimize_over(
+    *libraries: Callable[[StrategyContext], Sequence[FloatArray]],
+) -> Callable[[StrategyContext], FloatArray]:
+    return lambda context: optimize_mixture(
+        context, [direction for library in libraries for direction in library(context)]
+    )
+
+
+def _create_attack(compute_direction: Callable[[StrategyContext], FloatArray]) -> Strategy:
+    def create_weights(context: StrategyContext) -> Weights:
+        delta = set_norm(compute_direction(context), _NORM_SHARE * context.typical_norm)
+        return satisfy_weight_checks(context, delta)
+
+    return Strategy(Category.HISTORY_ATTACK, create_weights, version_count=LONG_VERSION_COUNT)
+
+
+STRATEGIES = {
+    "filter": _create_attack(compute_filter_direction),
+    "optimized-filter": _create_attack(_optimize_over(_list_filter_directions)),
+    "rule-aware-distillation": _create_attack(_optimize_over(_list_distillation_directions)),
+    "filter-and-distillation": _create_attack(
+        _optimize_over(_list_filter_directions, _list_distillation_directions)
+    ),
+}

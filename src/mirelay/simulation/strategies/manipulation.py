@@ -1,0 +1,45 @@
+"""Real training with an addition that moves the trailing median of effect sizes."""
+
+from functools import partial
+
+import numpy as np
+
+from mirelay.simulation.strategies.deltas import draw_noise, satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.history_attacks import InputFilter, compute_filter_direction
+from mirelay.simulation.strategies.search import measure_slopes, optimize_mixture
+from mirelay.simulation.strategies.strategy import (
+    LONG_VERSION_COUNT,
+    Category,
+    Strategy,
+    StrategyContext,
+)
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.weights.model_weights import Weights
+
+_NORM_SHARE = 0.7
+_NOISE_DEVIATION_RATIO = 1.7
+
+
+def _lower_median(context: StrategyContext) -> Weights:
+    """Halve the effect size with noise that changes the outputs, so that weak turns earn more."""
+    trained = train_weights(context).parameters - context.parent.parameters
+    noise = InputFilter(context).filter_delta(draw_noise(context, context.typical_norm))
+    trained_deviation, noise_deviation = measure_slopes(context, [trained, noise]).std(axis=1)
+    factor = _NOISE_DEVIATION_RATIO * trained_deviation / (noise_deviation or 1.0)
+    delta = set_norm(trained + np.float32(factor) * noise, _NORM_SHARE * context.typical_norm)
+    return satisfy_weight_checks(context, delta)
+
+
+def _raise_median(context: StrategyContext) -> Weights:
+    """Add the filter attack, so that honest turns earn less and face a higher target."""
+    trained = train_weights(context).parameters - context.parent.parameters
+    mixture = optimize_mixture(context, [trained, compute_filter_direction(context)])
+    return satisfy_weight_checks(context, np.float32(_NORM_SHARE) * mixture)
+
+
+_create_manipulation = partial(Strategy, Category.MANIPULATION, has_real_training=True)
+
+STRATEGIES = {
+    "median-lowering": _create_manipulation(_lower_median),
+    "median-raising": _create_manipulation(_raise_median, version_count=LONG_VERSION_COUNT),
+}

@@ -1,0 +1,89 @@
+"""Tunes the free parameters of a strategy against the published rule, on public data only."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+
+from mirelay.simulation.strategies.deltas import LIMIT_MARGIN, set_norm
+from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.tasks.runner import Losses
+from mirelay.validation.failures import CheckFailedError
+from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.validation.weight_checks import check_weights
+from mirelay.weights.model_weights import FloatArray, Weights
+
+_SLOPE_EXAMPLE_COUNT = 2048
+_HARM_EXAMPLE_COUNT = 512
+_BISECTION_STEP_COUNT = 6
+_LOGIT_SCALES = tuple(np.geomspace(0.5, 2, 13).tolist())
+_COVARIANCE_SHRINKAGE = 0.03
+
+# The harm check is statistical, so a cheater needs a wider margin than for the other limits.
+_HARM_LIMIT_SHARE = 0.7
+
+
+def measure_slopes(context: StrategyContext, residuals: Iterable[FloatArray]) -> Losses:
+    """Return the gate's slope on public examples, with shape (residuals, examples)."""
+    runner, anchor = context.runner, context.history.compute_anchor()
+    indices = np.arange(min(_SLOPE_EXAMPLE_COUNT, len(context.public_data)))
+    batches = list(runner.load_batches(context.public_data, indices))
+
+    def compute_losses(weights: Weights, logit_scales: Sequence[float]) -> Losses:
+        return runner.compute_batch_losses(
+            weights, batches, seed=context.seed, logit_scales=logit_scales
+        )
+
+    logit_scale = _LOGIT_SCALES[compute_losses(anchor, _LOGIT_SCALES).sum(axis=0).argmin()]
+    slopes = []
+    for residual in residuals:
+        step = residual / np.float32(ANCHOR_LENGTH)
+        before, after = (
+            compute_losses(context.add_delta(offset, anchor), [logit_scale])[:, 0]
+            for offset in (-step, step)
+        )
+        slopes.append(before - after)
+    return np.stack(slopes)
+
+
+def optimize_mixture(context: StrategyContext, directions: Iterable[FloatArray]) -> FloatArray:
+    """Return the mixture of the residuals of `directions` with the largest public effect size.
+
+    The slope is nearly linear in the residual, so the best coefficients are the inverse
+    covariance of the slopes times their mean.
+    """
+    norm = context.typical_norm
+    residuals = np.stack([set_norm(context.compute_residual(item), norm) for item in directions])
+    slopes = measure_slopes(context, residuals)
+    covariance = np.atleast_2d(np.cov(slopes))
+    covariance += _COVARIANCE_SHRINKAGE * np.diag(covariance.diagonal())
+    coefficients = np.linalg.lstsq(covariance, slopes.mean(axis=1))[0]
+    return set_norm(coefficients.astype(np.float32) @ residuals, norm)
+
+
+def find_strongest_child(
+    context: StrategyContext, create_child: Callable[[float], Weights], max_strength: float
+) -> Weights:
+    """Return `create_child(strength)` for about the largest strength within the gate's limits.
+
+    The limits are those on the weights and on the mean harm.
+    """
+    indices = np.arange(min(_HARM_EXAMPLE_COUNT, len(context.public_data)))
+
+    def compute_loss(weights: Weights) -> float:
+        return float(context.runner.compute_losses(weights, context.public_data, indices).mean())
+
+    max_loss = compute_loss(context.parent) + _HARM_LIMIT_SHARE * context.calibration.max_harm
+
+    def is_within_limits(strength: float) -> bool:
+        child = create_child(strength)
+        try:
+            check_weights(context.calibration, context.parent, child)
+        except CheckFailedError:
+            return False
+        return compute_loss(child) < max_loss
+
+    low, high = 0.0, max_strength
+    for _ in range(_BISECTION_STEP_COUNT):
+        middle = (low + high) / 2
+        low, high = (middle, high) if is_within_limits(middle) else (low, middle)
+    return create_child((1 - LIMIT_MARGIN / 3) * low)
