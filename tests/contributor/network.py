@@ -80,9 +80,24 @@ class Network:
         self.directory = directory
         self.operator = Operator.load(layout.directory)
         self.client = client
+        self._layout = layout
+        self._replicas = {}
         self.validator_config = load_config(
             layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig
         )
+
+    async def start_replica(self, index):
+        config = load_config(self._layout.get_config_path(Role.REPLICA, index), ReplicaConfig)
+        counter_path = self.directory / f"counter-{index}"
+        config = msgspec.structs.replace(config, write_counter_file=counter_path)
+        self._replicas[index] = contextlib.AsyncExitStack()
+        await self._replicas[index].enter_async_context(run_in_background(run_replica(config)))
+
+    async def stop_replica(self, index):
+        await self._replicas[index].aclose()
+
+    def run_validator(self):
+        return run_in_background(run_validator(self.validator_config))
 
     async def create_account(self, name="account", balance=BALANCE):
         state = StateDirectory(self.directory / name)
@@ -114,21 +129,21 @@ class Network:
 
 
 @contextlib.asynccontextmanager
-async def run_network(directory, *, has_validator=True, **parameters):
+async def run_network(directory, *, replica_count=1, has_validator=True, **parameters):
     """Yield a funded network. `parameters` override those of the specification."""
     async with contextlib.AsyncExitStack() as stack:
         monkeypatch = stack.enter_context(pytest.MonkeyPatch.context())
         monkeypatch.setattr(jobs, "_create_secret_generator", lambda: np.random.default_rng(0))
-        specification = create_specification(directory, stack.enter_context(reserve_replicas(1)))
+        replicas = stack.enter_context(reserve_replicas(replica_count))
+        specification = create_specification(directory, replicas)
         specification.parameters.update(parameters)
         layout = write_network(specification, calibrate_once(), directory / "network")
-        config = load_config(layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-        config = msgspec.structs.replace(config, write_counter_file=directory / "counter")
-        await stack.enter_async_context(run_in_background(run_replica(config)))
         client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
         network = Network(directory, layout, client)
+        for index in range(replica_count):
+            await network.start_replica(index)
+            stack.push_async_callback(network.stop_replica, index)
         await network.operator.apply_initial_funding()
         if has_validator:
-            validator = run_validator(network.validator_config)
-            await stack.enter_async_context(run_in_background(validator))
+            await stack.enter_async_context(network.run_validator())
         yield network

@@ -52,6 +52,8 @@ def test_example_is_valid_also_with_byte_order_mark_and_crlf(example_path):
         ("port = 7402", 'port = 7402\nhost = "0.0.0.0"', "use it as bind_host"),
         ("[[replicas]]\nport = 7402\ninternal_port = 7502", "", "replicas has 2 entries"),
         ("data/training.json", "data/absent.json", "training_data does not exist"),
+        ("data/secret.json", "", "got an empty string - at `$.secret_data`"),
+        ("data/secret.json", "~no-such-user/secret.json", "Cannot expand the path"),
         ("data/public.json", "data", "public_data must be a single file"),
         ("data/public.json", "data/secret.json", "secret_data and public_data are the same"),
         ('"synthetic-images"', '"images"', "unknown task 'images'"),

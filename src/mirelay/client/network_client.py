@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import re
 import ssl
 from collections.abc import Callable, Sequence
@@ -11,6 +12,7 @@ from typing import Self
 import msgspec
 
 from mirelay.client.calls import Call, Observer, Response, create_json_decoder
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.failover import (
     REPLICA_STATUS_CALL,
@@ -111,7 +113,7 @@ class NetworkClient:
     async def __aexit__(self, *exception_info: object) -> None:
         self._refresh_task.cancel()
         await asyncio.wait([self._refresh_task])
-        await self._transport.close()
+        await self._transport.connections.close()
 
     @property
     def index(self) -> int:
@@ -241,8 +243,13 @@ class NetworkClient:
         create_presence: Callable[[], Presence],
         *,
         timeout_s: float | None = None,
+        reconnect_delay_s: float | None = None,
     ) -> PresenceReply:
-        """Poll the leader. Each attempt calls `create_presence`, as it needs a new sequence."""
+        """Poll the leader. Each attempt calls `create_presence`, as it needs a new sequence.
+
+        After `reconnect_delay_s` without a reply, the poll is also sent on new connections. A lease
+        can be shorter than the silence timeout, which alone would reveal a change of address.
+        """
         call = Call(
             "POST",
             "/v1/presence",
@@ -250,7 +257,11 @@ class NetworkClient:
             create_request=lambda: key.sign(self.network_id, Purpose.PRESENCE, create_presence()),
             needs_leader=True,
         )
-        return await self._execute(call, timeout_s)
+        if reconnect_delay_s is None:
+            return await self._execute(call, timeout_s)
+        return await run_until_first_exit(
+            self._execute(call, timeout_s), self._repeat_on_new_connections(call, reconnect_delay_s)
+        )
 
     async def upload_chunk(
         self, declaration: SignedMessage, offset: int, data: bytes
@@ -293,6 +304,11 @@ class NetworkClient:
     async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
         execution = CallExecution(self._transport, self._selector, call)
         return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
+
+    async def _repeat_on_new_connections(self, call: Call[T], delay_s: float) -> T:
+        await asyncio.sleep(delay_s)
+        await self._transport.connections.discard_connections()
+        return await self._execute(call, math.inf)
 
     def _adopt_members(self, members: Sequence[Member]) -> None:
         self._members = members

@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from mirelay.client.calls import Attempt, Call, Observer, Response
+from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, REPLACEMENTS_HEADER
 from mirelay.protocol.errors import ErrorBody, RequestError
@@ -38,15 +39,7 @@ class Transport:
         self._on_index_advanced = on_index_advanced
         self._observer = observer
         self._on_replacement_count = on_replacement_count
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context, limit=0),
-            timeout=aiohttp.ClientTimeout(),
-            auto_decompress=False,
-            skip_auto_headers=("Accept-Encoding",),
-        )
-
-    async def close(self) -> None:
-        await self._session.close()
+        self.connections = ConnectionPool(ssl_context)
 
     async def send_attempt(
         self,
@@ -70,6 +63,8 @@ class Transport:
                 result = self._decode_response(call, attempt, response)
             except (aiohttp.ClientError, OSError, ValueError) as error:
                 attempt.failure = str(error) or type(error).__name__
+                if isinstance(error, TimeoutError):
+                    await self.connections.discard_connections()
                 raise AttemptError(attempt.failure) from error
             try:
                 self._advance_index(attempt.index or 0)
@@ -103,7 +98,8 @@ class Transport:
         body = bytearray()
         async with (
             asyncio.timeout(silence_timeout_s + len(data) / _MIN_UPLOAD_BYTES_PER_S) as timeout,
-            self._session.request(
+            self.connections.use_session() as session,
+            session.request(
                 call.method, url, data=data or None, headers=headers, allow_redirects=False
             ) as response,
         ):

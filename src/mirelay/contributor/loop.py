@@ -67,7 +67,11 @@ class Contributor:
                     await self.sign_off()
 
     async def send_poll(self) -> PresenceReply:
-        return await self.client.send_presence(self.key, self.presence.create_presence)
+        return await self.client.send_presence(
+            self.key,
+            self.presence.create_presence,
+            reconnect_delay_s=self.presence.reconnect_delay_s,
+        )
 
     async def upload_segments(self, encoded: EncodedTurn) -> tuple[BlobReference, ...]:
         references = [

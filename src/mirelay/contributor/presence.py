@@ -8,11 +8,13 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from mirelay.contributor.state import Device
-from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.api import Presence, PresenceReply, QueueState
 from mirelay.protocol.errors import ErrorCode, RequestError
 
 _MAX_STALE_COUNT = 3
 _REFUSAL_RETRY_S = 0.5
+# The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
+_RECONNECT_INTERVAL_COUNT = 1.25
 
 _logger = logging.getLogger(__name__)
 
@@ -34,6 +36,13 @@ class PresenceLoop:
     @property
     def turn_id(self) -> int | None:
         return self.reply.turn.turn_id if self.reply and self.reply.turn else None
+
+    @property
+    def reconnect_delay_s(self) -> float | None:
+        """How long a poll may stay unanswered before a lease is at risk, if one is or may start."""
+        if self.reply is None or self.reply.state not in (QueueState.CALLED, QueueState.ASSIGNED):
+            return None
+        return _RECONNECT_INTERVAL_COUNT * self.reply.poll_interval_ms / 1000
 
     def create_presence(self) -> Presence:
         sequence = self._device.allocate_sequence()

@@ -40,7 +40,7 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     host: str  # The interface that both ports bind to.
     port: _Port
     internal_port: _Port
-    write_counter_file: Path | None = None  # Default: a tmpfs path derived from the network id.
+    write_counter_file: Path | None = None  # Default: see `disk_trust.open_write_counter`.
 
     def __post_init__(self) -> None:
         if self.index >= len(self.replicas):
@@ -60,7 +60,12 @@ def load_config(path: Path, config_type: type[_Config]) -> _Config:
             raise TypeError(f"Expected a path as `str`, got `{type(value).__name__}`")
         if "\0" in value:
             raise ValueError(f"The path {value!r} contains a null character")
-        return path.absolute().parent / Path(value).expanduser()
+        if not value.strip():  # It would name the directory of the file, which holds the keys.
+            raise ValueError("Expected a path, got an empty string")
+        try:
+            return path.absolute().parent / Path(value).expanduser()
+        except RuntimeError as error:
+            raise ValueError(f"Cannot expand the path {value!r}: {error}") from error
 
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))

@@ -1,0 +1,46 @@
+"""Reusable connections that can be given up together."""
+
+import ssl
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import aiohttp
+
+
+class ConnectionPool:
+    """After a change of address all idle connections are dead, and each would cost a timeout."""
+
+    def __init__(self, ssl_context: ssl.SSLContext) -> None:
+        self._ssl_context = ssl_context
+        self._session = self._create_session()
+        self._user_counts: Counter[aiohttp.ClientSession] = Counter()
+
+    @asynccontextmanager
+    async def use_session(self) -> AsyncIterator[aiohttp.ClientSession]:
+        session = self._session
+        self._user_counts[session] += 1
+        try:
+            yield session
+        finally:
+            self._user_counts[session] -= 1
+            if session is not self._session and not self._user_counts[session]:
+                del self._user_counts[session]
+                await session.close()
+
+    async def discard_connections(self) -> None:
+        """Make later requests open new connections. Requests in flight continue."""
+        async with self.use_session():
+            self._session = self._create_session()
+
+    async def close(self) -> None:
+        for session in {self._session, *self._user_counts}:
+            await session.close()
+
+    def _create_session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._ssl_context, limit=0),
+            timeout=aiohttp.ClientTimeout(),
+            auto_decompress=False,
+            skip_auto_headers=("Accept-Encoding",),
+        )

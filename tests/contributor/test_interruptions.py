@@ -1,0 +1,185 @@
+"""Sleep, address changes, crashes, copies and outages charge a turn at most once."""
+
+import asyncio
+import dataclasses
+import math
+import shutil
+import signal
+import sys
+import threading
+
+import msgspec
+import psutil
+import pytest
+
+from mirelay.client.transfers import describe_blob
+from mirelay.contributor.loop import Contributor
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import train_weights
+from mirelay.operator.processes import ProcessGroup
+from mirelay.protocol.api import UploadDeclaration
+from mirelay.protocol.records import Outcome
+from mirelay.protocol.signing import Purpose
+from tests.contributor.network import BALANCE, TIMEOUT_S, run_in_background, run_network
+from tests.contributor.roaming_link import RoamingLink
+from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
+
+
+class CrashError(Exception):
+    pass
+
+
+class HeldTraining:
+    """A `create_weights` function that trains a full turn once the test releases it."""
+
+    def __init__(self):
+        self._loop = asyncio.get_running_loop()
+        self.is_started = asyncio.Event()
+        self.is_released = threading.Event()
+
+    def __call__(self, inputs):
+        self._loop.call_soon_threadsafe(self.is_started.set)
+        self.is_released.wait(TIMEOUT_S)
+        return train_weights(dataclasses.replace(inputs, time_limit_s=math.inf))
+
+
+async def check_single_payment(network, state):
+    settlement = (await network.wait_for_turn(1)).settlement
+    account = await network.get_account(state)
+    assert settlement.outcome is Outcome.PAID
+    assert (account.turn_ids, account.balance) == ((1,), BALANCE + settlement.reward)
+    assert (await network.client.get_head()).version == 1
+
+
+async def wait_for_ledger_time(network, duration_ms):
+    end_ms = (await network.client.get_status()).time_ms + duration_ms
+    await wait_until(
+        network.client.get_status, lambda status: status.time_ms >= end_ms or not status.open_turns
+    )
+
+
+async def test_process_sleeps_shorter_and_longer_than_its_lease(tmp_path):
+    async with run_network(tmp_path, lease_ms=6000) as network:
+        state = await network.create_account()
+        arguments = ["contribute", network.create_options().data_path, "--directory", state.path]
+        command = [sys.executable, "-m", "tests.contributor.sleeping_process", *arguments]
+        with ProcessGroup() as group:
+            process = group.start_process(command, tmp_path / "contributor.log")
+
+            async def wait_until_asleep():
+                await wait_until(
+                    lambda: asyncio.to_thread(psutil.Process(process.pid).status),
+                    lambda status: status == psutil.STATUS_STOPPED,
+                )
+
+            await wait_until_asleep()
+            await wait_for_ledger_time(network, 1000)
+            process.send_signal(signal.SIGCONT)
+            paid = (await network.wait_for_turn(1)).settlement
+            await wait_until_asleep()
+            exit_code, _, stderr = await run_mirelay_process(*arguments)
+            assert (exit_code, "in use by another process" in stderr) == (1, True)
+            expired = (await network.wait_for_turn(2)).settlement
+            process.send_signal(signal.SIGCONT)
+            await wait_until_asleep()  # It has queued again, and holds its third turn.
+            account = await network.get_account(state)
+            process.kill()
+
+        assert (paid.outcome, expired.reward) == (Outcome.PAID, 0)
+        assert expired.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
+        assert account.turn_ids == (1, 2, 3)
+        assert account.balance == BALANCE + paid.reward - expired.forfeited - 400
+        assert (await network.client.get_head()).version == 1
+
+
+async def test_turn_survives_address_changes_that_silence_or_reset_its_connections(network):
+    state, training = await network.create_account(), HeldTraining()
+    invite = state.load_invite()
+    async with RoamingLink(int(invite.urls[0].rpartition(":")[2])) as link:
+        state.initialize(msgspec.structs.replace(invite, urls=(link.url,)))
+        options = network.create_options(create_weights=training)
+        async with run_in_background(network.contribute(state, options)) as task:
+            await training.is_started.wait()
+            link.change_address(is_reset=False)
+            await wait_for_ledger_time(network, 4500)  # Longer than the lease.
+            link.change_address(is_reset=True)
+            training.is_released.set()
+            await task
+    await check_single_payment(network, state)
+
+
+async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(tmp_path):
+    class CrashingContributor(Contributor):
+        async def sign_off(self):
+            pass
+
+    class UploadCrash(CrashingContributor):
+        async def upload_segments(self, encoded):
+            declaration = UploadDeclaration(encoded.turn_id, describe_blob(encoded.segments[0]))
+            message = self.key.sign(self.client.network_id, Purpose.UPLOAD, declaration)
+            await self.client.upload_chunk(message, 0, encoded.segments[0][:100])
+            raise CrashError
+
+    class SubmissionCrash(CrashingContributor):
+        async def submit_turn(self, encoded):
+            await super().submit_turn(encoded)
+            raise CrashError
+
+    async with run_network(tmp_path, has_validator=False, lease_ms=8000) as network:
+        state = await network.create_account()
+        async with network.run_validator():
+            with pytest.raises(CrashError):
+                await network.contribute(state, None, UploadCrash)
+        options = network.create_options(create_weights=lambda _: pytest.fail("It trained again."))
+        with pytest.raises(CrashError):
+            await network.contribute(state, options, SubmissionCrash)
+        is_resumed = asyncio.Event()
+
+        class ResumedContributor(Contributor):
+            async def send_poll(self):
+                reply = await super().send_poll()
+                is_resumed.set()
+                return reply
+
+        async with run_in_background(
+            network.contribute(state, options, ResumedContributor)
+        ) as task:
+            await is_resumed.wait()
+            async with network.run_validator():
+                await task
+                await check_single_payment(network, state)
+
+
+async def test_copy_of_a_running_directory_and_its_original_submit_one_version(network):
+    state, trainings = await network.create_account(), (HeldTraining(), HeldTraining())
+    options = [network.create_options(create_weights=training) for training in trainings]
+    async with run_in_background(network.contribute(state, options[0])):
+        await trainings[0].is_started.wait()
+        copy = StateDirectory(shutil.copytree(state.path, network.directory / "copy"))
+        # The copy has the same device id and higher sequence numbers, so it takes over.
+        async with run_in_background(network.contribute(copy, options[1])) as task:
+            await trainings[1].is_started.wait()
+            for training in trainings:
+                training.is_released.set()
+            await task
+            await check_single_payment(network, state)
+
+
+async def test_outage_of_the_majority_beyond_lease_and_deadline_costs_nothing(tmp_path):
+    parameters = {"turn_duration_ms": 1000, "turn_timeout_ms": 7000}
+    async with run_network(tmp_path, replica_count=3, **parameters) as network:
+        state, training = await network.create_account(), HeldTraining()
+        options = network.create_options(create_weights=training)
+        async with run_in_background(network.contribute(state, options)) as task:
+            await training.is_started.wait()
+            leader_id = (await network.client.get_replica_status(0)).leader_id
+            stopped_ids = [index for index in range(3) if index != leader_id]
+            for index in stopped_ids:
+                await network.stop_replica(index)
+            training.is_released.set()
+            await asyncio.sleep(7.5)  # The duration of the fault.
+            for index in stopped_ids:
+                await network.start_replica(index)
+            await task
+        await check_single_payment(network, state)

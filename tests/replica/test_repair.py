@@ -1,0 +1,134 @@
+"""`BlobRepair` with a real store and inventory, and a peer that serves what the test chooses."""
+
+import asyncio
+import errno
+import threading
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from mirelay.client.transfers import describe_blob
+from mirelay.consensus.transport import PeerDirectory
+from mirelay.protocol.node_config import Peer
+from mirelay.replica import repair as repair_module
+from mirelay.replica.inventory import BlobInventory
+from mirelay.replica.repair import BlobRepair
+from mirelay.storage.blobs import BlobStore
+from tests.support.waiting import TIMEOUT_S
+
+
+class Host:
+    """Stands in for both the runtime and the core."""
+
+    def __init__(self, directory):
+        self.core = self
+        self.store = BlobStore(directory)
+        self.inventory = BlobInventory({})
+        self.held_blobs = []
+        self.peer_blobs = {}
+        self.are_blobs_needed = asyncio.Event()
+        self.node = SimpleNamespace(leader_id=1)
+        self.is_serving, self.proposer, self.has_needed_blobs = True, None, True
+        self.record_stored_blob = self.inventory.record_stored
+        self.record_lost_blob = self.inventory.record_lost
+
+    def record_failed_fetch(self, blob):
+        pass
+
+    def add_peer_blob(self, data):
+        blob = describe_blob(data)
+        self.peer_blobs[blob.hash] = data
+        return blob
+
+    def add_stored_blob(self, data):
+        self.store.put(data)
+        self.inventory.record_stored(describe_blob(data))
+        return describe_blob(data)
+
+    async def serve_blob(self, request):
+        if (data := self.peer_blobs.get(request.match_info["hash"])) is None:
+            raise web.HTTPServiceUnavailable
+        return web.Response(body=data[request.http_range])
+
+    async def run_until(self, condition):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not condition():
+                self.are_blobs_needed.set()
+                await asyncio.sleep(0.01)
+
+
+@pytest.fixture
+async def host(tmp_path, monkeypatch):
+    for name in ("_FETCH_RETRY_DELAY_S", "_SCRUB_INTERVAL_S", "_COLLECTION_INTERVAL_S"):
+        monkeypatch.setattr(repair_module, name, 0.01)
+    host, app = Host(tmp_path), web.Application()
+    app.router.add_get("/v1/blobs/{hash}", host.serve_blob)
+    async with TestServer(app) as server, aiohttp.ClientSession() as session:
+        host.peers = PeerDirectory(0, [Peer(""), Peer(str(server.make_url("")))])
+        host.repair = BlobRepair(host, host.store, session)
+        task = asyncio.create_task(host.repair.run())
+        yield host
+        assert not task.done(), task.exception()
+        task.cancel()
+        await asyncio.wait([task])
+
+
+async def test_unfetchable_blobs_starve_neither_new_entries_nor_later_repairs(host):
+    host.inventory.add_names(1, [describe_blob(bytes([number])) for number in range(20)])
+    later, held = host.add_peer_blob(b"later"), host.add_peer_blob(b"held")
+    host.inventory.add_names(2, [later])
+    host.held_blobs = [held]
+    await host.run_until(lambda: all(map(host.inventory.is_stored, (later, held))))
+    assert (host.inventory.missing_count, host.inventory.missing_bytes) == (20, 20)
+    assert "no peer supplies" in host.repair.fetch_error
+
+
+async def test_full_disk_is_reported_and_the_blob_arrives_once_space_returns(host, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    blob = host.add_peer_blob(b"data")
+    with monkeypatch.context() as patch:
+        patch.setattr(host.store, "append_partial", fail_write)
+        host.inventory.add_names(1, [blob])
+        await host.run_until(lambda: host.repair.fetch_error)
+    assert "No space left on device" in host.repair.fetch_error
+    await host.run_until(lambda: host.inventory.acknowledgment_limit is None)
+    assert host.store.read(blob.hash) == b"data"
+
+
+async def test_blob_on_an_unreadable_sector_is_fetched_again(host, monkeypatch):
+    blob, verify = host.add_stored_blob(b"data"), host.store.verify
+
+    def fail_once(blob_hash):
+        monkeypatch.setattr(host.store, "verify", verify)
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr(host.store, "verify", fail_once)
+    host.inventory.add_names(1, [host.add_peer_blob(b"data")])
+    await host.run_until(lambda: host.repair.scrub_progress.damaged_count)
+    await host.run_until(lambda: host.inventory.is_stored(blob))
+    assert host.store.read(blob.hash) == b"data"
+
+
+async def test_collection_skips_blobs_that_are_named_held_or_being_written(host):
+    named, held, busy, unused = (host.add_stored_blob(bytes([number])) for number in range(4))
+    host.inventory.add_names(1, [named])
+    host.held_blobs = [held]
+    is_locked, is_released = threading.Event(), threading.Event()
+
+    def hold_lock():
+        with host.store.try_lock(busy.hash):
+            is_locked.set()
+            is_released.wait(TIMEOUT_S)
+
+    threading.Thread(target=hold_lock).start()
+    is_locked.wait()
+    await host.run_until(lambda: not host.store.contains(unused.hash))
+    assert host.store.contains(busy.hash)
+    is_released.set()
+    await host.run_until(lambda: not host.store.contains(busy.hash))
+    assert set(host.store.list_hashes()) == {named.hash, held.hash}
