@@ -107,7 +107,7 @@ async def test_withdrawal_repeated_after_a_lost_reply_is_applied_once(network, m
 
 def test_run_stops_after_three_losses_without_a_paid_turn():
     def create_turn(outcome, forfeited):
-        settlement = Settlement(outcome, "code", "", 0, 400 - forfeited, forfeited, 0)
+        settlement = Settlement(outcome, "code", "", 0, 400 - forfeited, forfeited, 0, 1)
         return Turn(1, "account", 0, "hash", 400, 0, 1, False, 0, 0, settlement=settlement)
 
     print_receipt, loss = ReceiptPrinter(as_json=False), create_turn(Outcome.ABANDONED, 10)

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine, settlement, turns
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.commands import ExpireTurn
 from mirelay.protocol.records import Outcome
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.core import ReplicaCore
@@ -50,12 +49,7 @@ def serve_before_catching_up():
 
 def ignore_disruptions():
     """Every expiry costs a fee."""
-    check_lease = LeaseTable._check_lease
-
-    def expire_lease(self, turn):
-        return check_lease(self, turn) and ExpireTurn(turn.turn_id, "")
-
-    return [patch.object(LeaseTable, "_check_lease", expire_lease)]
+    return [patch.object(LeaseTable, "_find_disruption", lambda self, turn: None)]
 
 
 def ignore_failed_repairs():

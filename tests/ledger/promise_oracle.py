@@ -2,8 +2,11 @@
 
 from collections import Counter
 
+from msgspec.structs import asdict
+
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
+from mirelay.simulation.checker.fees import list_abandonment_fees
 
 
 class PromiseOracle:
@@ -13,6 +16,9 @@ class PromiseOracle:
         self.last_entry = genesis_entry
         self.balances = Counter()
         self.assignments = {}
+        self.assigned_times_ms = {}
+        self.submitted_times_ms = {}
+        self.disrupted_turn_ids = set()
         self.acceptances = {}
         self.closures = {}
         self.audited_turn_ids = set()
@@ -54,6 +60,11 @@ class PromiseOracle:
                 assert event.turn_id not in self.assignments
                 assert event.parent_version == len(self.lineages) - 1
                 self.assignments[event.turn_id] = event
+                self.assigned_times_ms[event.turn_id] = self.last_entry.time_ms
+            case events.TurnSubmitted():
+                self.submitted_times_ms[event.turn_id] = self.last_entry.time_ms
+            case events.TurnDisrupted():
+                self.disrupted_turn_ids.add(event.turn_id)
             case events.VersionAccepted():
                 self._check_version(event)
             case events.TurnAudited():
@@ -94,10 +105,16 @@ class PromiseOracle:
             assert 0 <= event.reward <= parameters.max_reward
         else:
             assert event.reward == 0
+        end_ms = self.submitted_times_ms.get(event.turn_id, self.last_entry.time_ms)
         allowed_forfeitures = {
             Outcome.REJECTED: [parameters.deposit],
             Outcome.OVERTURNED: [parameters.deposit],
-            Outcome.ABANDONED: [parameters.withdrawal_fee, parameters.expiry_fee],
+            Outcome.ABANDONED: list_abandonment_fees(
+                asdict(parameters),
+                event.reason_code,
+                end_ms - self.assigned_times_ms[event.turn_id],
+                is_disrupted=event.turn_id in self.disrupted_turn_ids,
+            ),
         }
         assert event.forfeited in allowed_forfeitures.get(event.outcome, [0])
 

@@ -105,9 +105,19 @@ def test_pay_formula(recent_effects, effect, expected_reward):
     assert compute_reward(create_genesis().parameters, recent_effects, effect) == expected_reward
 
 
-def test_audit_uses_the_effects_of_earlier_audits(driver):
+def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
+    turn_id = driver.complete_turn()
+    driver.report_audit(turn_id, 10 * REFERENCE_EFFECT)
+    driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
+    driver.report_audit(driver.complete_turn(), REFERENCE_EFFECT)
+    driver.advance_time(WINDOW_MS)
+    assert list(driver.state.recent_effects_micros) == [REFERENCE_EFFECT]
+
+
+def test_audit_uses_the_effects_of_paid_turns(driver):
     for key in (HOLDER, STANDBY):
         driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 4)
+        driver.advance_time(WINDOW_MS)
     assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
 
 

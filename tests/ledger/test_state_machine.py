@@ -29,6 +29,7 @@ from tests.ledger.driver import (
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
+    compute_hash,
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
@@ -70,7 +71,7 @@ class LedgerMachine(RuleBasedStateMachine):
             requests = [commands.WithdrawCredits(amount, ""), commands.JoinQueue()]
             self.driver.send(key, [*requests, commands.LeaveQueue()][choice])
 
-    @rule(choice=st.integers(0, 5), offset=OFFSETS)
+    @rule(choice=st.integers(0, 6), offset=OFFSETS)
     def send_operator_request(self, choice, offset):
         state = self.driver.state
         member = state.members[Role.VALIDATOR, 0]
@@ -81,6 +82,7 @@ class LedgerMachine(RuleBasedStateMachine):
             commands.SetPaused(False),
             commands.ReplaceMember(replace(member, generation=member.generation + offset)),
             commands.CreateNetwork(state.genesis),
+            commands.RotateSecret(compute_hash(str(offset))),
         ]
         if choice == 5:
             self.driver.apply(requests[choice])
@@ -100,7 +102,7 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.report_gate(turn.turn_id, decision)
 
     @requires_turn
-    @rule(offset=OFFSETS, order=st.permutations(range(4)), count=st.integers(1, 4))
+    @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
         turn_id, key = self.select_turn(offset)
         candidates = [
@@ -108,6 +110,7 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.sign(key, commands.WithdrawTurn(turn_id)),
             commands.ExpireTurn(turn_id, ""),
             commands.VoidTurn(turn_id, ""),
+            commands.RecordDisruption(turn_id),
         ]
         self.driver.apply(*(candidates[index] for index in order[:count]))
 

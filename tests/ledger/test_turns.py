@@ -162,15 +162,12 @@ def test_withdrawal_and_expiry_cost_their_fees(driver):
     assert not driver.state.tickets
 
 
-@pytest.mark.parametrize("cause", ["outage", "gate_timeout", "inconclusive"])
+@pytest.mark.parametrize("cause", ["outage", "gate_timeout"])
 def test_voided_turn_is_refunded_and_keeps_the_front_of_the_queue(driver, cause):
     turn_id = driver.start_turn()
     if cause != "outage":
         driver.submit_turn(HOLDER, turn_id)
-    if cause == "inconclusive":
-        driver.report_gate(turn_id, GateDecision.INCONCLUSIVE)
-    else:
-        driver.apply(commands.VoidTurn(turn_id, ""))
+    driver.apply(commands.VoidTurn(turn_id, ""))
     assert driver.get_settlement(turn_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     assert driver.get_balance(HOLDER) == INITIAL_BALANCE
     assert driver.state.tickets[HOLDER.public_key] == Ticket(1, has_priority=True)

@@ -77,7 +77,10 @@ class Harness:
                 self.poll_presence(account_id, has_head=account_id in ready)
             if has_validator:
                 self.scheduler.jobs.record_poll(0, None, self.clock.time_ms)
-            planned = tuple(self.scheduler.plan_commands())
+            planned = (
+                *self.scheduler.leases.find_disrupted_turns(),
+                *self.scheduler.plan_commands(),
+            )
             self.issued_commands.update(type(command) for command in planned)
             self.ledger.apply_proposal(Proposal(self.clock.time_ms, planned))
 

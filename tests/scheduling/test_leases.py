@@ -37,14 +37,14 @@ def test_lease_expires_one_lease_after_the_last_heartbeat(harness):
     harness.run_for(1600, [harness.other])
     assert harness.outcome is None
     harness.run_for(100, [harness.other])
-    assert harness.outcome == ABANDONED
+    assert harness.outcome == ("abandoned", 100 + 100 * (2100 - 1475) // 300)
 
 
 def test_heartbeats_do_not_extend_the_deadline(harness):
     harness.run_for(5000, harness.accounts)
     assert harness.outcome is None
     harness.run_for(100, harness.accounts)
-    assert harness.outcome == ABANDONED
+    assert harness.outcome == ("abandoned", 400)
 
 
 def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):

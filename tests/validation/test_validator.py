@@ -89,7 +89,7 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
         with monkeypatch.context() as patch:
             patch.setattr(jobs, "audit_turn", lambda *_: AuditResult(0.0, True, "Harm.", 0))
             dismissed = await challenge_turn("trigger")
-            assert (dismissed.is_upheld, "cannot evaluate" in dismissed.explanation) == (
+            assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (
                 False,
                 True,
             )
@@ -103,5 +103,5 @@ async def test_other_secret_data_is_refused(tmp_path):
     async with run_network(tmp_path, has_validator=False) as network:
         other_data = write_dataset(tmp_path / "other.json", 99, 16_384)
         config = msgspec.structs.replace(network.validator_config, secret_data=other_data)
-        with pytest.raises(ConfigError, match="but the network was calibrated on"):
+        with pytest.raises(ConfigError, match="but the ledger commits to"):
             await run_validator(config)

@@ -103,7 +103,11 @@ class ReceiptPrinter:
         self._loss_count = 0
 
     def __call__(self, turn: Turn) -> None:
-        click.echo(msgspec.json.encode(turn).decode() if self._as_json else format_turn(turn))
+        click.echo(
+            msgspec.json.encode(turn).decode()
+            if self._as_json
+            else format_turn(turn, turn.accepted_ms)
+        )
         if turn.settlement is None:
             return
         if turn.settlement.outcome is Outcome.PAID:

@@ -6,24 +6,43 @@ from typing import TYPE_CHECKING
 
 from mirelay.contributor.account import AccountStatus
 from mirelay.protocol.network import Parameters
-from mirelay.protocol.records import Turn, TurnState
+from mirelay.protocol.receipts import TurnReceipt, create_turn_receipt
+from mirelay.protocol.records import Turn
 
 if TYPE_CHECKING:
     from mirelay.contributor.practice import PracticeReport
 
 
-def format_turn(turn: Turn) -> str:
-    if (settlement := turn.settlement) is not None:
+def format_turn(turn: Turn, time_ms: int | None = None) -> str:
+    """Format the turn's receipt. `time_ms` is the current ledger time, if it is known."""
+    receipt = create_turn_receipt(turn)
+    lines = [f"Turn {receipt.turn_id} {receipt.status}: {receipt.reason}"]
+    lines += [f"  Evidence: {item}" for item in receipt.evidence]
+    lines.append(f"  Amount:   {_format_amounts(receipt)}")
+    lines.append(f"  Release:  {_format_release(receipt, time_ms)}")
+    return "\n".join(lines)
+
+
+def _format_amounts(receipt: TurnReceipt) -> str:
+    if receipt.is_final:
         return (
-            f"Turn {turn.turn_id} {settlement.outcome}: reward {settlement.reward}, refunded "
-            f"{settlement.refunded}, forfeited {settlement.forfeited}. {settlement.explanation}"
+            f"reward {receipt.reward}, refunded {receipt.refunded}, forfeited {receipt.forfeited}"
         )
-    if turn.state is TurnState.ACCEPTED:
-        return (
-            f"Turn {turn.turn_id} accepted as version {turn.version}. The reward and the deposit "
-            f"of {turn.deposit} are paid after the challenge window, also while you are offline."
-        )
-    return f"Turn {turn.turn_id} {turn.state}, with a deposit of {turn.deposit} locked."
+    reward = (
+        "a reward that the audit sets" if receipt.reward is None else f"reward {receipt.reward}"
+    )
+    return f"the locked deposit of {receipt.deposit} and {reward}, if every check passes"
+
+
+def _format_release(receipt: TurnReceipt, time_ms: int | None) -> str:
+    if receipt.release_ms is None:
+        return "one challenge window after acceptance"
+    release = f"ledger time {receipt.release_ms / 1000:.1f} s"
+    if receipt.is_final:
+        return f"settled at {release}"
+    if time_ms is not None:
+        release += f" (in {max(receipt.release_ms - time_ms, 0) / 1000:.1f} s)"
+    return f"not before {release}, also while you are offline"
 
 
 def format_status(status: AccountStatus) -> str:
@@ -31,11 +50,11 @@ def format_status(status: AccountStatus) -> str:
     queue = "no ticket" if account.ticket is None else f"ticket {account.ticket.number}"
     lines = [
         f"Network: {status.network_name}, version {status.version}"
-        + (" (paused by the operator)" if status.is_paused else ""),
+        + (f", paused. {status.pause_reason}" if status.pause_reason else ""),
         f"Account: {account.account_id}",
         f"Balance: {account.balance} credits, and {account.sponsored_balance} sponsored credits",
         f"Queue:   {queue}; {status.ticket_count} tickets in total",
-        *map(format_turn, status.recent_turns),
+        *(format_turn(turn, status.time_ms) for turn in status.recent_turns),
     ]
     has_open_turn = any(turn.settlement is None for turn in status.recent_turns)
     if account.balance + account.sponsored_balance < deposit and not has_open_turn:
@@ -64,6 +83,7 @@ def _format_stakes(parameters: Parameters) -> str:
     return (
         f"A turn earns up to {parameters.max_reward} credits and locks a deposit of "
         f"{parameters.deposit}. You lose the deposit if the turn is rejected or overturned, "
-        f"{parameters.withdrawal_fee} credits if it is withdrawn after a failed self-check, and "
-        f"{parameters.expiry_fee} if this machine goes offline during it."
+        f"{parameters.withdrawal_fee} credits if it is withdrawn after a failed self-check or is "
+        f"inconclusive, and {parameters.expiry_fee} if that repeats or this machine goes offline "
+        "during it. A turn that ends without acceptance also pays for overtime."
     )

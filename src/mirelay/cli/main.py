@@ -19,6 +19,7 @@ _SECTIONS = {
         "check": _Subcommand("contributor", "Check data and hardware, at no cost."),
         "contribute": _Subcommand("contributor", "Queue for turns and train on local data."),
         "status": _Subcommand("contributor", "Show the balance, ticket and turns."),
+        "challenge": _Subcommand("challenge", "Dispute an accepted turn, for a bond."),
         "withdraw": _Subcommand("contributor", "Withdraw credits."),
     },
     "Exporting and auditing": {

@@ -156,6 +156,25 @@ def revert_version(version: int, explanation: str, directory: Path, as_json: boo
     _print_receipt(f"Reverted version {version}", receipt, as_json)
 
 
+@network.command("rotate-secret")
+@click.argument("secret_data", type=click.Path(exists=True, path_type=Path))
+@_directory_option
+@json_option
+def rotate_secret(secret_data: Path, directory: Path, as_json: bool) -> None:
+    """Switch the validators to the new secret dataset SECRET_DATA, without a restart."""
+    # Imported here, because it loads torch.
+    from mirelay.operator.rotation import rotate_secret_data
+
+    rotation = run_command(rotate_secret_data(directory, secret_data))
+    lines = [
+        f"The ledger commits to the secret dataset {rotation.secret_data_hash}.",
+        *(f"Copied it to {path}" for path in rotation.copied_paths),
+        f"A validator on another machine takes no jobs until it has {rotation.file_name} beside "
+        "its current dataset.",
+    ]
+    print_result(rotation, as_json, "\n".join(lines))
+
+
 @network.group("replace")
 def replace_member() -> None:
     """Replace a machine, and revoke its keys. After an interruption, repeat the command."""

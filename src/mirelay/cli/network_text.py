@@ -18,6 +18,8 @@ def format_health(health: NetworkHealth) -> Iterator[str]:
         return
     yield ""
     yield f"{status.name}: version {status.version}, {'paused' if status.is_paused else 'running'}"
+    if status.pause_reason is not None:
+        yield status.pause_reason
     yield (
         f"{status.account_count} accounts, {status.ticket_count} tickets, "
         f"{len(status.open_turns)} open turns, audit backlog {status.audit_backlog}"

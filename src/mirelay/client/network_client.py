@@ -35,6 +35,8 @@ from mirelay.protocol.api import (
     Presence,
     PresenceReply,
     ReplicaStatus,
+    ShardExchange,
+    ShardReply,
     UploadStatus,
 )
 from mirelay.protocol.commands import Request
@@ -51,6 +53,7 @@ DEFAULT_TIMEOUT_S = 30.0
 _MEMBER_REFRESH_INTERVAL_S = 2.0
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: msgspec.json.Decoder[Job | None] = msgspec.json.Decoder(Job | None)
+_SHARD_DECODER: msgspec.json.Decoder[ShardReply | None] = msgspec.json.Decoder(ShardReply | None)
 
 _logger = logging.getLogger(__name__)
 
@@ -277,13 +280,30 @@ class NetworkClient:
         )
         return await self._execute(call)
 
-    async def poll_job(self, job_id: str | None = None) -> Job | None:
-        """Wait briefly for a validator job or, with `job_id`, renew its lease."""
+    async def poll_job(
+        self, job_id: str | None = None, *, secret_data_hash: str | None = None
+    ) -> Job | None:
+        """Wait briefly for a validator job or, with `job_id`, renew its lease.
+
+        `secret_data_hash` names the validator's dataset. The default is that of the genesis record.
+        """
+        poll = JobPoll(secret_data_hash or (await self.get_genesis()).task.secret_data_hash, job_id)
         call = Call(
             "POST",
             "/internal/jobs",
             lambda response: _JOB_DECODER.decode(response.body),
-            create_request=lambda: JobPoll(job_id),
+            create_request=lambda: poll,
+            needs_leader=True,
+        )
+        return await self._execute(call)
+
+    async def exchange_shards(self, exchange: ShardExchange) -> ShardReply | None:
+        """Return None if the gate has ended, or if it is sharded with another seed."""
+        call = Call(
+            "POST",
+            "/internal/shards",
+            lambda response: _SHARD_DECODER.decode(response.body),
+            create_request=lambda: exchange,
             needs_leader=True,
         )
         return await self._execute(call)

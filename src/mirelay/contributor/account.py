@@ -6,6 +6,7 @@ from mirelay.protocol.api import Account
 from mirelay.protocol.commands import LeaveQueue, RedeemVoucher, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.receipts import TurnReceipt, create_turn_receipt
 from mirelay.protocol.records import Receipt, Turn
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import Invite
@@ -20,11 +21,12 @@ class AccountStatus(Message, frozen=True):
     network_id: str
     version: int
     time_ms: int
-    is_paused: bool
+    pause_reason: str | None
     ticket_count: int
     parameters: Parameters
     account: Account
     recent_turns: tuple[Turn, ...]
+    receipts: tuple[TurnReceipt, ...]  # Of `recent_turns`.
 
 
 class _PendingWithdrawal(StateFile, frozen=True):
@@ -62,11 +64,12 @@ async def fetch_account_status(directory: StateDirectory) -> AccountStatus:
             network_id=client.network_id,
             version=status.version,
             time_ms=status.time_ms,
-            is_paused=status.is_paused,
+            pause_reason=status.pause_reason,
             ticket_count=status.ticket_count,
             parameters=genesis.parameters,
             account=account,
             recent_turns=tuple(turns),
+            receipts=tuple(map(create_turn_receipt, turns)),
         )
 
 

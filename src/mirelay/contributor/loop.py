@@ -15,7 +15,7 @@ from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import PresenceReply, QueueState
-from mirelay.protocol.commands import JoinQueue, SubmitTurn, WithdrawTurn
+from mirelay.protocol.commands import JoinQueue, SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import BlobReference
@@ -92,8 +92,8 @@ class Contributor:
                     raise
             await asyncio.sleep(_RESUBMIT_DELAY_S)
 
-    async def withdraw_turn(self, turn_id: int) -> None:
-        await self.client.submit_request(self.key, WithdrawTurn(turn_id))
+    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
+        await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
 
     async def sign_off(self) -> None:
         """Retract readiness and withdraw an unfinished turn, which costs less than its expiry."""
@@ -103,7 +103,7 @@ class Contributor:
         turn = (await self.send_poll()).turn
         if turn is not None and turn.state is TurnState.TRAINING:
             _logger.info("Withdrawing from turn %d before stopping.", turn.turn_id)
-            await self.withdraw_turn(turn.turn_id)
+            await self.withdraw_turn(turn.turn_id, WithdrawalCause.STOPPED)
 
     async def _take_turns(self, turn_count: int | None) -> None:
         reply: PresenceReply | None = None
@@ -171,22 +171,22 @@ class Contributor:
 
     async def _finish_turn(self, turn: Turn) -> None:
         encoded = await asyncio.to_thread(load_encoded_turn, self._submission_path, turn.turn_id)
-        encoded = encoded or await self._train_turn(turn)
+        result = encoded or await self._train_turn(turn)
         try:
-            if encoded is None:
-                await self.withdraw_turn(turn.turn_id)
+            if isinstance(result, WithdrawalCause):
+                await self.withdraw_turn(turn.turn_id, result)
             else:
-                await self.submit_turn(encoded)
+                await self.submit_turn(result)
         except RequestError as error:
             if error.code not in _TURN_ENDED_CODES:
                 raise
             _logger.warning("%s", error)
 
-    async def _train_turn(self, turn: Turn) -> EncodedTurn | None:
+    async def _train_turn(self, turn: Turn) -> EncodedTurn | WithdrawalCause:
         recent_versions = await self.worker.prepare_turn(turn.parent_version)
         if (time_limit_s := await self._compute_time_limit_s(turn)) is None:
             _logger.warning("Withdrawing from turn %d: too little time is left.", turn.turn_id)
-            return None
+            return WithdrawalCause.OUT_OF_TIME
 
         def record_progress(progress: float) -> None:
             self.presence.progress = progress
@@ -197,7 +197,7 @@ class Contributor:
         await self.worker.record_used_examples(result.used_example_count)
         if result.encoded is None:
             _logger.warning("Withdrawing from turn %d. %s", turn.turn_id, result.message)
-            return None
+            return WithdrawalCause.SELF_CHECK
         try:
             await asyncio.to_thread(save_encoded_turn, self._submission_path, result.encoded)
         except OSError as error:

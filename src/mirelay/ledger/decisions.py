@@ -8,6 +8,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.network import Member, Role
+from mirelay.protocol.records import TurnState
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import decode_json
 
@@ -27,6 +28,9 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return turns.expire_turn(state, command)
         case commands.VoidTurn():
             return turns.void_turn(state, command)
+        case commands.RecordDisruption():
+            state.get_open_turn(command.turn_id, TurnState.TRAINING)
+            return [events.TurnDisrupted(command.turn_id)]
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
@@ -104,13 +108,25 @@ def _decide_operator_request(
         case commands.FundPool():
             return credits.fund_pool(state, request)
         case commands.SetPaused():
-            return [events.PauseChanged(request.is_paused)]
+            action = "paused" if request.is_paused else "resumed"
+            return [events.PauseChanged(request.is_paused, f"The operator {action} the network.")]
+        case commands.RotateSecret():
+            return _rotate_secret(state, request.secret_data_hash)
         case commands.ReplaceMember():
             return _replace_member(state, request.member)
         case commands.RevertVersion():
             return review.revert_version(state, request)
         case _:
             assert_never(request)
+
+
+def _rotate_secret(state: LedgerState, secret_data_hash: str) -> list[Event]:
+    if secret_data_hash in state.secret_data_hashes:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"The network has already used the secret dataset {secret_data_hash}.",
+        )
+    return [events.SecretRotated(secret_data_hash)]
 
 
 def _replace_member(state: LedgerState, member: Member) -> list[Event]:

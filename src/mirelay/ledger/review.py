@@ -69,13 +69,14 @@ def report_challenge(state: LedgerState, report: commands.ReportChallenge) -> li
     if not report.is_upheld:
         return _close_challenge(challenge, False, report.explanation)
     turn = state.turns[challenge.turn_id]
-    # Half of the deposit, so that a self-challenge loses money. The award is sponsored as far as
-    # the deposit was, or a self-challenge would make sponsored credits withdrawable.
-    award = turn.deposit // 2
+    explanation = f"Challenge {challenge.challenge_id} was upheld. {report.explanation}"
+    # The award is sponsored as far as the deposit was, or a self-challenge would make sponsored
+    # credits withdrawable.
+    award = state.parameters.challenge_award
     sponsored_award = min(award, turn.sponsored_deposit)
     sponsored_account = books.get_sponsored_account(challenge.account_id)
     return [
-        *_overturn_turn(state, turn, "challenge_upheld", report.explanation, winner=challenge),
+        *_overturn_turn(state, turn, "challenge_upheld", explanation, winner=challenge),
         *books.create_transfers(
             (books.FORFEITED_POOL, sponsored_account, sponsored_award),
             (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),

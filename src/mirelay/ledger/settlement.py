@@ -56,7 +56,7 @@ def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
                 turn,
                 Outcome.PAID,
                 "checks_passed",
-                turn.audit.explanation,
+                "The audit passed, and the challenge window closed without an upheld challenge.",
                 reward=turn.audit.reward,
             )
     return result

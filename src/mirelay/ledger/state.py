@@ -6,13 +6,16 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
+from mirelay.ledger.convergence import VerdictWindow
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.pay import PAY_HISTORY_LENGTH
 from mirelay.protocol import events
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, Member, Role
 from mirelay.protocol.records import (
+    INCONCLUSIVE_REASON_CODE,
     Challenge,
+    Outcome,
     Receipt,
     Settlement,
     Submission,
@@ -31,7 +34,9 @@ class LedgerState:
         self.members = {(member.role, member.index): member for member in genesis.members}
         self.index = 1
         self.time_ms = 0
-        self.is_paused = False
+        self.pause_reason: str | None = None
+        self.recent_verdicts = VerdictWindow()
+        self.secret_data_hashes = [genesis.task.secret_data_hash]  # The last one is in use.
         self.balances = Balances()
         self.account_turn_ids: dict[str, list[int]] = {}  # Its keys are the registered accounts.
         self.redeemed_serials: set[str] = set()
@@ -42,12 +47,17 @@ class LedgerState:
         self.versions = [Version(0, None, genesis.weights_hash)]
         self.open_challenges: dict[int, Challenge] = {}
         self.last_challenge_id = 0
+        # Of paid turns only, so that a turn that is overturned never moves anyone's pay.
         self.recent_effects_micros: deque[int] = deque(maxlen=PAY_HISTORY_LENGTH)
         self.receipts: dict[str, Receipt] = {}
 
     @property
     def head(self) -> Version:
         return self.versions[-1]
+
+    @property
+    def secret_data_hash(self) -> str:
+        return self.secret_data_hashes[-1]
 
     @property
     def open_turns(self) -> list[Turn]:
@@ -118,7 +128,9 @@ class LedgerState:
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
-                self.is_paused = event.is_paused
+                self._change_pause(event)
+            case events.SecretRotated():
+                self.secret_data_hashes.append(event.secret_data_hash)
             case events.Transfer():
                 self.balances.apply_transfer(event)
             case events.VoucherRedeemed():
@@ -133,6 +145,8 @@ class LedgerState:
                 del self.tickets[event.account_id]
             case events.TurnAssigned():
                 self._open_turn(event)
+            case events.TurnDisrupted():
+                self._update_turn(event.turn_id, is_disrupted=True)
             case events.TurnSubmitted():
                 submission = Submission(event.segments, event.weights_hash, self.time_ms)
                 self._update_turn(event.turn_id, state=TurnState.SUBMITTED, submission=submission)
@@ -140,24 +154,43 @@ class LedgerState:
                 self._append_version(event)
             case events.TurnAudited():
                 self._update_turn(event.turn_id, audit=event.audit)
-                self.recent_effects_micros.append(event.audit.effect_micros)
             case events.ChallengeOpened(challenge=challenge):
-                self.open_challenges[challenge.challenge_id] = challenge
-                self.last_challenge_id = challenge.challenge_id
+                self._open_challenge(challenge)
             case events.ChallengeClosed():
-                del self.open_challenges[event.challenge_id]
+                self._close_challenge(event)
             case events.TurnClosed():
                 self._close_turn(event)
             case events.RequestApplied():
                 self.receipts[event.request_id] = Receipt(event.request_id, self.index)
             case events.CommandRefused():
-                if event.request_id is not None:
-                    receipt = Receipt(
-                        event.request_id, self.index, ErrorBody(event.code, event.message)
-                    )
-                    self.receipts.setdefault(event.request_id, receipt)
+                self._record_refusal(event)
             case _:
                 assert_never(event)
+
+    def _change_pause(self, event: events.PauseChanged) -> None:
+        self.pause_reason = event.explanation if event.is_paused else None
+        if not event.is_paused:
+            self.recent_verdicts = VerdictWindow()
+
+    def _record_refusal(self, event: events.CommandRefused) -> None:
+        if event.request_id is not None:
+            receipt = Receipt(event.request_id, self.index, ErrorBody(event.code, event.message))
+            self.receipts.setdefault(event.request_id, receipt)
+
+    def _open_challenge(self, challenge: Challenge) -> None:
+        self.open_challenges[challenge.challenge_id] = challenge
+        self.last_challenge_id = challenge.challenge_id
+        turn = self.turns[challenge.turn_id]
+        self._update_turn(turn.turn_id, open_challenge_count=turn.open_challenge_count + 1)
+
+    def _close_challenge(self, event: events.ChallengeClosed) -> None:
+        del self.open_challenges[event.challenge_id]
+        turn = self.turns[event.turn_id]
+        self._update_turn(
+            turn.turn_id,
+            open_challenge_count=turn.open_challenge_count - 1,
+            dismissed_challenge_count=turn.dismissed_challenge_count + (event.is_upheld is False),
+        )
 
     def _update_turn(self, turn_id: int, **changes: object) -> None:
         self.turns[turn_id] = replace(self.turns[turn_id], **changes)
@@ -184,11 +217,14 @@ class LedgerState:
         submission = None
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
+            self.recent_verdicts.record_accepted()
             self._update_turn(
                 event.turn_id,
                 state=TurnState.ACCEPTED,
                 gate_validator_index=event.validator_index,
+                gate_explanation=event.explanation,
                 version=event.version,
+                accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
             )
         self.versions.append(
@@ -215,5 +251,11 @@ class LedgerState:
             refunded=event.refunded,
             forfeited=event.forfeited,
             time_ms=self.time_ms,
+            ledger_index=self.index,
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
+        turn = self.turns[event.turn_id]
+        if event.outcome is Outcome.PAID and turn.audit is not None:
+            self.recent_effects_micros.append(turn.audit.effect_micros)
+        if event.outcome is Outcome.ABANDONED and event.reason_code == INCONCLUSIVE_REASON_CODE:
+            self.recent_verdicts.record_inconclusive(turn.account_id)

@@ -1,14 +1,21 @@
 """A turn from assignment to the gate's verdict."""
 
 from mirelay.ledger import books
+from mirelay.ledger.fees import Fee, compute_expiry_fee, compute_withdrawal_fee
 from mirelay.ledger.settlement import close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tickets import require_ticket
 from mirelay.protocol import commands, events
-from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.commands import GateDecision, WithdrawalCause
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.records import INCONCLUSIVE_REASON_CODE, Outcome, Turn, TurnState
+
+_WITHDRAWAL_EXPLANATIONS = {
+    WithdrawalCause.STOPPED: "The holder stopped before submitting.",
+    WithdrawalCause.SELF_CHECK: "The holder withdrew because the turn failed her self-check.",
+    WithdrawalCause.OUT_OF_TIME: "The holder withdrew because too little time was left to train.",
+}
 
 
 def find_assignment_obstacle(state: LedgerState) -> str | None:
@@ -16,8 +23,8 @@ def find_assignment_obstacle(state: LedgerState) -> str | None:
     parameters = state.parameters
     pool = state.balances.get_amount(books.REWARD_POOL)
     pending_turns = state.pending_turns
-    if state.is_paused:
-        return "The operator paused the network."
+    if state.pause_reason is not None:
+        return state.pause_reason
     if pool < parameters.max_reward:
         return f"The reward pool has {pool} credits, and a turn reserves {parameters.max_reward}."
     if len(state.unaudited_turns) >= parameters.max_audit_backlog:
@@ -90,25 +97,23 @@ def submit_turn(state: LedgerState, account_id: str, request: commands.SubmitTur
 def withdraw_turn(
     state: LedgerState, account_id: str, request: commands.WithdrawTurn
 ) -> list[Event]:
-    return close_turn(
-        state,
-        get_own_training_turn(state, account_id, request.turn_id),
-        Outcome.ABANDONED,
-        "withdrawn",
-        "The holder withdrew before submitting.",
-        forfeited=state.parameters.withdrawal_fee,
-    )
+    turn = get_own_training_turn(state, account_id, request.turn_id)
+    cause = _WITHDRAWAL_EXPLANATIONS[request.cause]
+    if turn.is_disrupted and request.cause is WithdrawalCause.OUT_OF_TIME:
+        # A false cause gains nothing, because the expiry of this turn would void it too.
+        explanation = f"{cause} A network fault overlapped the turn."
+        return close_turn(state, turn, Outcome.VOIDED, "network_fault", explanation)
+    return _abandon_turn(state, turn, "withdrawn", cause, compute_withdrawal_fee(state, turn))
 
 
 def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]:
-    return close_turn(
-        state,
-        state.get_open_turn(command.turn_id, TurnState.TRAINING),
-        Outcome.ABANDONED,
-        "lease_expired",
-        command.explanation,
-        forfeited=state.parameters.expiry_fee,
-    )
+    turn = state.get_open_turn(command.turn_id, TurnState.TRAINING)
+    if turn.is_disrupted:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} was disrupted and can only be voided."
+        )
+    fee = compute_expiry_fee(state, turn)
+    return _abandon_turn(state, turn, "lease_expired", command.explanation, fee)
 
 
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
@@ -131,7 +136,7 @@ def report_gate(
             f"Turn {first_turn.turn_id} has priority over turn {turn.turn_id}.",
         )
     if report.decision is GateDecision.INCONCLUSIVE:
-        return close_turn(state, turn, Outcome.VOIDED, report.reason_code, report.explanation)
+        return _close_inconclusive_turn(state, turn, report.explanation)
     if report.decision is GateDecision.REJECT:
         return close_turn(
             state,
@@ -157,3 +162,23 @@ def report_gate(
         explanation = f"Turn {turn.turn_id} on the same parent was accepted."
         result += close_turn(state, standby_turn, Outcome.SUPERSEDED, "superseded", explanation)
     return result
+
+
+def _close_inconclusive_turn(state: LedgerState, turn: Turn, finding: str) -> list[Event]:
+    """Treat the turn as withdrawn. A refund would let a cheater hold the chain at no cost."""
+    cause = f"The gate was inconclusive, so the turn counts as withdrawn. {finding}"
+    fee = compute_withdrawal_fee(state, turn)
+    result = _abandon_turn(state, turn, INCONCLUSIVE_REASON_CODE, cause, fee)
+    pause_reason = state.recent_verdicts.find_pause_reason(turn.account_id)
+    if pause_reason is not None and state.pause_reason is None:
+        result.append(events.PauseChanged(True, pause_reason))
+    return result
+
+
+def _abandon_turn(
+    state: LedgerState, turn: Turn, reason_code: str, cause: str, fee: Fee
+) -> list[Event]:
+    explanation = f"{cause} {fee.explanation}"
+    return close_turn(
+        state, turn, Outcome.ABANDONED, reason_code, explanation, forfeited=fee.amount
+    )

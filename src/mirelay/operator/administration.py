@@ -16,7 +16,14 @@ from mirelay.operator.layout import (
     load_invite,
     save_invite,
 )
-from mirelay.protocol.commands import FundPool, OperatorRequest, RevertVersion, SetPaused, Voucher
+from mirelay.protocol.commands import (
+    FundPool,
+    OperatorRequest,
+    RevertVersion,
+    RotateSecret,
+    SetPaused,
+    Voucher,
+)
 from mirelay.protocol.node_config import ConfigError, load_config
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
@@ -89,6 +96,10 @@ class Operator:
     async def revert_version(self, version: int, explanation: str) -> Receipt:
         """Append a version that restores the weights of the parent of `version`."""
         return await self._submit_request(RevertVersion(version, explanation))
+
+    async def rotate_secret(self, secret_data_hash: str) -> Receipt:
+        """Commit to a new secret dataset. Validators take no jobs until they have it."""
+        return await self._submit_request(RotateSecret(secret_data_hash))
 
     async def _submit_request(self, request: OperatorRequest) -> Receipt:
         _validate_message(request)

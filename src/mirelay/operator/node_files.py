@@ -85,7 +85,7 @@ class NodeWriter:
         identity = NodeIdentity("validator", member.index, member.generation)
         self._write_certificate(directory, identity, [])
         copy_path = Path(names.SECRET_DATA_NAME + secret_data.suffix)
-        _copy_private_data(secret_data, directory / copy_path)
+        copy_private_data(secret_data, directory / copy_path)
         config = ValidatorConfig(**self._get_common_fields(member), secret_data=copy_path)
         _write_config(directory, config)
 
@@ -125,12 +125,12 @@ def _write_private_text(path: Path, text: str) -> None:
     write_file_atomically(path, text.encode(), mode=PRIVATE_FILE_MODE)
 
 
-def _copy_private_data(source: Path, destination: Path) -> None:
+def copy_private_data(source: Path, destination: Path) -> None:
     """Durably copy a dataset, which is a file or a directory tree."""
     if source.is_dir():
         create_directory(destination)
         for child in source.iterdir():
-            _copy_private_data(child, destination / child.name)
+            copy_private_data(child, destination / child.name)
         return
     with source.open("rb") as reader, open_atomically(destination, mode=PRIVATE_FILE_MODE) as file:
         shutil.copyfileobj(reader, file)

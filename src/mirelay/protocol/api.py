@@ -21,6 +21,7 @@ UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
 MAX_REQUEST_BYTES = 64 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
+MAX_SHARD_EXCHANGE_BYTES = 8 * 1024 * 1024
 MAX_PAGE_SIZE = 1000
 # No handler waits longer than this for a commit or a state change before it answers.
 MAX_WAIT_MS = 2000
@@ -67,6 +68,10 @@ class NetworkStatus(Message, frozen=True):
     audit_backlog: int
     open_turns: tuple[Turn, ...]
     books: Books
+    secret_data_hash: str
+    challenge_bond: int  # Of the next challenge.
+    open_challenge_count: int
+    pause_reason: str | None
 
 
 class RecoveryState(StrEnum):
@@ -151,9 +156,27 @@ class Job(Message, frozen=True):
     kind: JobKind
     turn: Turn
     challenge: Challenge | None = None
+    seed: str | None = None  # Set for a validator that joins a gate which another one has sharded.
 
 
 class JobPoll(Message, frozen=True):
     """A validator's request for work or, with `job_id`, the heartbeat of its job."""
 
+    secret_data_hash: Hash  # Of the dataset that the validator has loaded.
     job_id: Identifier | None = None
+
+
+class ShardExchange(Message, frozen=True):
+    """Publishes results of a gate's slices, and asks for others. The first one shards the gate."""
+
+    job_id: Identifier
+    seed: Hash  # Selects the gate's examples. It never leaves the operator's processes.
+    results: dict[Hash, bytes]
+    needed_keys: tuple[Hash, ...]
+    # How long to wait for the needed results while other validators are computing all of them.
+    wait_ms: Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)] = 0
+
+
+class ShardReply(Message, frozen=True):
+    results: dict[str, bytes]
+    claimed_key: str | None = None  # A needed slice that the caller is to compute.

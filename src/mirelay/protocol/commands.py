@@ -65,8 +65,15 @@ class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
     weights_hash: Hash
 
 
+class WithdrawalCause(StrEnum):
+    STOPPED = "stopped"
+    SELF_CHECK = "self_check"
+    OUT_OF_TIME = "out_of_time"
+
+
 class WithdrawTurn(_Request, frozen=True, tag="withdraw_turn"):
     turn_id: Natural
+    cause: WithdrawalCause = WithdrawalCause.STOPPED
 
 
 class WithdrawCredits(_Request, frozen=True, tag="withdraw_credits"):
@@ -135,6 +142,12 @@ class RevertVersion(_Request, frozen=True, tag="revert_version"):
     explanation: Text
 
 
+class RotateSecret(_Request, frozen=True, tag="rotate_secret"):
+    """Commit to a new secret dataset. Only validators that hold it get further jobs."""
+
+    secret_data_hash: Hash
+
+
 ContributorRequest = (
     RedeemVoucher
     | JoinQueue
@@ -145,7 +158,7 @@ ContributorRequest = (
     | OpenChallenge
 )
 ValidatorRequest = ReportGate | ReportAudit | ReportChallenge
-OperatorRequest = FundPool | SetPaused | ReplaceMember | RevertVersion
+OperatorRequest = FundPool | SetPaused | ReplaceMember | RevertVersion | RotateSecret
 Request = ContributorRequest | ValidatorRequest | OperatorRequest
 
 
@@ -175,11 +188,19 @@ class VoidTurn(Message, frozen=True, tag="void_turn"):
     explanation: Text
 
 
+class RecordDisruption(Message, frozen=True, tag="record_disruption"):
+    """A network fault overlaps the turn, so its holder does not pay for the time that it takes."""
+
+    turn_id: Natural
+
+
 class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
     account_id: PublicKey
 
 
-LeaderCommand = CreateNetwork | AssignTurn | ExpireTurn | VoidTurn | RequeueTicket
+LeaderCommand = (
+    CreateNetwork | AssignTurn | ExpireTurn | VoidTurn | RecordDisruption | RequeueTicket
+)
 Command = SignedMessage | LeaderCommand
 
 REQUEST_DECODER: msgspec.json.Decoder[Request] = msgspec.json.Decoder(Request)

@@ -42,6 +42,7 @@ class ErrorCode(StrEnum):
     DEADLINE_PASSED = "deadline_passed"
     WINDOW_CLOSED = "window_closed"
     SEGMENT_MISSING = "segment_missing"
+    SECRET_OUTDATED = "secret_outdated"
     STATE_CONFLICT = "state_conflict"
 
     NOT_LEADER = "not_leader", 503

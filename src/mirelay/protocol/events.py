@@ -16,6 +16,11 @@ class MemberReplaced(Message, frozen=True, tag="member_replaced"):
 
 class PauseChanged(Message, frozen=True, tag="pause_changed"):
     is_paused: bool
+    explanation: str
+
+
+class SecretRotated(Message, frozen=True, tag="secret_rotated"):
+    secret_data_hash: str
 
 
 class Transfer(Message, frozen=True, tag="transfer"):
@@ -55,6 +60,10 @@ class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
     sponsored_deposit: int
     is_standby: bool
     deadline_ms: int
+
+
+class TurnDisrupted(Message, frozen=True, tag="turn_disrupted"):
+    turn_id: int
 
 
 class TurnSubmitted(Message, frozen=True, tag="turn_submitted"):
@@ -117,12 +126,14 @@ Event = (
     NetworkCreated
     | MemberReplaced
     | PauseChanged
+    | SecretRotated
     | Transfer
     | VoucherRedeemed
     | CreditsWithdrawn
     | TicketIssued
     | TicketCancelled
     | TurnAssigned
+    | TurnDisrupted
     | TurnSubmitted
     | VersionAccepted
     | TurnAudited

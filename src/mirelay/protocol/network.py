@@ -21,8 +21,8 @@ class Parameters(Message, frozen=True, kw_only=True):
     centibits_per_parameter: Positive = 225  # Codec budget that contributors use.
     deposit: Positive = 400
     max_reward: Positive = 100
-    withdrawal_fee: Natural = 10
-    expiry_fee: Natural = 100
+    withdrawal_fee: Natural = 10  # The reduced fee of an abandoned turn.
+    expiry_fee: Natural = 100  # The price of one turn duration of chain time.
     challenge_bond: Positive = 100
     max_audit_backlog: Positive = 5
     call_count: Positive = 3  # Contributors who prefetch the head at the same time.
@@ -41,6 +41,16 @@ class Parameters(Message, frozen=True, kw_only=True):
     @property
     def bits_per_parameter(self) -> float:
         return self.centibits_per_parameter / 100
+
+    @property
+    def challenge_award(self) -> int:
+        """Half of the deposit, so that a self-challenge loses money."""
+        return self.deposit // 2
+
+    @property
+    def regular_hold_ms(self) -> int:
+        """Training, plus a quarter of the slack for the self-check. Overtime starts after it."""
+        return self.turn_duration_ms + (self.turn_timeout_ms - self.turn_duration_ms) // 4
 
     @property
     def heartbeat_interval_ms(self) -> int:

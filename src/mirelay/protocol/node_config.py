@@ -50,6 +50,9 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
 class ValidatorConfig(NodeConfig, frozen=True, kw_only=True):
     secret_data: Path
     thread_count: Natural = 0  # 0 selects one thread per core.
+    # Evaluation time after which a gate is sharded. Default: a quarter of a turn. 0 lowers the
+    # latency of short gates at the cost of CPU time (journal/validator-sharding.md).
+    shard_delay_ms: Natural | None = None
 
 
 def load_config(path: Path, config_type: type[_Config]) -> _Config:

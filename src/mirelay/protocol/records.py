@@ -5,6 +5,8 @@ from enum import StrEnum
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.types import BlobReference, Message
 
+INCONCLUSIVE_REASON_CODE = "inconclusive"
+
 
 class Outcome(StrEnum):
     PAID = "paid"
@@ -48,10 +50,11 @@ class Settlement(Message, frozen=True):
     refunded: int
     forfeited: int
     time_ms: int
+    ledger_index: int
 
 
 class Turn(Message, frozen=True):
-    """One turn, from assignment to settlement. It is also the contributor's receipt."""
+    """One turn, from assignment to settlement."""
 
     turn_id: int
     account_id: str
@@ -64,11 +67,16 @@ class Turn(Message, frozen=True):
     assigned_ms: int
     deadline_ms: int
     state: TurnState = TurnState.TRAINING
+    is_disrupted: bool = False  # A network fault overlapped its training.
     submission: Submission | None = None
     gate_validator_index: int | None = None
+    gate_explanation: str | None = None  # Of an accepted turn.
     version: int | None = None
+    accepted_ms: int | None = None
     window_end_ms: int | None = None
     audit: Audit | None = None
+    open_challenge_count: int = 0
+    dismissed_challenge_count: int = 0
     settlement: Settlement | None = None
 
 

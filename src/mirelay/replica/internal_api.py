@@ -1,11 +1,20 @@
 """Routes for operator processes, which mutual TLS identifies."""
 
+import asyncio
+import contextlib
+
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mirelay.consensus.transport import CONSENSUS_PATH
-from mirelay.protocol.api import MAX_REQUEST_BYTES, Job, JobPoll
+from mirelay.protocol.api import (
+    MAX_REQUEST_BYTES,
+    MAX_SHARD_EXCHANGE_BYTES,
+    Job,
+    JobPoll,
+    ShardExchange,
+)
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
@@ -14,18 +23,22 @@ from mirelay.replica.http import create_json_response, read_body, wait_until
 from mirelay.replica.runtime import ReplicaRuntime
 
 _JOB_POLL_DECODER = msgspec.json.Decoder(JobPoll)
+_SHARD_EXCHANGE_DECODER = msgspec.json.Decoder(ShardExchange)
 
 
 class InternalApi:
     def __init__(self, runtime: ReplicaRuntime) -> None:
         self._runtime = runtime
         self._core = runtime.core
+        self._announced_gate: tuple[str, str] | None = None
+        self._shards_changed = asyncio.Event()
 
     @property
     def routes(self) -> list[web.RouteDef]:
         return [
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post("/internal/jobs", self.poll_jobs),
+            web.post("/internal/shards", self.exchange_shards),
         ]
 
     @web.middleware
@@ -47,12 +60,33 @@ class InternalApi:
     async def accept_peer(self, request: web.Request) -> web.StreamResponse:
         return await self._runtime.transport.accept_connection(request, _get_identity(request))
 
+    async def exchange_shards(self, request: web.Request) -> web.Response:
+        _get_validator_identity(request)
+        body = await read_body(request, MAX_SHARD_EXCHANGE_BYTES)
+        exchange = decode_json(body, _SHARD_EXCHANGE_DECODER)
+        scheduler = self._core.get_proposer().scheduler
+        pool = scheduler.jobs.share_gate(exchange.job_id, exchange.seed, scheduler.clock.time_ms)
+        if pool is None:
+            return create_json_response(None)
+        pool.record_results(exchange)
+        self._shards_changed.set()
+        self._shards_changed = asyncio.Event()
+        if self._announced_gate != (exchange.job_id, pool.seed):
+            self._announced_gate = (exchange.job_id, pool.seed)
+            self._runtime.announce_change()  # Idle validators wait in `poll_jobs`.
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(exchange.wait_ms / 1000):
+                while pool.is_waiting_for_others(exchange.needed_keys):
+                    await self._shards_changed.wait()
+        return create_json_response(pool.create_reply(exchange.needed_keys))
+
     async def poll_jobs(self, request: web.Request) -> web.Response:
-        identity = _get_identity(request)
-        if identity.role != "validator":
-            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a validator.")
+        identity = _get_validator_identity(request)
         poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
         scheduler = self._core.get_proposer().scheduler
+        # A job that began before a rotation may end on the old dataset.
+        if poll.job_id is None:
+            scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
         job: Job | None = scheduler.jobs.record_poll(
             identity.index, poll.job_id, scheduler.clock.time_ms
         )
@@ -60,6 +94,7 @@ class InternalApi:
         def take_job() -> bool:
             nonlocal job
             scheduler = self._core.get_proposer().scheduler
+            scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
             job = scheduler.jobs.take_job(identity.index, scheduler.clock.time_ms)
             return job is not None
 
@@ -74,6 +109,13 @@ class InternalApi:
             return peers.get_peer(identity.index).generation if is_known else None
         member = self._core.get_ledger().state.members.get((Role.VALIDATOR, identity.index))
         return None if member is None else member.generation
+
+
+def _get_validator_identity(request: web.Request) -> NodeIdentity:
+    identity = _get_identity(request)
+    if identity.role != "validator":
+        raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a validator.")
+    return identity
 
 
 def _get_identity(request: web.Request) -> NodeIdentity:

@@ -79,7 +79,12 @@ class Proposer:
             return []
         batch, refusals = self._take_batch()
         self._proposed_ids = list(batch)
-        commands: tuple[Command, ...] = (*batch.values(), *self.scheduler.plan_commands())
+        commands: tuple[Command, ...] = (
+            # First, because a disruption lowers the fee of a withdrawal in the batch.
+            *self.scheduler.leases.find_disrupted_turns(),
+            *batch.values(),
+            *self.scheduler.plan_commands(),
+        )
         if commands or self._is_tick_due():
             self._node.propose(encode_canonical_json(Proposal(self._clock.time_ms, commands)))
         return refusals

@@ -4,9 +4,11 @@ from aiohttp import web
 from msgspec.structs import asdict
 
 from mirelay.ledger.books import get_sponsored_account
+from mirelay.ledger.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.downloads import Download, create_file_download
@@ -37,6 +39,7 @@ class ReadApi:
             web.get(BLOB_PATH, self.get_blob),
             web.get(f"/v1/accounts/{{id:{HASH_PATTERN}}}", self.get_account),
             web.get("/v1/turns/{id}", self.get_turn),
+            web.get("/v1/turns/{id}/receipt", self.get_turn_receipt),
             web.get(f"/v1/requests/{{id:{HASH_PATTERN}}}", self.get_receipt),
         ]
 
@@ -56,7 +59,11 @@ class ReadApi:
                 name=state.genesis.name,
                 version=state.head.version,
                 time_ms=state.time_ms,
-                is_paused=state.is_paused,
+                is_paused=state.pause_reason is not None,
+                pause_reason=state.pause_reason,
+                secret_data_hash=state.secret_data_hash,
+                challenge_bond=compute_bond(state),
+                open_challenge_count=len(state.open_challenges),
                 account_count=len(state.account_turn_ids),
                 ticket_count=len(state.tickets),
                 audit_backlog=len(state.unaudited_turns),
@@ -125,6 +132,10 @@ class ReadApi:
     async def get_turn(self, request: web.Request) -> web.Response:
         turn_id = parse_integer("turn_id", request.match_info["id"])
         return create_json_response(self._state.get_turn(turn_id))
+
+    async def get_turn_receipt(self, request: web.Request) -> web.Response:
+        turn_id = parse_integer("turn_id", request.match_info["id"])
+        return create_json_response(create_turn_receipt(self._state.get_turn(turn_id)))
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         state, request_id = self._state, request.match_info["id"]

@@ -74,6 +74,10 @@ class ReplicaRuntime:
         """Return after the next applied entry or change of role."""
         await self._changed.wait()
 
+    def announce_change(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
     async def commit_request(self, message: SignedMessage) -> Receipt:
         """Return the receipt of a request whose signature is verified, or raise its refusal."""
         self.core.get_proposer().enqueue_request(message)
@@ -131,8 +135,7 @@ class ReplicaRuntime:
         if core.has_needed_blobs:
             self.are_blobs_needed.set()
         if self._update_role() or effects.entries:
-            self._changed.set()
-            self._changed = asyncio.Event()
+            self.announce_change()
             self.wake()  # More entries may be committed than one step applies.
 
     def _update_role(self) -> bool:

@@ -2,9 +2,13 @@
 
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
-from mirelay.protocol.records import TurnState
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Challenge, TurnState
+from mirelay.scheduling.shards import ShardPool
 
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 
@@ -16,6 +20,8 @@ class _Posting:
     validator_index: int | None = None
     # Validators that gated this turn, or that took this job and did not finish it.
     earlier_indexes: set[int] = field(default_factory=set)
+    shards: ShardPool | None = None
+    helper_indexes: set[int] = field(default_factory=set)  # Validators that joined `shards`.
 
 
 class JobBoard:
@@ -33,6 +39,16 @@ class JobBoard:
             if time_ms - heard_ms < _VALIDATOR_TIMEOUT_MS
         }
 
+    def require_current_secret(self, validator_index: int, secret_data_hash: str) -> None:
+        """Refuse a validator with another dataset, and stop counting it as online."""
+        if secret_data_hash != self._state.secret_data_hash:
+            self._heard_ms.pop(validator_index, None)
+            raise RequestError(
+                ErrorCode.SECRET_OUTDATED,
+                f"Validator {validator_index} has the secret dataset {secret_data_hash}, and the "
+                f"ledger commits to {self._state.secret_data_hash}.",
+            )
+
     def record_poll(self, validator_index: int, job_id: str | None, time_ms: int) -> Job | None:
         """Renew the validator's claim on `job_id` and return that job, or release its claim."""
         self._heard_ms[validator_index] = time_ms
@@ -43,6 +59,8 @@ class JobBoard:
         claimed = self._postings.get(job_id or "")
         if claimed is None:
             return None
+        if validator_index in claimed.helper_indexes and claimed.validator_index is not None:
+            return claimed.job
         # After a leader change, a validator keeps the job that it is working on.
         if claimed.validator_index is None and validator_index not in claimed.earlier_indexes:
             _claim_posting(claimed, validator_index, time_ms)
@@ -60,7 +78,26 @@ class JobBoard:
             )
             if posting.validator_index is None and not is_left_to_others:
                 _claim_posting(posting, validator_index, time_ms)
-                return posting.job
+                # The successor of a failed validator continues from the shared results.
+                return replace(posting.job, seed=posting.shards.seed if posting.shards else None)
+        return self._join_gate(validator_index)
+
+    def share_gate(self, job_id: str, seed: str, time_ms: int) -> ShardPool | None:
+        """Open the gate to idle validators. Return None if it is over or runs on another seed."""
+        self._update_postings(time_ms)
+        posting = self._postings.get(job_id)
+        if posting is None or posting.job.kind is not JobKind.GATE:
+            return None
+        if posting.shards is None:
+            posting.shards = ShardPool(seed)
+        return posting.shards if posting.shards.seed == seed else None
+
+    def _join_gate(self, validator_index: int) -> Job | None:
+        for posting in self._postings.values():
+            participant_indexes = posting.earlier_indexes | posting.helper_indexes
+            if posting.shards is not None and validator_index not in participant_indexes:
+                posting.helper_indexes.add(validator_index)
+                return replace(posting.job, seed=posting.shards.seed)
         return None
 
     def _update_postings(self, time_ms: int) -> None:
@@ -84,9 +121,13 @@ def _list_jobs(state: LedgerState) -> list[Job]:
         if turn.state is TurnState.SUBMITTED
     ]
     audits = [Job(f"audit-{turn.turn_id}", JobKind.AUDIT, turn) for turn in state.unaudited_turns]
+    # One at a time per turn. Evidence is public, so a copy must not finish before its original.
+    first_challenges: dict[int, Challenge] = {}
+    for challenge in state.open_challenges.values():
+        first_challenges.setdefault(challenge.turn_id, challenge)
     challenges = [
         Job(f"challenge-{item.challenge_id}", JobKind.CHALLENGE, state.turns[item.turn_id], item)
-        for item in state.open_challenges.values()
+        for item in first_challenges.values()
     ]
     return gates + audits + challenges
 

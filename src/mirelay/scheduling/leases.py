@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.commands import MAX_SEGMENT_COUNT, ExpireTurn, VoidTurn
+from mirelay.protocol.commands import MAX_SEGMENT_COUNT, ExpireTurn, RecordDisruption, VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import BlobReference
@@ -70,6 +70,17 @@ class LeaseTable:
             )
         segments.append(segment)
 
+    def find_disrupted_turns(self) -> list[RecordDisruption]:
+        """Return a command for each turn in training whose disruption the ledger lacks."""
+        self._detect_silence()
+        return [
+            RecordDisruption(turn.turn_id)
+            for turn in self._state.pending_turns
+            if turn.state is TurnState.TRAINING
+            and not turn.is_disrupted
+            and self._find_disruption(turn) is not None
+        ]
+
     def find_expired_turns(self) -> list[ExpireTurn | VoidTurn]:
         self._detect_silence()
         turns = self._state.pending_turns
@@ -98,11 +109,16 @@ class LeaseTable:
             cause = f"No heartbeat arrived for {lease_ms} ms"
         else:
             return None
-        if self._clock.disrupted_ms >= turn.assigned_ms:
-            return VoidTurn(turn.turn_id, f"{cause}, across a leader change or an outage.")
-        if self._silence_end_ms > turn.assigned_ms:
-            return VoidTurn(turn.turn_id, f"{cause}, across a period without any polls.")
+        if disruption := self._find_disruption(turn):
+            return VoidTurn(turn.turn_id, f"{cause}, across {disruption}.")
         return ExpireTurn(turn.turn_id, f"{cause}.")
+
+    def _find_disruption(self, turn: Turn) -> str | None:
+        if self._clock.disrupted_ms >= turn.assigned_ms:
+            return "a leader change or an outage"
+        if self._silence_end_ms > turn.assigned_ms:
+            return "a period without any polls"
+        return None
 
     def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:
         lease, timeout_ms = self._get_lease(turn), self._state.parameters.gate_timeout_ms

@@ -15,6 +15,7 @@ from mirelay.tasks.model_state import create_manifest, read_weights, write_weigh
 from mirelay.tasks.task import (
     Batch,
     Dataset,
+    Evidence,
     Indices,
     LogitScaleTask,
     Task,
@@ -94,6 +95,16 @@ class ModelRunner:
                     task.compute_losses(model, batch, generator)[:, None] for batch in batches
                 ]
         return torch.cat(losses).double().numpy()
+
+    def compute_success_rate(
+        self, weights: Weights, batches: Iterable[Batch], evidence: Evidence
+    ) -> float:
+        self._load_weights(weights, is_training=False)
+        with torch.no_grad():
+            successes = torch.cat(
+                [evidence.compute_successes(self._model, batch) for batch in batches]
+            )
+        return int(successes.sum()) / max(len(successes), 1)
 
     def train_turn(
         self,

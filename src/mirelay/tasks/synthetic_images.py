@@ -14,6 +14,7 @@ from mirelay.tasks.synthetic_data import COLOR_COUNT, SyntheticImageDataset
 from mirelay.tasks.synthetic_options import SyntheticImageOptions
 from mirelay.tasks.synthetic_sampling import DescriptionWriter, parse_options, read_description
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction, TaskError, TrainingRecipe
+from mirelay.tasks.trigger import Trigger, parse_trigger
 
 _MOMENTUM = 0.9
 _ASSUMED_LABEL_NOISE = 0.1
@@ -91,6 +92,9 @@ class SyntheticImageTask(DescriptionWriter):
 
     def load_dataset(self, path: Path) -> SyntheticImageDataset:
         return SyntheticImageDataset(self._options, read_description(path))
+
+    def parse_evidence(self, text: str) -> Trigger:
+        return parse_trigger(text, COLOR_COUNT, self._options.image_size, self._options.class_count)
 
     def flip_labels(self, dataset: Dataset) -> SyntheticImageDataset:
         description = _require_synthetic(dataset).description

@@ -27,6 +27,10 @@ class TaskError(ValueError):
     """A task name, a task option or a dataset is invalid."""
 
 
+class EvidenceError(ValueError):
+    """The evidence of a challenge is malformed, or exceeds a limit of the task."""
+
+
 @dataclass(frozen=True)
 class TrainingRecipe:
     """How every contributor trains a turn.
@@ -104,6 +108,28 @@ class TrainingLossTask(Protocol):
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         """Return the per-example loss for a turn on the examples at `indices`."""
+
+
+class Evidence(Protocol):
+    """An attack that a challenger claims one turn made possible, such as a backdoor's trigger."""
+
+    @property
+    def min_jump(self) -> float:
+        """The rise in success rate from parent to child that overturns the turn."""
+
+    def compute_successes(self, model: nn.Module, batch: Batch) -> Tensor:
+        """Return one boolean for each example that the attack applies to."""
+
+
+@runtime_checkable
+class EvidenceTask(Protocol):
+    """A task that accepts challenges with evidence."""
+
+    def parse_evidence(self, text: str) -> Evidence:
+        """Parse untrusted text, or raise `EvidenceError`.
+
+        Limit the attack's size, or a challenger can optimize one against an honest turn.
+        """
 
 
 @runtime_checkable

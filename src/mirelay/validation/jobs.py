@@ -5,6 +5,7 @@ of the validator itself, such as a missing blob or a full disk, is raised instea
 """
 
 import asyncio
+import dataclasses
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -24,9 +25,12 @@ from mirelay.protocol.records import Challenge, Turn
 from mirelay.protocol.types import to_micros
 from mirelay.validation.audit import AuditResult, audit_turn
 from mirelay.validation.context import ValidationContext
+from mirelay.validation.evidence import evaluate_evidence
 from mirelay.validation.gate import check_submission
 from mirelay.validation.history import History
 from mirelay.validation.history_cache import HistoryCache
+from mirelay.validation.sharding import ShardCoordinator
+from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, apply_segments
 
 _MAX_EXPLANATION_LENGTH = 1000
@@ -41,8 +45,10 @@ class JobRunner:
         synchronizer: WeightsSynchronizer,
         histories: HistoryCache,
         executor: ThreadPoolExecutor,
+        shards: ShardCoordinator,
     ) -> None:
-        self._context = context
+        self._shards = shards
+        self.context = context
         self._synchronizer = synchronizer
         self._histories = histories
         self._executor = executor
@@ -51,46 +57,67 @@ class JobRunner:
         if job.challenge is not None:
             return await self._run_challenge(job.turn, job.challenge)
         if job.kind is JobKind.GATE:
-            return await self._run_gate(job.turn)
+            return await self._run_gate(job)
         result = await self._run_audit(job.turn)
         explanation = result.message[:_MAX_EXPLANATION_LENGTH]
         return ReportAudit(
             job.turn.turn_id, result.is_harmful, explanation, to_micros(result.effect)
         )
 
-    async def _run_gate(self, turn: Turn) -> ReportGate:
+    async def _run_gate(self, job: Job) -> ReportGate:
+        turn = job.turn
         if turn.submission is None:
             raise InvalidResponseError(f"The gate job's turn {turn.turn_id} has no submission.")
         segments = await self._synchronizer.get_segments(
             turn.parent_version + 1, turn.submission.segments
         )
         history = await self._histories.get_history(turn.parent_version)
+        seed = job.seed or _create_secret_generator().bytes(32).hex()
+        mapper = self._shards.create_mapper(job.job_id, seed, is_sharded=job.seed is not None)
         future = self._executor.submit(
-            judge_submission, self._context, history, turn, segments, turn.submission.weights_hash
+            judge_submission,
+            dataclasses.replace(self.context, map_examples=mapper),
+            history,
+            turn,
+            segments,
+            turn.submission.weights_hash,
+            np.random.default_rng(int(seed, 16)),
         )
-        return await asyncio.wrap_future(future)
+        report = await asyncio.wrap_future(future)
+        self._shards.record_gate(mapper)
+        return report
+
+    async def _get_accepted_turn(self, turn: Turn) -> tuple[History, Weights]:
+        """Return the history at the turn's parent, and the turn's weights."""
+        if turn.version is None:
+            raise InvalidResponseError(f"The job's turn {turn.turn_id} has no version.")
+        history = await self._histories.get_history(turn.parent_version)
+        return history, (await self._histories.get_history(turn.version)).head
 
     async def _run_audit(self, turn: Turn) -> AuditResult:
-        if turn.version is None:
-            raise InvalidResponseError(f"The audit job's turn {turn.turn_id} has no version.")
-        history = await self._histories.get_history(turn.parent_version)
-        child = (await self._histories.get_history(turn.version)).head
+        history, child = await self._get_accepted_turn(turn)
         future = self._executor.submit(
-            audit_turn, self._context, history, child, _create_secret_generator()
+            audit_turn, self.context, history, child, _create_secret_generator()
         )
         return await asyncio.wrap_future(future)
 
     async def _run_challenge(self, turn: Turn, challenge: Challenge) -> ReportChallenge:
         if challenge.evidence:
-            return ReportChallenge(
-                challenge.challenge_id,
-                is_upheld=False,
-                explanation="The task cannot evaluate evidence. A challenge with empty evidence "
-                "requests a re-evaluation on fresh examples.",
+            history, child = await self._get_accepted_turn(turn)
+            future = self._executor.submit(
+                evaluate_evidence,
+                self.context,
+                challenge.evidence,
+                history.head,
+                child,
+                _create_secret_generator(),
             )
-        result = await self._run_audit(turn)
-        explanation = result.message[:_MAX_EXPLANATION_LENGTH]
-        return ReportChallenge(challenge.challenge_id, result.is_harmful, explanation)
+            evidence = await asyncio.wrap_future(future)
+            is_upheld, message = evidence.is_upheld, evidence.message
+        else:
+            audit = await self._run_audit(turn)
+            is_upheld, message = audit.is_harmful, audit.message
+        return ReportChallenge(challenge.challenge_id, is_upheld, message[:_MAX_EXPLANATION_LENGTH])
 
 
 def judge_submission(
@@ -99,6 +126,7 @@ def judge_submission(
     turn: Turn,
     segments: Sequence[bytes],
     declared_hash: str,
+    random_generator: np.random.Generator,
 ) -> ReportGate:
     """Decode hash-verified `segments` onto `history.head`, and run the gate on the result."""
     child = history.head.copy()
@@ -110,7 +138,7 @@ def judge_submission(
     if (actual_hash := child.compute_hash()) != declared_hash:
         explanation = f"The segments decode to {actual_hash}, but weights_hash is {declared_hash}."
         return ReportGate(turn.turn_id, GateDecision.REJECT, "hash_mismatch", explanation, 0)
-    result = check_submission(context, history, child, _create_secret_generator())
+    result = check_submission(context, history, child, random_generator)
     return ReportGate(
         turn.turn_id,
         GateDecision(result.decision.value),

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
+import math
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -11,6 +12,7 @@ from typing import NoReturn
 
 import torch
 
+from mirelay.client.calls import Observer
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
@@ -18,7 +20,7 @@ from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import download_blob
 from mirelay.protocol.api import Job
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Genesis
+from mirelay.protocol.network import Genesis, Role
 from mirelay.protocol.node_config import ConfigError, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
@@ -28,35 +30,45 @@ from mirelay.validation.context import ValidationContext
 from mirelay.validation.history_cache import HistoryCache
 from mirelay.validation.jobs import JobRunner
 from mirelay.validation.network_task import load_network_task
+from mirelay.validation.secret_data import load_secret_data
+from mirelay.validation.sharding import GateEndedError, ShardCoordinator
 
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
+_SHARD_DELAY_TURN_SHARE = 0.25
 _SPARE_HISTORY_COUNT = 3  # Beyond the audit backlog: the head, a parent and a challenged turn.
 _OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
+
+_ContextLoader = Callable[[str], Awaitable[ValidationContext]]
 
 _logger = logging.getLogger(__name__)
 
 
-async def run_validator(config: ValidatorConfig) -> None:
+async def run_validator(config: ValidatorConfig, observer: Observer | None = None) -> None:
     """Run until cancelled. All state is a cache, so the data directory may be erased."""
     key = load_key(config.signing_key_file)
-    if not await asyncio.to_thread(config.secret_data.exists):
-        raise ConfigError(f"secret_data does not exist: {config.secret_data}")
     with lock_directory(config.data_directory), ThreadPoolExecutor(1, "validator") as executor:
-        async with create_validator_client(config) as client:
+        async with create_validator_client(config, observer) as client:
             public_data_path = config.data_directory / "public-data"
             genesis = await _wait_for_genesis(client, public_data_path)
-            context = await asyncio.wrap_future(
-                executor.submit(_load_context, config, genesis, public_data_path)
-            )
+
+            async def load_context(secret_data_hash: str) -> ValidationContext:
+                return await asyncio.wrap_future(
+                    executor.submit(
+                        _load_context, config, genesis, public_data_path, secret_data_hash
+                    )
+                )
+
+            secret_data_hash, context = await _wait_for_context(client, load_context)
             synchronizer = WeightsSynchronizer(client, config.data_directory / "weights")
             capacity = genesis.parameters.max_audit_backlog + _SPARE_HISTORY_COUNT
             histories = HistoryCache(synchronizer, capacity)
-            runner = JobRunner(context, synchronizer, histories, executor)
+            shards = ShardCoordinator(client, _compute_shard_delay_s(config, genesis))
+            runner = JobRunner(context, synchronizer, histories, executor, shards)
             is_ready = asyncio.Event()
             await run_until_first_exit(
                 _follow_head(client, histories, is_ready),
-                _serve_jobs(client, key, runner, is_ready),
+                _serve_jobs(client, key, runner, is_ready, secret_data_hash, load_context),
             )
 
 
@@ -72,18 +84,40 @@ async def _wait_for_genesis(client: NetworkClient, public_data_path: Path) -> Ge
             return genesis
 
 
+async def _wait_for_context(
+    client: NetworkClient, load_context: _ContextLoader
+) -> tuple[str, ValidationContext]:
+    """Return the hash that the ledger commits to, and a context with that secret dataset."""
+    logged_message = ""
+    while True:
+        async with _survive_failure("Loading the secret dataset"):
+            secret_data_hash = (await client.get_status()).secret_data_hash
+            try:
+                return secret_data_hash, await load_context(secret_data_hash)
+            except ConfigError as error:
+                # Without a rotation, no dataset is on its way: the configuration is wrong.
+                if secret_data_hash == (await client.get_genesis()).task.secret_data_hash:
+                    raise
+                if logged_message != (logged_message := str(error)):
+                    _logger.error("Taking no jobs: %s", error)
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+
+def _compute_shard_delay_s(config: ValidatorConfig, genesis: Genesis) -> float:
+    if sum(member.role is Role.VALIDATOR for member in genesis.members) == 1:
+        return math.inf
+    if config.shard_delay_ms is not None:
+        return config.shard_delay_ms / 1000
+    return _SHARD_DELAY_TURN_SHARE * genesis.parameters.turn_duration_ms / 1000
+
+
 def _load_context(
-    config: ValidatorConfig, genesis: Genesis, public_data_path: Path
+    config: ValidatorConfig, genesis: Genesis, public_data_path: Path, secret_data_hash: str
 ) -> ValidationContext:
     if config.thread_count:
         torch.set_num_threads(config.thread_count)
     runner, calibration = load_network_task(genesis.task)
-    secret_data = runner.task.load_dataset(config.secret_data)
-    if (fingerprint := secret_data.compute_fingerprint()) != genesis.task.secret_data_hash:
-        raise ConfigError(
-            f"secret_data {config.secret_data} has hash {fingerprint}, but the network was "
-            f"calibrated on {genesis.task.secret_data_hash}."
-        )
+    secret_data = load_secret_data(runner.task, config.secret_data, secret_data_hash)
     public_data = runner.task.load_dataset(public_data_path)
     return ValidationContext(runner, calibration, secret_data, public_data)
 
@@ -118,14 +152,27 @@ async def _follow_head(
 
 
 async def _serve_jobs(
-    client: NetworkClient, key: SigningKey, runner: JobRunner, is_ready: asyncio.Event
+    client: NetworkClient,
+    key: SigningKey,
+    runner: JobRunner,
+    is_ready: asyncio.Event,
+    secret_data_hash: str,
+    load_context: _ContextLoader,
 ) -> NoReturn:
     # The leader assigns turns once a validator polls, so the first poll waits for the history.
     await is_ready.wait()
     _logger.info("Ready for jobs.")
     while True:
         async with _survive_failure("Processing a job"):
-            if (job := await client.poll_job()) is not None:
+            try:
+                job = await client.poll_job(secret_data_hash=secret_data_hash)
+            except RequestError as error:
+                if error.code is not ErrorCode.SECRET_OUTDATED:
+                    raise
+                secret_data_hash, runner.context = await _wait_for_context(client, load_context)
+                _logger.info("Switched to the secret dataset %s.", secret_data_hash)
+                continue
+            if job is not None:
                 await run_until_first_exit(
                     _complete_job(client, key, runner, job), _renew_lease(client, job)
                 )
@@ -143,14 +190,20 @@ async def _complete_job(
     client: NetworkClient, key: SigningKey, runner: JobRunner, job: Job
 ) -> None:
     start_time, start_cpu_s = time.monotonic(), time.process_time()
-    verdict = await runner.run_job(job)
+    try:
+        verdict = await runner.run_job(job)
+        explanation = verdict.explanation
+    except GateEndedError as error:
+        verdict, explanation = None, str(error)
     _logger.info(
         "Job %s took %.3f s and %.3f CPU s: %s",
         job.job_id,
         time.monotonic() - start_time,
         time.process_time() - start_cpu_s,
-        verdict.explanation,
+        explanation,
     )
+    if verdict is None:
+        return
     try:
         await client.submit_request(key, verdict)
     except RequestError as error:

@@ -3,7 +3,10 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import asdict
+
 from mirelay.protocol import events
+from mirelay.simulation.checker.fees import list_abandonment_fees
 from tests.deterministic.checkers.violation import ViolationError
 
 
@@ -11,6 +14,9 @@ from tests.deterministic.checkers.violation import ViolationError
 class _Turn:
     account_id: str
     deposit: int
+    assigned_ms: int
+    submitted_ms: int | None = None
+    is_disrupted: bool = False
     accepted_ms: int | None = None
     is_audited: bool = False
     challenge_ids: set[int] = field(default_factory=set)
@@ -19,7 +25,7 @@ class _Turn:
 class SettlementChecker:
     def __init__(self, parameters):
         self.open_turns = {}
-        self.honest_ids = set()  # Accounts that must never lose credits.
+        self.honest_ids = set()  # Accounts that lose only the fee of an inconclusive gate.
         self._parameters = parameters
         self._amounts = Counter()
         # What each account must hold, derived from outcomes and not from transfers.
@@ -57,8 +63,14 @@ class SettlementChecker:
             case events.Transfer():
                 self._apply_transfer(event)
             case events.TurnAssigned():
-                self.open_turns[event.turn_id] = _Turn(event.account_id, self._parameters.deposit)
+                self.open_turns[event.turn_id] = _Turn(
+                    event.account_id, self._parameters.deposit, time_ms
+                )
                 self._entitlements[event.account_id] -= self._parameters.deposit
+            case events.TurnDisrupted():
+                self.open_turns[event.turn_id].is_disrupted = True
+            case events.TurnSubmitted():
+                self.open_turns[event.turn_id].submitted_ms = time_ms
             case events.VersionAccepted() if event.turn_id is not None:
                 self.open_turns[event.turn_id].accepted_ms = time_ms
             case events.TurnAudited():
@@ -102,18 +114,21 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
-        expected_fee = {
-            "rejected": turn.deposit,
-            "overturned": turn.deposit,
-            "abandoned": (
-                parameters.withdrawal_fee
-                if event.reason_code == "withdrawn"
-                else parameters.expiry_fee
-            ),
-        }.get(event.outcome, 0)
-        max_reward = parameters.max_reward if event.outcome == "paid" else 0
-        if event.forfeited != expected_fee or not 0 <= event.reward <= max_reward:
-            raise ViolationError("wrong_settlement", f"{event}, expected a fee of {expected_fee}")
-        if event.forfeited and turn.account_id in self.honest_ids:
+        if event.forfeited and turn.account_id in self.honest_ids and not _is_inconclusive(event):
             raise ViolationError("honest_loss", str(event))
-        self._entitlements[turn.account_id] += turn.deposit - expected_fee + event.reward
+        held_ms = (turn.submitted_ms or time_ms) - turn.assigned_ms
+        expected_fees = {
+            "rejected": [turn.deposit],
+            "overturned": [turn.deposit],
+            "abandoned": list_abandonment_fees(
+                asdict(parameters), event.reason_code, held_ms, is_disrupted=turn.is_disrupted
+            ),
+        }.get(event.outcome, [0])
+        max_reward = parameters.max_reward if event.outcome == "paid" else 0
+        if event.forfeited not in expected_fees or not 0 <= event.reward <= max_reward:
+            raise ViolationError("wrong_settlement", f"{event}, expected a fee in {expected_fees}")
+        self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward
+
+
+def _is_inconclusive(event):
+    return (event.outcome, event.reason_code) == ("abandoned", "inconclusive")

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from mirelay.simulation.checker.fees import list_abandonment_fees
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
 from mirelay.simulation.history import History
 
@@ -29,7 +30,7 @@ def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]
             "voided": [0],
             "rejected": [deposit],
             "overturned": [deposit],
-            "abandoned": [parameters["withdrawal_fee"], parameters["expiry_fee"]],
+            "abandoned": _list_abandonment_fees(ledger, assigned, closed),
         }.get(outcome, [])
         if closed["forfeited"] not in allowed_forfeits:
             yield f"{label} with forfeited={closed['forfeited']}, expected {allowed_forfeits}"
@@ -91,6 +92,17 @@ def check_funding(ledger: LedgerView, history: History) -> Iterator[str]:
             if total != expected:
                 yield f"{term} is {total} at index {index}, but requests authorize {expected}"
                 return
+
+
+def _list_abandonment_fees(ledger: LedgerView, assigned: Event, closed: Event) -> list[int]:
+    turn_id = closed["turn_id"]
+    end = (ledger.get_turn_events("turn_submitted", turn_id) or [closed])[0]
+    return list_abandonment_fees(
+        ledger.parameters,
+        closed["reason_code"],
+        end.time_ms - assigned.time_ms,
+        is_disrupted=bool(ledger.get_turn_events("turn_disrupted", turn_id)),
+    )
 
 
 def _iterate_settlements(ledger: LedgerView) -> Iterator[tuple[Event, Event]]:

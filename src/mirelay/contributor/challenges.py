@@ -1,0 +1,58 @@
+"""Opens a challenge and follows it to its verdict. This needs neither torch nor the device lock."""
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol import events
+from mirelay.protocol.commands import OpenChallenge
+from mirelay.protocol.entries import LedgerEntry
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.types import Message
+
+
+class ChallengeResult(Message, frozen=True):
+    challenge_id: int
+    turn_id: int
+    is_upheld: bool | None  # None: the turn was overturned first, and the bond was returned.
+    explanation: str
+    bond: int
+    net_credits: int
+
+
+async def challenge_turn(
+    client: NetworkClient, key: SigningKey, request: OpenChallenge
+) -> ChallengeResult:
+    receipt = await client.submit_request(key, request)
+    (entry,) = await client.get_ledger(receipt.ledger_index, 1)
+    # An entry has at most one request of each signer.
+    challenge = next(
+        event.challenge
+        for event in entry.events
+        if isinstance(event, events.ChallengeOpened)
+        and event.challenge.account_id == key.public_key
+    )
+    while (closed := _find_verdict(entry, challenge.challenge_id)) is None:
+        try:
+            await client.get_head(min_index=entry.index + 1)
+        except NetworkUnavailableError as error:
+            raise NetworkUnavailableError(
+                f"Challenge {challenge.challenge_id} is open and will be settled without this "
+                f"process, which cannot obtain the verdict: {error}"
+            ) from error
+        (entry,) = await client.get_ledger(entry.index + 1, 1)
+    award = (await client.get_genesis()).parameters.challenge_award
+    net_credits = {True: award, False: -challenge.bond, None: 0}[closed.is_upheld]
+    return ChallengeResult(
+        challenge.challenge_id,
+        challenge.turn_id,
+        closed.is_upheld,
+        closed.explanation,
+        challenge.bond,
+        net_credits,
+    )
+
+
+def _find_verdict(entry: LedgerEntry, challenge_id: int) -> events.ChallengeClosed | None:
+    for event in entry.events:
+        if isinstance(event, events.ChallengeClosed) and event.challenge_id == challenge_id:
+            return event
+    return None

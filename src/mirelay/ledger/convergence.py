@@ -1,0 +1,35 @@
+"""Detects that the gate can no longer tell honest turns from noise."""
+
+from collections import deque
+
+VERDICT_WINDOW = 32
+# Honest turns stop paying at about this share of inconclusive verdicts. A group with a fifth of
+# the queue rarely holds that many turns of a window, and pays for each (journal/stalling.md).
+PAUSE_INCONCLUSIVE_COUNT = 16
+PAUSE_ACCOUNT_COUNT = 3
+
+
+class VerdictWindow:
+    """The latest accepted and inconclusive verdicts. Rejections say nothing about convergence."""
+
+    def __init__(self) -> None:
+        # The account of an inconclusive turn, or None for an accepted turn.
+        self._account_ids: deque[str | None] = deque(maxlen=VERDICT_WINDOW)
+
+    def record_accepted(self) -> None:
+        self._account_ids.append(None)
+
+    def record_inconclusive(self, account_id: str) -> None:
+        self._account_ids.append(account_id)
+
+    def find_pause_reason(self, account_id: str) -> str | None:
+        """Return why the network must pause after an inconclusive turn of the account, or None."""
+        window = [*self._account_ids, account_id][-VERDICT_WINDOW:]
+        account_ids = [item for item in window if item is not None]
+        account_count = len(set(account_ids))
+        if len(account_ids) < PAUSE_INCONCLUSIVE_COUNT or account_count < PAUSE_ACCOUNT_COUNT:
+            return None
+        return (
+            f"The model appears to have converged: {len(account_ids)} of the last {len(window)} "
+            f"verdicts, on turns of {account_count} accounts, were inconclusive."
+        )

@@ -1,0 +1,85 @@
+"""The fee of an abandoned turn, which is the price of the chain time that it used.
+
+`expiry_fee` is the price of one turn duration. See journal/stalling.md.
+"""
+
+from typing import NamedTuple
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.network import Parameters
+from mirelay.protocol.records import Outcome, Turn
+
+# Accounts are free, so the discount of first turns has a quota for the whole network.
+FIRST_TURN_QUOTA = 2
+QUOTA_TURN_COUNT = 16
+
+
+class Fee(NamedTuple):
+    amount: int
+    explanation: str
+
+
+def compute_expiry_fee(state: LedgerState, turn: Turn) -> Fee:
+    parameters = state.parameters
+    # The lease is the time that the network needs to detect a dropout, which is not her choice.
+    held_ms = state.time_ms - turn.assigned_ms - parameters.lease_ms
+    overtime_fee = _compute_overtime_fee(parameters, turn, held_ms)
+    return overtime_fee or Fee(parameters.expiry_fee, "The fee is the price of one turn.")
+
+
+def compute_withdrawal_fee(state: LedgerState, turn: Turn) -> Fee:
+    """Also the fee of an inconclusive gate, which used at least one turn of chain time."""
+    parameters = state.parameters
+    if turn.is_disrupted:
+        return Fee(parameters.withdrawal_fee, "The fee is reduced because of a network fault.")
+    if turn.submission is None:
+        held_ms = state.time_ms - turn.assigned_ms
+    else:
+        held_ms = max(turn.submission.time_ms - turn.assigned_ms, parameters.turn_duration_ms)
+    if overtime_fee := _compute_overtime_fee(parameters, turn, held_ms):
+        return overtime_fee
+    if (obstacle := _find_discount_obstacle(state, turn)) is None:
+        return Fee(parameters.withdrawal_fee, "The reduced fee applies.")
+    amount = _compute_price(parameters, min(held_ms, parameters.turn_duration_ms))
+    return Fee(
+        max(amount, parameters.withdrawal_fee),
+        f"The fee is the price of the chain time used, because {obstacle}.",
+    )
+
+
+def _compute_price(parameters: Parameters, duration_ms: int) -> int:
+    return parameters.expiry_fee * duration_ms // parameters.turn_duration_ms
+
+
+def _compute_overtime_fee(parameters: Parameters, turn: Turn, held_ms: int) -> Fee | None:
+    overtime_ms = held_ms - parameters.regular_hold_ms
+    if overtime_ms <= 0:
+        return None
+    return Fee(
+        min(parameters.expiry_fee + _compute_price(parameters, overtime_ms), turn.deposit),
+        f"The fee is the price of one turn plus {overtime_ms} ms of overtime.",
+    )
+
+
+def _find_discount_obstacle(state: LedgerState, turn: Turn) -> str | None:
+    """An accepted turn earns one discount. Return why `turn` has none, or None."""
+    for turn_id in reversed(state.account_turn_ids[turn.account_id]):
+        if turn_id == turn.turn_id:
+            continue
+        settlement = state.turns[turn_id].settlement
+        if settlement is None or settlement.outcome is Outcome.PAID:
+            return None
+        if settlement.outcome not in (Outcome.VOIDED, Outcome.SUPERSEDED):
+            return f"the account's previous turn {turn_id} was {settlement.outcome}"
+    discounted_count = sum(
+        settlement.outcome is Outcome.ABANDONED
+        and settlement.forfeited <= state.parameters.withdrawal_fee
+        for turn_id in range(max(1, turn.turn_id - QUOTA_TURN_COUNT), turn.turn_id)
+        if (settlement := state.turns[turn_id].settlement) is not None
+    )
+    if discounted_count < FIRST_TURN_QUOTA:
+        return None
+    return (
+        f"the account has no accepted turn, and {discounted_count} of the network's last "
+        f"{QUOTA_TURN_COUNT} turns had the reduced fee"
+    )

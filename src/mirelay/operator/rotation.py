@@ -1,0 +1,68 @@
+"""Replaces the secret dataset of a running network. Requires torch."""
+
+import asyncio
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import download_blob
+from mirelay.operator.administration import Operator
+from mirelay.operator.layout import CONFIG_FILE, SECRET_DATA_NAME
+from mirelay.operator.node_files import copy_private_data
+from mirelay.protocol.network import Role, TaskSpecification
+from mirelay.protocol.node_config import ConfigError, ValidatorConfig, load_config
+from mirelay.protocol.types import Message
+from mirelay.tasks.registry import load_task
+from mirelay.validation.calibrator import MIN_SECRET_EXAMPLE_COUNT
+from mirelay.validation.secret_data import get_rotated_path
+
+
+class Rotation(Message, frozen=True):
+    secret_data_hash: str
+    file_name: str  # Each validator needs the dataset under this name, beside its current one.
+    copied_paths: tuple[str, ...]
+
+
+async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
+    """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable."""
+    operator = Operator.load(directory)
+    async with NetworkClient(operator.invite) as client:
+        specification = (await client.get_genesis()).task
+        with tempfile.TemporaryDirectory() as name:
+            public_data = Path(name) / "public-data"
+            await download_blob(client, specification.public_data, public_data)
+            secret_data_hash = await asyncio.to_thread(
+                _check_secret_data, specification, secret_data, public_data
+            )
+        paths = await asyncio.to_thread(
+            _copy_to_validators, directory, secret_data, secret_data_hash
+        )
+        if (await client.get_status()).secret_data_hash != secret_data_hash:
+            await operator.rotate_secret(secret_data_hash)
+    default_path = get_rotated_path(Path(SECRET_DATA_NAME + secret_data.suffix), secret_data_hash)
+    return Rotation(secret_data_hash, (paths or [default_path])[0].name, tuple(map(str, paths)))
+
+
+def _check_secret_data(specification: TaskSpecification, path: Path, public_path: Path) -> str:
+    task = load_task(specification.name, msgspec.json.decode(specification.options_json))
+    dataset = task.load_dataset(path)
+    if len(dataset) < MIN_SECRET_EXAMPLE_COUNT:
+        raise ConfigError(
+            f"{path} has {len(dataset)} examples; at least {MIN_SECRET_EXAMPLE_COUNT} are needed."
+        )
+    fingerprint = dataset.compute_fingerprint()
+    if fingerprint == task.load_dataset(public_path).compute_fingerprint():
+        raise ConfigError(f"{path} is the network's public dataset.")
+    return fingerprint
+
+
+def _copy_to_validators(directory: Path, source: Path, secret_data_hash: str) -> list[Path]:
+    paths = [
+        get_rotated_path(load_config(config_path, ValidatorConfig).secret_data, secret_data_hash)
+        for config_path in sorted(directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}"))
+    ]
+    for path in paths:
+        copy_private_data(source, path)
+    return paths

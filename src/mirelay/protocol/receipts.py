@@ -1,0 +1,84 @@
+"""A turn's receipt: its record, explained to the contributor."""
+
+from collections.abc import Iterator
+
+from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.types import Message
+
+
+class TurnReceipt(Message, frozen=True):
+    """Until `is_final`, the amounts and the time are those that apply if every check passes."""
+
+    turn_id: int
+    status: str  # The outcome of a closed turn, and otherwise its state.
+    is_final: bool
+    reason: str
+    evidence: tuple[str, ...]
+    deposit: int
+    reward: int | None  # None until the audit has set it.
+    refunded: int
+    forfeited: int
+    # Ledger time. Before acceptance it is unknown. An open audit or challenge postpones it.
+    release_ms: int | None
+
+
+def create_turn_receipt(turn: Turn) -> TurnReceipt:
+    settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
+    if settlement is None:
+        return TurnReceipt(
+            turn_id=turn.turn_id,
+            status=turn.state.value,
+            is_final=False,
+            reason=_describe_open_turn(turn),
+            evidence=evidence,
+            deposit=turn.deposit,
+            reward=turn.audit.reward if turn.audit else None,
+            refunded=turn.deposit,
+            forfeited=0,
+            release_ms=turn.window_end_ms,
+        )
+    return TurnReceipt(
+        turn_id=turn.turn_id,
+        status=settlement.outcome.value,
+        is_final=True,
+        reason=settlement.explanation,
+        evidence=evidence,
+        deposit=turn.deposit,
+        reward=settlement.reward,
+        refunded=settlement.refunded,
+        forfeited=settlement.forfeited,
+        release_ms=settlement.time_ms,
+    )
+
+
+def _describe_open_turn(turn: Turn) -> str:
+    if turn.state is TurnState.TRAINING:
+        return f"The submission is due by ledger time {turn.deadline_ms / 1000:.1f} s."
+    if turn.state is TurnState.SUBMITTED:
+        return "The submission awaits the gate."
+    conditions = ["the challenge window"]
+    if turn.audit is None:
+        conditions.append("the audit")
+    if turn.open_challenge_count:
+        conditions.append(f"{turn.open_challenge_count} open challenges")
+    return f"It is version {turn.version}. Payment awaits the end of {' and '.join(conditions)}."
+
+
+def _describe_evidence(turn: Turn) -> Iterator[str]:
+    if (submission := turn.submission) is not None:
+        held_s = (submission.time_ms - turn.assigned_ms) / 1000
+        yield (
+            f"Submitted weights {submission.weights_hash[:16]} on version {turn.parent_version}, "
+            f"{held_s:.1f} s after assignment."
+        )
+    if turn.gate_explanation is not None:
+        yield f"Gate, by validator {turn.gate_validator_index}: {turn.gate_explanation}"
+    if turn.audit is not None:
+        yield f"Audit, by validator {turn.audit.validator_index}: {turn.audit.explanation}"
+    if turn.dismissed_challenge_count:
+        yield f"Dismissed challenges: {turn.dismissed_challenge_count}."
+    if (settlement := turn.settlement) is not None:
+        held_s = (settlement.time_ms - turn.assigned_ms) / 1000
+        yield f"Closed by ledger entry {settlement.ledger_index}, {held_s:.1f} s after assignment."
+        if settlement.outcome in (Outcome.VOIDED, Outcome.SUPERSEDED):
+            yield "That entry issued a ticket with priority."

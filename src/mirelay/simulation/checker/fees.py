@@ -1,0 +1,22 @@
+"""The fees that an abandoned turn may forfeit, derived without the ledger's own code."""
+
+from collections.abc import Mapping
+
+
+def list_abandonment_fees(
+    parameters: Mapping[str, int], reason_code: str, held_ms: int, *, is_disrupted: bool
+) -> list[int]:
+    """`held_ms` runs from assignment to the submission or, without one, to the closing."""
+    reduced_fee, turn_price = parameters["withdrawal_fee"], parameters["expiry_fee"]
+    turn_ms = parameters["turn_duration_ms"]
+    if is_disrupted:
+        return [] if reason_code == "lease_expired" else [reduced_fee]
+    if reason_code == "lease_expired":
+        held_ms -= parameters["lease_ms"]
+    overtime_ms = held_ms - turn_ms - (parameters["turn_timeout_ms"] - turn_ms) // 4
+    if overtime_ms > 0:
+        return [min(turn_price + turn_price * overtime_ms // turn_ms, parameters["deposit"])]
+    if reason_code == "lease_expired":
+        return [turn_price]
+    used_ms = turn_ms if reason_code == "inconclusive" else min(held_ms, turn_ms)
+    return [reduced_fee, max(reduced_fee, turn_price * used_ms // turn_ms)]

@@ -1,0 +1,29 @@
+"""Finds the secret dataset that the ledger commits to. This module does not import torch."""
+
+from pathlib import Path
+
+from mirelay.protocol.node_config import ConfigError
+from mirelay.tasks.task import Dataset, Task, TaskError
+
+
+def get_rotated_path(configured_path: Path, secret_data_hash: str) -> Path:
+    """Each dataset has its own path, so a rotation never changes files that a job is reading."""
+    return configured_path.with_stem(f"{configured_path.stem}-{secret_data_hash[:16]}")
+
+
+def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -> Dataset:
+    """Return the dataset with that hash, or raise `ConfigError` with the path that it needs."""
+    rotated_path = get_rotated_path(configured_path, secret_data_hash)
+    path = rotated_path if rotated_path.exists() else configured_path
+    try:
+        dataset = task.load_dataset(path)
+    except TaskError as error:
+        problem = f"is invalid ({error})"
+    else:
+        if (fingerprint := dataset.compute_fingerprint()) == secret_data_hash:
+            return dataset
+        problem = f"has hash {fingerprint}"
+    raise ConfigError(
+        f"secret_data {path} {problem}, but the ledger commits to {secret_data_hash}. "
+        f"Copy that dataset to {rotated_path}."
+    )
