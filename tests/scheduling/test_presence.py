@@ -59,6 +59,7 @@ def test_distant_ticket_polls_less_often_and_stays_online():
     harness = Harness(
         DRAW_SIZE + 65, turn_duration_ms=4000, turn_timeout_ms=9000, call_timeout_ms=8000
     )
+    harness.run_for(100, unready=harness.accounts[1:4])  # Fills the calls.
     for account_id in harness.accounts:
         harness.poll_presence(account_id)
     harness.advance_clock(1000)
@@ -67,3 +68,14 @@ def test_distant_ticket_polls_less_often_and_stays_online():
     assert harness.poll_presence(last).poll_interval_ms == 3000
     harness.advance_clock(4000)
     assert harness.scheduler.presence.list_queued_accounts(harness.clock.time_ms) == [last]
+
+
+def test_ticket_polls_soon_while_a_call_is_vacant():
+    harness = Harness(
+        2, call_count=1, turn_duration_ms=8000, turn_timeout_ms=9000, call_timeout_ms=8000
+    )
+    first_id, second_id = harness.accounts
+    heartbeat_interval_ms = harness.state.parameters.heartbeat_interval_ms
+    assert harness.poll_presence(first_id).poll_interval_ms == heartbeat_interval_ms
+    harness.run_for(100, unready=[first_id])
+    assert harness.poll_presence(second_id).poll_interval_ms == 2000 > heartbeat_interval_ms

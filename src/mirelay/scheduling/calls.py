@@ -33,6 +33,10 @@ class CallList:
     def __contains__(self, account_id: str) -> bool:
         return account_id in self._calls
 
+    @property
+    def vacancy_count(self) -> int:
+        return max(self._state.parameters.call_count - len(self._calls), 0)
+
     def update_calls(self, time_ms: int) -> list[RequeueTicket]:
         """End the calls that are over, and draw new ones. Return the tickets to requeue."""
         for account_id in self._holder_ids:
@@ -96,8 +100,7 @@ class CallList:
         )
 
     def _draw_calls(self, time_ms: int) -> None:
-        vacancy_count = self._state.parameters.call_count - len(self._calls)
-        if vacancy_count <= 0:
+        if not (vacancy_count := self.vacancy_count):
             return
         senior_ids = heapq.nsmallest(
             DRAW_SIZE,

@@ -80,6 +80,8 @@ class Scheduler:
     def _compute_waiting_interval(self, position: int) -> int:
         """Poll often enough to notice a call in the draw, and ever less often behind it."""
         parameters = self._state.parameters
+        if position < DRAW_SIZE and self._calls.vacancy_count:
+            return parameters.heartbeat_interval_ms  # The next draw is imminent.
         base_ms = min(parameters.turn_duration_ms, parameters.call_timeout_ms) // 4
         interval_ms = base_ms * (1 + max(position - DRAW_SIZE, 0) // 32)
         return max(parameters.heartbeat_interval_ms, min(interval_ms, _MAX_POLL_INTERVAL_MS))
