@@ -13,7 +13,6 @@ import psutil
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.exports import export_ledger
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_network_health
@@ -41,7 +40,6 @@ from mirelay.simulation.report import Report, RunResult, create_report
 from mirelay.simulation.scenario import Scenario
 from mirelay.simulation.scoring import AnchorScorer
 from mirelay.storage.files import write_file_atomically
-from mirelay.validation.history import ANCHOR_LENGTH
 
 CLUSTER_FILE_NAME = "cluster.json"
 
@@ -127,10 +125,8 @@ class _Run:
                 self._progress,
                 self._injector,
             )
-            synchronizer = WeightsSynchronizer(
-                client, self._directory / "scorer", cache_size=2 * ANCHOR_LENGTH
-            )
-            with AnchorScorer(synchronizer, network.runner, network.test_data) as scorer:
+            directory = self._directory / "scorer"
+            with AnchorScorer(client, directory, network.runner, network.test_data) as scorer:
                 await run_until_first_exit(
                     relay.run(),
                     relay.watch_for_stall(self._check_processes),

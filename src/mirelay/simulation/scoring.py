@@ -5,8 +5,10 @@ import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Self
 
+from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
@@ -25,10 +27,11 @@ class AnchorScorer:
     """Computes in one thread of low priority, so that it yields the CPU to the network."""
 
     def __init__(
-        self, synchronizer: WeightsSynchronizer, runner: ModelRunner, test_data: Dataset
+        self, client: NetworkClient, directory: Path, runner: ModelRunner, test_data: Dataset
     ) -> None:
         self.losses: dict[int, float] = {}  # By version.
-        self._synchronizer = synchronizer
+        self._client = client
+        self._synchronizer = WeightsSynchronizer(client, directory, cache_size=2 * ANCHOR_LENGTH)
         self._runner = runner
         self._test_data = test_data
         self._executor = ThreadPoolExecutor(1, initializer=_lower_thread_priority)
@@ -40,6 +43,9 @@ class AnchorScorer:
         self._executor.shutdown(wait=False, cancel_futures=True)
 
     async def score_version(self, version: int) -> float:
+        head = await self._client.get_head()
+        while head.version < version:  # The caller may have read a replica that is further ahead.
+            head = await self._client.get_head(min_index=head.ledger_index + 1)
         lineage = await self._synchronizer.get_lineage(version, ANCHOR_LENGTH)
         versions = [await self._synchronizer.get_weights(item.version) for item in lineage[::-1]]
         self.losses[version] = await asyncio.get_running_loop().run_in_executor(
