@@ -5,11 +5,12 @@ import pytest
 
 from mirelay.client import failover
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.protocol.api import UNREACHABLE_HEADER
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SigningKey
-from tests.client.mock_network import create_json_response, refuse_with, stay_silent
+from tests.client.mock_network import REPLICA_ID, create_json_response, refuse_with, stay_silent
 
 KEY = SigningKey(b"k" * 32)
 
@@ -38,6 +39,27 @@ async def test_write_leaves_a_paused_leader_once_a_probe_finds_another(
     receipt = await client.submit_request(KEY, JoinQueue())
     assert mock.receipts[receipt.request_id] == receipt
     assert [request.replica_id for request in mock.list_requests("/requests")] == [0, 1]
+
+
+@pytest.mark.parametrize("is_leader_reachable_again", [False, True])
+async def test_write_leaves_a_silent_follower_that_forwarded(
+    mock, client, without_silence_timeout, is_leader_reachable_again
+):
+    async def forward_to_leader(request, handler):
+        if UNREACHABLE_HEADER in request.headers:
+            request[REPLICA_ID] = mock.leader_id
+        return await handler(request)
+
+    await client.submit_request(KEY, JoinQueue())
+    mock.interceptors = {0: stay_silent, 1: forward_to_leader, 2: forward_to_leader}
+    await client.submit_request(KEY, JoinQueue())
+    mock.interceptors[mock.list_requests("/requests")[-1].replica_id] = stay_silent
+    if is_leader_reachable_again:
+        del mock.interceptors[0]
+
+    receipt = await client.submit_request(KEY, JoinQueue())
+
+    assert mock.receipts[receipt.request_id] == receipt
 
 
 async def test_slow_leader_is_probed_but_receives_the_write_once(

@@ -1,7 +1,5 @@
 """Chooses replicas, and retries and hedges a call until one replica answers it.
 
-Silence alone never cancels an attempt early, because a slow link and a paused replica look alike.
-Instead, a read is repeated on another replica, and a write starts probes for a new leader.
 Silence never cancels an attempt early, because a slow link and a paused replica look alike.
 Instead, a read is repeated on another replica, and a write starts probes for a new leader. If the
 followers still have the leader that this client cannot reach, one of them forwards the write.
@@ -190,15 +188,18 @@ class CallExecution(Generic[T]):
         except (AttemptError, RequestError):
             self._selector.record_failure(replica_id)
             return
-        if leader_id is None or leader_id == self._selector.unreachable_id:
+        if leader_id is None:
             return
-        if leader_id not in self._attempts.values():
+        if leader_id == replica_id:
+            self._selector.record_success(replica_id)  # It ends any forwarding to this leader.
+        if leader_id not in (*self._attempts.values(), self._selector.unreachable_id):
             self._selector.record_leader(leader_id)
             self._next_attempt_time = time.monotonic()
         # An upload is silent while it is sent. The heartbeats beside it detect the partition.
         elif leader_id != replica_id and not self._call.data:
             self._confirmation_count += 1
-            if self._confirmation_count == _FORWARDING_PROBE_COUNT:
+            # The follower that forwards can fall silent too, and another then takes over.
+            if self._confirmation_count % _FORWARDING_PROBE_COUNT == 0:
                 self._selector.start_forwarding(leader_id, replica_id)
                 self._next_attempt_time = time.monotonic()
 
