@@ -53,6 +53,12 @@ def test_mutated_token_is_refused_or_round_trips(value, encode, decode):
                 assert decode(encode(decoded)) == decoded
 
 
+def test_deeply_nested_voucher_is_refused():
+    content = base64.urlsafe_b64encode(b'{"type":' + b"[" * 5000).decode()
+    with pytest.raises(tokens.TokenError):
+        tokens.decode_voucher(f"mirelay-voucher-1:{content}")
+
+
 def test_mutated_key_file_is_refused_or_has_the_same_key(tmp_path):
     path = tmp_path / "key.json"
     save_key(HOLDER, path)

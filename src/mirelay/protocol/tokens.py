@@ -50,5 +50,5 @@ def _decode_token(prefix: str, text: str, decoder: msgspec.json.Decoder[T]) -> T
         raise TokenError(f"Expected text that starts with {prefix!r}, got {token[:20]!r}.")
     try:
         return decoder.decode(base64.urlsafe_b64decode(token.removeprefix(prefix) + "=="))
-    except (binascii.Error, msgspec.DecodeError, ValueError) as error:
+    except (binascii.Error, msgspec.DecodeError, ValueError, RecursionError) as error:
         raise TokenError(f"The text after {prefix!r} is truncated or altered: {error}") from error
