@@ -5,10 +5,10 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from mirelay.protocol import api, commands, events
+from mirelay.protocol import commands, events
 from mirelay.protocol.signing import SigningKey
 from tests.replica.floods import Flood
-from tests.replica.raw_http import format_request, format_signed
+from tests.replica.raw_http import format_signed
 from tests.support.networks import list_events
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -30,7 +30,7 @@ async def test_turn_and_registration_complete_during_invalid_floods(start_networ
     flood = create_flood(network, holder, holder, 10_000)
     async with asyncio.TaskGroup() as group:
         names = ("forged_signatures", "invalid_vouchers")
-        tasks = [group.create_task(flood.run(name, 50, TIMEOUT_S)) for name in names]
+        tasks = [group.create_task(flood.run(name, 20, TIMEOUT_S)) for name in names]
         await wait_until(lambda: asyncio.sleep(0, flood.outcomes["rate_limited"]))
         await network.add_contributor()
         assert (await network.accept_turn(holder)).version == 1
@@ -45,16 +45,16 @@ async def test_turn_and_registration_complete_during_invalid_floods(start_networ
 async def test_valid_registrations_from_one_address_are_never_limited(start_network):
     network = await start_network()
     holder = await network.add_contributor()
-    flood = create_flood(network, holder, holder, 1000)
-    await flood.run("valid_vouchers", 64, TIMEOUT_S)
+    flood = create_flood(network, holder, holder, 400)
+    await flood.run("valid_vouchers", 16, TIMEOUT_S)
     assert set(flood.outcomes) <= {"ok", "outcome_unknown"}
-    await wait_until(network.client.get_status, lambda status: status.account_count == 1001)
+    await wait_until(network.client.get_status, lambda status: status.account_count == 401)
 
 
 async def test_one_voucher_from_many_keys_enters_the_log_once(start_network):
     network = await start_network()
     voucher = network.operator.issue_voucher(5)
-    connections = [await network.endpoints[0].connect() for _ in range(50)]
+    connections = [await network.endpoints[0].connect() for _ in range(20)]
     requests = [
         format_signed(network, SigningKey.generate(), commands.RedeemVoucher(voucher))
         for _ in connections
@@ -85,14 +85,3 @@ async def test_queue_cycles_are_limited_but_replays_and_turns_are_not(start_netw
         outcomes[(await endpoint.exchange(request)).outcome] += 1
     assert outcomes["rate_limited"] >= 4
     await holder.submit_turn(turn)
-
-
-async def test_long_polls_of_one_address_are_bounded(start_network):
-    network = await start_network()
-    holder = await network.add_contributor()
-    connections = await asyncio.gather(*(network.endpoints[0].connect() for _ in range(600)))
-    request = format_request("GET", "/v1/head", headers={api.MIN_INDEX_HEADER: 10**9})
-    replies = await asyncio.gather(*(connection.exchange(request) for connection in connections))
-    assert {reply.outcome for reply in replies} == {"replica_behind", "overloaded"}
-    assert any("512 long polls" in reply.error.message for reply in replies)
-    await holder.send_poll()

@@ -32,7 +32,6 @@ async def test_holder_keeps_her_lease_and_submits_through_a_follower(start_netwo
         )
 
         async def get_elapsed_ms():
-            await network.operator.fund_pool(1)  # Records ledger time.
             return (await network.client.get_status()).time_ms - turn.assigned_ms
 
         await wait_until(get_elapsed_ms, lambda elapsed_ms: elapsed_ms > 1.2 * LEASE_MS)

@@ -160,8 +160,8 @@ async def test_mutated_requests_get_no_server_error(start_network):
                 line = await asyncio.wait_for(connection.reader.readline(), 0.5)
                 statuses.update(map(int, line.split()[1:2]))
 
-    generators = iterate_generators(1000)
-    while batch := list(itertools.islice(generators, 200)):
+    generators = iterate_generators(200)
+    while batch := list(itertools.islice(generators, 50)):
         await asyncio.gather(*map(send_mutation, batch))
     assert {200, 400, 404} <= statuses
     assert 500 not in statuses

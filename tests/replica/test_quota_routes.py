@@ -1,0 +1,86 @@
+"""Each route consults its quota. The replica runs in this process, so a test can shrink one."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from mirelay.protocol import api, commands
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig, load_config
+from mirelay.replica import server
+from mirelay.replica.quotas import ConcurrencyLimit, Quotas, RateLimit
+from tests.replica.raw_http import format_request, format_signed
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def network(start_network, monkeypatch):
+    network = await start_network(window_ms=3_600_000)
+    network.quotas = Quotas()
+    monkeypatch.setattr(server, "Quotas", lambda: network.quotas)
+    network.cluster.kill_node(Role.REPLICA, 0)
+    # The cluster knows only its child processes. The clients retry until replica 0 serves.
+    monkeypatch.setattr(network.cluster, "wait_until_serving", lambda: asyncio.sleep(0, result=0))
+    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    replica = asyncio.create_task(server.run_replica(config))
+    yield network
+    replica.cancel()
+    await asyncio.wait([replica])
+
+
+async def test_old_versions_are_limited_but_the_newcomers_snapshot_is_not(network):
+    (endpoint,), holder = network.endpoints, await network.add_contributor()
+    for _ in range(2):
+        await network.accept_turn(holder)
+
+    async def download_version(version):
+        request = format_request("GET", f"/v1/versions/{version}/weights")
+        return (await endpoint.exchange(request)).outcome
+
+    rebuilds = network.quotas.rebuilds
+    network.quotas.rebuilds = ConcurrencyLimit("rebuilds", per_key=0, total=0)
+    assert [await download_version(version) for version in (1, 0)] == ["overloaded", "ok"]
+    network.quotas.rebuilds = rebuilds
+    network.quotas.rebuild_time = RateLimit("seconds", burst=1e-6, rate_per_s=1e-9)
+    outcomes = [await download_version(version) for version in (1, 2, 1, 0)]
+    assert outcomes == ["ok", "rate_limited", "ok", "ok"]
+
+
+async def test_exhausted_downloads_and_long_polls_spare_the_holder(network):
+    (endpoint,), holder = network.endpoints, await network.add_contributor()
+    turn = await holder.start_turn()
+    await holder.go_offline()
+    for _ in range(5):
+        await holder.send_request(commands.WithdrawCredits(1, "\0" * 1000))
+    network.quotas.downloads = ConcurrencyLimit("downloads", per_key=1, total=0)
+    network.quotas.long_polls = ConcurrencyLimit("long polls", per_key=1, total=0)
+    requests = [
+        format_request("GET", "/v1/versions/0/weights"),
+        format_request("GET", "/v1/ledger"),
+        format_request("GET", "/v1/head", headers={api.MIN_INDEX_HEADER: 10**9}),
+    ]
+    with await endpoint.connect() as connection:
+        assert [(await connection.exchange(item)).outcome for item in requests] == [
+            "overloaded"
+        ] * 3
+        heartbeat = api.Presence("device", 10**6, turn_id=turn.turn_id)
+        await connection.exchange(format_signed(network, holder.key, heartbeat))
+        outcomes = [(await connection.exchange(item)).outcome for item in requests]
+    assert outcomes == ["ok", "ok", "replica_behind"]
+
+
+async def test_held_presence_polls_are_limited(network):
+    (endpoint,), contributor = network.endpoints, await network.add_contributor()
+    await network.operator.set_paused(True)  # She is called, but never assigned.
+    await contributor.send_request(commands.JoinQueue())
+    head_hash = (await network.client.get_head()).weights_hash
+    network.quotas.presence_polls = ConcurrencyLimit("presence polls", per_key=0, total=0)
+    sequences = itertools.count(1)
+
+    async def send_poll():
+        presence = api.Presence("device", next(sequences), head_hash)
+        return await endpoint.exchange(format_signed(network, contributor.key, presence))
+
+    reply = await wait_until(send_poll, lambda reply: reply.outcome != "ok")
+    assert "presence polls" in reply.error.message
