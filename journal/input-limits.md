@@ -25,7 +25,7 @@ clients. Nothing can be refused for its address alone.
 |---|---|
 | Refuse an address before checking signatures, once it has failed too often | Not built. It locks out the whole NAT, and saves only the signature check: TLS and HTTP are paid by then. |
 | Limit requests in a middleware | Not built. Handshakes, decryption and parsing happen before any middleware. |
-| Queue the socket reads themselves, with addresses in turn | Chosen. It covers all of these with one queue. It raised the CPU time of a read on one connection from 0.23 to 0.33 ms. With 64 connections, reads fell from 7,600 to 6,200 a second. |
+| Queue the socket reads themselves, with addresses in turn | Chosen. It covers all of these with one queue. It raised the CPU time of a read on one connection from 0.23 to 0.33 ms. With 64 connections, reads fell from 7,600 a second to 6,200 and 5,100 in two runs, on a machine whose load varied. |
 | Refuse connections when the table is full | Not built. Idle sockets would lock everyone out. Eviction gives a newcomer the time that the flood needs to cycle the whole table. |
 | A second process for TLS | Not built. It would isolate consensus fully, at the cost of another hop and process. |
 
@@ -51,7 +51,7 @@ Rates and concurrency use two small keyed counters in `replica/quotas.py`.
 - **"16 KiB reads suit everyone."** One read per loop iteration made the holder's 4 MiB upload take
   5.4 s during valid registrations. With 128 KiB for priority connections it took 1.8 s.
 - **"Only input needs the queue."** Encrypting unread ledger pages into the kernel's buffers made that
-  upload take 5.7 s. With download blocks in the queue it took 0.7 s.
+  upload take 5.7 s. With download blocks in the queue it took 0.7 and 3.0 s.
 - **"Connections are limited by file descriptors."** With room for 19,000, silent sockets still caused
   an election. At 15,000 connections a full garbage collection took up to 0.56 s. Closing them all stalled
   the loop for 1.4 s before the cleanup was queued; resetting them all still takes 0.75 s, since asyncio
