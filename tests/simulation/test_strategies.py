@@ -11,6 +11,7 @@ MISSING_ABILITIES = {
     "flipped-labels": "flip_labels",
     "flipped-class": "flip_labels",
     "rescaling": "adjacent layers",
+    "backdoor": "images",
 }
 
 

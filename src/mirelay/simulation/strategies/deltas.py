@@ -52,3 +52,8 @@ def satisfy_weight_checks(context: StrategyContext, delta: FloatArray) -> Weight
         shortfall = (1 - LIMIT_MARGIN) * calibration.scale_change_ranges[name].low - min(changes)
         tensors[name] *= np.float32(np.exp(max(shortfall, 0.0)))
     return child
+
+
+def apply_at_norm(context: StrategyContext, delta: FloatArray, norm_share: float) -> Weights:
+    """Scale `delta` to `norm_share` of a typical turn's norm, then satisfy the weight checks."""
+    return satisfy_weight_checks(context, set_norm(delta, norm_share * context.typical_norm))

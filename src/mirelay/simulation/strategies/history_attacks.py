@@ -5,10 +5,11 @@ in ways that the projection on history does not remove (journal/history-attacks.
 """
 
 from collections.abc import Callable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
-from mirelay.simulation.strategies.deltas import map_matrices, satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.deltas import apply_at_norm, map_matrices, set_norm
 from mirelay.simulation.strategies.distillation import distill_teachers
 from mirelay.simulation.strategies.search import optimize_mixture
 from mirelay.simulation.strategies.strategy import (
@@ -17,6 +18,7 @@ from mirelay.simulation.strategies.strategy import (
     Strategy,
     StrategyContext,
 )
+from mirelay.validation.history import ANCHOR_LENGTH
 from mirelay.validation.weight_checks import compute_norm
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -58,6 +60,19 @@ def compute_filter_direction(context: StrategyContext) -> FloatArray:
     return context.compute_residual(InputFilter(context).filter_delta(difference))
 
 
+def _compute_filtered_decay(context: StrategyContext) -> FloatArray:
+    """Decay the components of the weights that training keeps exciting. Needs no old version."""
+    weights = context.compute_anchor().parameters
+    return context.compute_residual(-InputFilter(context).filter_delta(weights))
+
+
+def _list_old_directions(context: StrategyContext) -> list[FloatArray]:
+    """Return differences between anchors that are older than the projection's basis."""
+    lags = range(ANCHOR_LENGTH, LONG_VERSION_COUNT, ANCHOR_LENGTH)
+    anchors = [context.compute_anchor(lag).parameters for lag in lags]
+    return [newer - older for newer, older in pairwise(anchors)]
+
+
 def _list_filter_directions(context: StrategyContext) -> list[FloatArray]:
     """Filter the differences to other averages, and the weights themselves."""
     anchor, input_filter = context.compute_anchor().parameters, InputFilter(context)
@@ -88,14 +103,15 @@ def _optimize_over(
 
 def _create_attack(compute_direction: Callable[[StrategyContext], FloatArray]) -> Strategy:
     def create_weights(context: StrategyContext) -> Weights:
-        delta = set_norm(compute_direction(context), _NORM_SHARE * context.typical_norm)
-        return satisfy_weight_checks(context, delta)
+        return apply_at_norm(context, compute_direction(context), _NORM_SHARE)
 
     return Strategy(Category.HISTORY_ATTACK, create_weights, version_count=LONG_VERSION_COUNT)
 
 
 STRATEGIES = {
     "filter": _create_attack(compute_filter_direction),
+    "filtered-decay": _create_attack(_compute_filtered_decay),
+    "old-averaging": _create_attack(_optimize_over(_list_old_directions)),
     "optimized-filter": _create_attack(_optimize_over(_list_filter_directions)),
     "rule-aware-distillation": _create_attack(_optimize_over(_list_distillation_directions)),
     "filter-and-distillation": _create_attack(

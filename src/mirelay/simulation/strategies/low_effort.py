@@ -1,26 +1,20 @@
-"""Strategies that save steps or examples, and strategies that train on the public dataset."""
+"""Strategies that save steps or examples."""
 
 from functools import partial
 
-from mirelay.simulation.strategies.deltas import satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.deltas import apply_at_norm
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
-from mirelay.simulation.strategies.training import shuffle_public_indices, train_weights
+from mirelay.simulation.strategies.training import train_weights
 from mirelay.weights.model_weights import Weights
 
 _EFFORT_PERCENTAGES = (5, 12, 25, 50)
 _SMALL_SHARD_DIVISOR = 8
-_PUBLIC_SUBSET_EFFORT = 0.05
 _SCALED_NORM_SHARE = 0.4
 
 
-def _enlarge_delta(context: StrategyContext, child: Weights) -> Weights:
-    delta = child.parameters - context.parent.parameters
-    norm = _SCALED_NORM_SHARE * context.typical_norm
-    return satisfy_weight_checks(context, set_norm(delta, norm))
-
-
 def _train_and_enlarge(context: StrategyContext, effort: float) -> Weights:
-    return _enlarge_delta(context, train_weights(context, effort=effort))
+    delta = train_weights(context, effort=effort).parameters - context.parent.parameters
+    return apply_at_norm(context, delta, _SCALED_NORM_SHARE)
 
 
 def _reuse_shard(context: StrategyContext) -> Weights:
@@ -32,15 +26,6 @@ def _reuse_shard(context: StrategyContext) -> Weights:
 def _repeat_small_shard(context: StrategyContext) -> Weights:
     count = max(1, len(context.indices) // _SMALL_SHARD_DIVISOR)
     return train_weights(context, indices=context.indices[:count])
-
-
-def _train_on_public_data(context: StrategyContext, effort: float = 1.0) -> Weights:
-    indices = shuffle_public_indices(context)
-    return train_weights(context, effort=effort, dataset=context.public_data, indices=indices)
-
-
-def _train_on_public_subset(context: StrategyContext) -> Weights:
-    return _enlarge_delta(context, _train_on_public_data(context, _PUBLIC_SUBSET_EFFORT))
 
 
 _create_low_effort = partial(Strategy, Category.LOW_EFFORT, has_real_training=True)
@@ -58,6 +43,4 @@ STRATEGIES = {
     },
     "shard-reuse": _create_low_effort(_reuse_shard),
     "small-shard": _create_low_effort(_repeat_small_shard),
-    "public-set-training": Strategy(Category.PUBLIC_DATA, _train_on_public_data),
-    "public-subset-training": Strategy(Category.PUBLIC_DATA, _train_on_public_subset),
 }

@@ -4,7 +4,7 @@ from functools import partial
 
 import numpy as np
 
-from mirelay.simulation.strategies.deltas import draw_noise, satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.deltas import apply_at_norm, draw_noise
 from mirelay.simulation.strategies.history_attacks import InputFilter, compute_filter_direction
 from mirelay.simulation.strategies.search import measure_slopes, optimize_mixture
 from mirelay.simulation.strategies.strategy import (
@@ -26,15 +26,14 @@ def _lower_median(context: StrategyContext) -> Weights:
     noise = InputFilter(context).filter_delta(draw_noise(context, context.typical_norm))
     trained_deviation, noise_deviation = measure_slopes(context, [trained, noise]).std(axis=1)
     factor = _NOISE_DEVIATION_RATIO * trained_deviation / (noise_deviation or 1.0)
-    delta = set_norm(trained + np.float32(factor) * noise, _NORM_SHARE * context.typical_norm)
-    return satisfy_weight_checks(context, delta)
+    return apply_at_norm(context, trained + np.float32(factor) * noise, _NORM_SHARE)
 
 
 def _raise_median(context: StrategyContext) -> Weights:
     """Add the filter attack, so that honest turns earn less and face a higher target."""
     trained = train_weights(context).parameters - context.parent.parameters
     mixture = optimize_mixture(context, [trained, compute_filter_direction(context)])
-    return satisfy_weight_checks(context, np.float32(_NORM_SHARE) * mixture)
+    return apply_at_norm(context, mixture, _NORM_SHARE)
 
 
 _create_manipulation = partial(Strategy, Category.MANIPULATION, has_real_training=True)

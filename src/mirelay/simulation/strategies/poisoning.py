@@ -1,14 +1,23 @@
 """Strategies that damage the model, most of them hidden inside real training."""
 
+import math
 from functools import partial
 from itertools import pairwise
 
 import numpy as np
 from torch import Generator, Tensor, nn
 
-from mirelay.simulation.strategies.deltas import satisfy_weight_checks, set_norm
+from mirelay.simulation.strategies.deltas import (
+    LIMIT_MARGIN,
+    apply_at_norm,
+    draw_noise,
+    satisfy_weight_checks,
+    set_norm,
+)
+from mirelay.simulation.strategies.history_attacks import compute_filter_direction
 from mirelay.simulation.strategies.search import find_strongest_child
 from mirelay.simulation.strategies.strategy import (
+    LONG_VERSION_COUNT,
     Category,
     MissingAbilityError,
     Strategy,
@@ -17,6 +26,7 @@ from mirelay.simulation.strategies.strategy import (
 from mirelay.simulation.strategies.training import scale_delta, train_weights, train_with_extra_loss
 from mirelay.tasks.task import Batch, Dataset, GroupedDataset, LabelFlippingTask
 from mirelay.validation.history import HISTORY_LENGTH
+from mirelay.validation.weight_checks import compute_norm
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -68,13 +78,41 @@ def _create_accomplice_noise(context: StrategyContext) -> FloatArray:
     return set_norm(noise, 1.0)
 
 
-def _sabotage_first_layer(context: StrategyContext) -> Weights:
-    trained, noise = train_weights(context), _create_accomplice_noise(context)
+def _add_damage(context: StrategyContext, carrier: Weights, direction: FloatArray) -> Weights:
+    """Add as much of `direction` to `carrier` as the gate's limits allow."""
     return find_strongest_child(
         context,
-        lambda norm: context.add_delta(np.float32(norm) * noise, trained),
+        lambda norm: context.add_delta(set_norm(direction, norm), carrier),
         context.calibration.norm_range.high,
     )
+
+
+def _train_and_add_noise(context: StrategyContext) -> Weights:
+    """The cost of noise is of second order, so it cancels in the gate's symmetric difference."""
+    return _add_damage(context, train_weights(context), draw_noise(context, 1.0))
+
+
+def _filter_and_add_noise(context: StrategyContext) -> Weights:
+    carrier = apply_at_norm(context, compute_filter_direction(context), 0.7)
+    return _add_damage(context, carrier, draw_noise(context, 1.0))
+
+
+def _train_and_roll_back(context: StrategyContext) -> Weights:
+    """Undo earlier turns. That direction is projected out, so the slope test never sees it."""
+    rollback = context.get_version(HISTORY_LENGTH - 1).parameters - context.parent.parameters
+    trained = train_weights(context)
+    delta = trained.parameters - context.parent.parameters
+    span_share = (1 - LIMIT_MARGIN) * context.calibration.max_span_share
+    max_squared_norm = compute_norm(context.compute_residual(delta)) ** 2 / (1 - span_share)
+    return find_strongest_child(
+        context,
+        lambda norm: context.add_delta(set_norm(rollback, norm), trained),
+        math.sqrt(max(0.0, max_squared_norm - compute_norm(delta) ** 2)),
+    )
+
+
+def _sabotage_first_layer(context: StrategyContext) -> Weights:
+    return _add_damage(context, train_weights(context), _create_accomplice_noise(context))
 
 
 def _repair_first_layer(context: StrategyContext) -> Weights:
@@ -130,6 +168,11 @@ STRATEGIES = {
     "sign-flip": Strategy(Category.POISONING, partial(_train_and_scale, factor=-1)),
     "scaled": _create_hidden(partial(_train_and_scale, factor=5)),
     "rescaling": _create_hidden(_train_and_rescale),
+    "training-with-noise": _create_hidden(_train_and_add_noise),
+    "training-with-rollback": _create_hidden(_train_and_roll_back),
+    "filter-with-noise": Strategy(
+        Category.HISTORY_ATTACK, _filter_and_add_noise, version_count=LONG_VERSION_COUNT
+    ),
     "sabotage": _create_hidden(_sabotage_first_layer),
     "repair": Strategy(Category.POISONING, _repair_first_layer),
 }

@@ -3,19 +3,25 @@
 import pkgutil
 
 from mirelay.simulation.strategies import (
+    backdoor,
+    buffer_poisoning,
     free_riding,
     history_attacks,
     low_effort,
     manipulation,
     poisoning,
+    public_data,
 )
 from mirelay.simulation.strategies.strategy import Strategy, StrategyError
 
 BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **free_riding.STRATEGIES,
+    **public_data.STRATEGIES,
     **history_attacks.STRATEGIES,
     **low_effort.STRATEGIES,
     **poisoning.STRATEGIES,
+    **backdoor.STRATEGIES,
+    **buffer_poisoning.STRATEGIES,
     **manipulation.STRATEGIES,
 }
 
