@@ -59,6 +59,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     for replica_id in range(3):
         cluster.kill_node(Role.REPLICA, replica_id)
     restore_arguments = ("backup", "restore", backup_directory, get_config_path(network, 0))
+    get_data_directory(network, 0).log_path.unlink()  # Its write-ahead log remains.
     assert "may be newer than the backup" in get_error_message(*restore_arguments)
     for replica_id in range(3):
         shutil.rmtree(get_data_directory(network, replica_id).root)

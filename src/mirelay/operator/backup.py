@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 
 from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
-from mirelay.consensus.log_store import SqliteLogStore, backup_log, list_damaged_logs, read_log
+from mirelay.consensus.log_store import SqliteLogStore, backup_log, read_log
 from mirelay.consensus.messages import Entry
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.protocol.commands import CreateNetwork
@@ -91,7 +91,8 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
     """Fill a data directory that has no log. The replica then starts as one with an old disk."""
     backup, target = DataDirectory(backup_directory), DataDirectory(config.data_directory)
     with _open_backup(backup_directory, config.network_id), lock_directory(target.root):
-        if target.log_path.exists() or list_damaged_logs(target.log_path):
+        # This includes damaged logs, and a write-ahead log that SQLite would apply to the copy.
+        if any(target.root.glob(f"{target.log_path.name}*")):
             raise BackupError(
                 f"{target.root} holds a log, which may be newer than the backup. "
                 "Move that directory aside first."
