@@ -27,7 +27,11 @@ def check_blob_files(network, replica_id, blobs):
 
 
 async def wait_for_health(network, is_expected):
-    return await wait_until(lambda: fetch_network_health(network.invite), is_expected)
+    async def fetch_health():
+        await asyncio.sleep(0.25)  # Each poll costs five TLS handshakes.
+        return await fetch_network_health(network.invite)
+
+    return await wait_until(fetch_health, is_expected)
 
 
 async def check_flipped_bits_are_scrubbed(network, blobs):

@@ -5,6 +5,7 @@ import json
 import signal
 
 import pytest
+from msgspec.structs import asdict
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
@@ -54,8 +55,7 @@ async def check_replaced_exit(network, index, process):
     assert "Traceback" not in log
 
 
-async def replace_by_command(network, index, address):
-    output_directory = network.directory / f"new-{index}"
+async def replace_by_command(network, index, address, output_directory):
     exit_code, stdout, stderr = await run_mirelay_process(
         *("network", "replace", "replica", index, "--output", output_directory, "--json"),
         *("--port", address.port, "--internal-port", address.internal_port),
@@ -63,14 +63,18 @@ async def replace_by_command(network, index, address):
     )
     assert exit_code == 0, stderr
     assert json.loads(stdout)["member"]["url"] == address.url
-    return output_directory
 
 
 async def replace_with_fault(network, index, address, fault):
     old_process = network.cluster.processes.pop((Role.REPLICA, index))
     if fault is not None:
         old_process.send_signal(fault)
-    new_directory = await replace_by_command(network, index, address)
+    new_directory = network.directory / f"new-{index}"
+    if fault is signal.SIGSTOP:
+        await replace_by_command(network, index, address, new_directory)
+    else:
+        operator = Operator.load(network.operator.directory)
+        await replace_replica(operator, index, new_directory, asdict(address))
     if fault is signal.SIGSTOP:
         await start_successor(network, index, new_directory)
         old_process.send_signal(signal.SIGCONT)
