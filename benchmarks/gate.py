@@ -138,7 +138,7 @@ class Chain:
                 version_count=1,
                 overturned_count=int(audit.is_harmful),
             )
-            self.history.append(child, result.effect)
+            self.history.append(child)
 
     def run_cheats(self):
         for name, strategy in BUILT_IN_STRATEGIES.items():

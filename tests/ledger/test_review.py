@@ -81,7 +81,7 @@ def test_turn_is_audited_once(driver):
 
 
 @pytest.mark.parametrize(
-    ("effect", "reward"), [(-REFERENCE_EFFECT, 0), (REFERENCE_EFFECT // 4, 50)]
+    ("effect", "reward"), [(-REFERENCE_EFFECT, 0), (REFERENCE_EFFECT // 8, 50)]
 )
 def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, effect, reward):
     turn_id = driver.complete_turn()
@@ -95,10 +95,10 @@ def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, effect, reward
     ("recent_effects", "effect", "expected_reward"),
     [
         pytest.param([], 10**9, 100, id="capped"),
-        pytest.param([20_000] * 9, 10_000, 100, id="relative to recent turns"),
-        pytest.param([20_000] * 8 + [10**9], 5000, 50, id="median ignores an outlier"),
-        pytest.param([-5] * 9, 1000, 20, id="median has a lower bound"),
-        pytest.param([10**9] * 9, 40_000, 50, id="median has an upper bound"),
+        pytest.param([20_000] * 9, 7500, 50, id="relative to recent turns"),
+        pytest.param([8000] * 8 + [10**9] * 24, 6000, 100, id="three quarters cannot raise it"),
+        pytest.param([-5] * 9, 500, 20, id="quartile has a lower bound"),
+        pytest.param([10**9] * 9, 10_000, 50, id="quartile has an upper bound"),
     ],
 )
 def test_pay_formula(recent_effects, effect, expected_reward):
@@ -116,7 +116,7 @@ def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
 
 def test_audit_uses_the_effects_of_paid_turns(driver):
     for key in (HOLDER, STANDBY):
-        driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 4)
+        driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 8)
         driver.advance_time(WINDOW_MS)
     assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
 

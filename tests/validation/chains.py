@@ -17,7 +17,7 @@ from mirelay.validation.calibrator import calibrate
 from mirelay.validation.context import ValidationContext
 from mirelay.validation.gate import Decision, check_submission
 from mirelay.validation.history import History
-from mirelay.validation.self_check import run_self_check
+from mirelay.validation.self_check import prepare_submission, run_self_check
 from mirelay.weights.segment import encode_turn
 from tests.tasks.example_tasks import MaskedAutoencoderTask, create_dataset
 
@@ -90,6 +90,19 @@ class Chain:
             self.runner, calibration, public_data, self.history.head, child, self.random_generator
         )
 
+    def prepare_submission(self, trained):
+        calibration, public_data = self.context.calibration, self.context.public_data
+        _, child, result = prepare_submission(
+            self.runner,
+            calibration,
+            public_data,
+            self.history.head,
+            trained,
+            lambda weights: ([], self.apply_codec(weights)),
+            self.random_generator,
+        )
+        return child, result
+
 
 def create_chain(task_kind, version):
     """Return an independent chain of `version` honest turns, all of which passed the gate."""
@@ -111,5 +124,5 @@ def _build_chain(task_kind, version):
         child = chain.train_child()
         result = chain.check_child(child)
         assert result.decision is Decision.ACCEPT, result.message
-        chain.history.append(child, result.effect)
+        chain.history.append(child)
     return chain

@@ -8,7 +8,6 @@ from mirelay.validation.audit import audit_turn
 from mirelay.validation.calibration import Interval
 from mirelay.validation.failures import ReasonCode
 from mirelay.validation.gate import Decision
-from mirelay.validation.slope import compute_target_effect
 from tests.validation.chains import create_chain
 
 # The autoencoder is small and converges within ten turns.
@@ -46,7 +45,7 @@ def test_honest_turn_passes_self_check_gate_and_audit(task_kind, options, is_lat
     assert result.effect == round(result.effect, 2) > 0
     audit = audit_turn(chain.context, chain.history, child, chain.random_generator)
     assert not audit.is_harmful, audit.message
-    assert audit.effect == pytest.approx(result.effect, abs=0.2)
+    assert audit.effect == round(audit.effect, 2) > 0
 
 
 @pytest.mark.parametrize("version", [0, 10])
@@ -100,8 +99,10 @@ def test_turn_that_raises_the_loss_can_be_accepted():
     [
         ("3.weight", np.nan, ReasonCode.NON_FINITE),
         ("1.running_mean", np.inf, ReasonCode.NON_FINITE),
-        ("1.running_mean", 3e38, ReasonCode.NON_FINITE),
-        ("1.running_mean", 3.0, ReasonCode.HARM),
+        ("1.running_mean", 3e38, ReasonCode.BUFFER_CHANGE),
+        ("1.running_var", 1e6, ReasonCode.BUFFER_CHANGE),
+        ("1.num_batches_tracked", 2**63 - 1, ReasonCode.BUFFER_CHANGE),
+        ("1.running_mean", 2.0, ReasonCode.HARM),
         ("1.running_var", -1.0, ReasonCode.INVALID_STRUCTURE),
         ("0.bias", 1.0, ReasonCode.INVALID_STRUCTURE),
     ],
@@ -146,7 +147,7 @@ def test_converging_model_forfeits_no_honest_turn():
         result = chain.check_child(child)
         assert result.decision is not Decision.REJECT, result.message
         if result.decision is Decision.ACCEPT:
-            chain.history.append(child, result.effect)
+            chain.history.append(child)
 
 
 @pytest.mark.parametrize(
@@ -173,18 +174,25 @@ def test_insufficient_evidence_is_inconclusive():
     assert chain.check_child(child).decision is Decision.INCONCLUSIVE
 
 
-@pytest.mark.parametrize(("effect", "bound"), [(0.0, "low"), (5.0, "high")])
-def test_recent_turns_cannot_move_the_target_past_its_bounds(effect, bound):
-    chain = create_chain("autoencoder", 0)
-    for _ in range(20):
-        chain.history.append(chain.history.head, effect)
-    calibration = chain.context.calibration
-    expected = getattr(calibration.target_effect_range, bound)
-    assert compute_target_effect(calibration, chain.history) == expected
+def test_overshooting_turn_is_halved_until_it_passes():
+    chain = create_chain("classifier", 10)
+    child, result = chain.prepare_submission(chain.create_cheat("scaled"))
+    assert result.should_submit, result.message
+    assert result.halving_count == 2
+    assert chain.check_child(child).decision is Decision.ACCEPT
+
+
+def test_challenged_audit_finds_harm_to_one_class():
+    chain = create_chain("classifier", 10)
+    child = chain.train_child()
+    child.get_tensors()["10.bias"][5] -= 6
+    arguments = (chain.context, chain.history, child, chain.random_generator)
+    assert not audit_turn(*arguments).is_harmful
+    assert audit_turn(*arguments, is_challenged=True).is_harmful
 
 
 @pytest.mark.parametrize("task_kind", LATE_VERSIONS)
-@pytest.mark.parametrize(("strategy_name", "is_harmful"), [("noise", False), ("sign-flip", True)])
+@pytest.mark.parametrize(("strategy_name", "is_harmful"), [("no-op", False), ("sign-flip", True)])
 def test_audit_overturns_only_harmful_turns(task_kind, strategy_name, is_harmful):
     chain = create_chain(task_kind, 0)
     child = chain.create_cheat(strategy_name)

@@ -17,4 +17,3 @@ async def test_history_equals_the_surviving_lineage_in_any_order_of_requests(tmp
             expected = [mock.versions[item] for item in lineages[version][-HISTORY_LENGTH:]]
             hashes = [weights.compute_hash() for weights in history.versions]
             assert hashes == [record.weights_hash for record in expected]
-            assert list(history.effects) == [record.effect_micros / 1e6 for record in expected[1:]]

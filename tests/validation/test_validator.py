@@ -87,7 +87,7 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
             True,
         )
         with monkeypatch.context() as patch:
-            patch.setattr(jobs, "audit_turn", lambda *_: AuditResult(0.0, True, "Harm.", 0))
+            patch.setattr(jobs, "audit_turn", lambda *_, **__: AuditResult(0.0, True, "Harm.", 0))
             dismissed = await challenge_turn("trigger")
             assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (
                 False,

@@ -12,7 +12,7 @@ from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import InsufficientDataError, TrainingInput, WorkOptions
 from mirelay.protocol.network import Genesis
 from mirelay.validation.network_task import load_network_task
-from mirelay.validation.self_check import run_self_check
+from mirelay.validation.self_check import prepare_submission
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, encode_turn
 
@@ -104,18 +104,27 @@ class Trainer:
     ) -> tuple[EncodedTurn | None, str]:
         parent = inputs.recent_versions[-1]
         bits_per_parameter = self._genesis.parameters.bits_per_parameter
+
+        def encode(weights: Weights) -> tuple[list[bytes], Weights]:
+            return encode_turn(parent, parent_hash, inputs.turn_id, weights, bits_per_parameter)
+
         try:
-            segments, child = encode_turn(
-                parent, parent_hash, inputs.turn_id, trained, bits_per_parameter
-            )
+            if self._options.is_self_check_enabled:
+                segments, child, check = prepare_submission(
+                    self._runner,
+                    self.calibration,
+                    self._public_data,
+                    parent,
+                    trained,
+                    encode,
+                    random_generator,
+                )
+                if not check.should_submit:
+                    return None, check.message
+                message = check.message
+            else:
+                segments, child = encode(trained)
+                message = "The self-check is disabled."
         except SegmentError as error:
             return None, f"The trained weights cannot be encoded: {error}."
-        message = "The self-check is disabled."
-        if self._options.is_self_check_enabled:
-            check = run_self_check(
-                self._runner, self.calibration, self._public_data, parent, child, random_generator
-            )
-            if not check.should_submit:
-                return None, check.message
-            message = check.message
         return EncodedTurn(inputs.turn_id, tuple(segments), child.compute_hash()), message

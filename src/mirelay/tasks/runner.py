@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.nn.modules.batchnorm import _NormBase
 
 from mirelay.tasks.model_state import create_manifest, read_weights, write_weights
 from mirelay.tasks.task import (
@@ -25,6 +26,9 @@ from mirelay.tasks.task import (
 from mirelay.weights.model_weights import Weights
 
 Losses = NDArray[np.float64]
+
+# Smaller batches take longer per example (journal/checking-cost.md).
+_EVALUATION_BATCH_SIZE = 256
 
 
 @dataclass(frozen=True)
@@ -66,9 +70,12 @@ class ModelRunner:
         return float(self.compute_losses(weights, dataset, np.arange(len(dataset))).mean())
 
     def load_batches(self, dataset: Dataset, indices: Indices) -> Iterator[Batch]:
+        """Yield batches of nearly equal size, so that each has usable batch statistics."""
         batch_size = self.task.recipe.batch_size
-        for start in range(0, len(indices), batch_size):
-            yield dataset.load_batch(indices[start : start + batch_size])
+        # Without gradients, four training batches fit in memory.
+        max_size = max(batch_size, min(4 * batch_size, _EVALUATION_BATCH_SIZE))
+        for batch_indices in np.array_split(indices, math.ceil(len(indices) / max_size)):
+            yield dataset.load_batch(batch_indices)
 
     def compute_batch_losses(
         self,
@@ -77,12 +84,17 @@ class ModelRunner:
         *,
         seed: int,
         logit_scales: Sequence[float] = (),
+        use_batch_statistics: bool = False,
     ) -> Losses:
         """Return losses of shape (examples, scales).
 
         There is one column of plain losses if `logit_scales` is empty or the task has no logits.
+        With `use_batch_statistics`, normalization layers ignore their running statistics.
         """
         self._load_weights(weights, is_training=False)
+        for module in self._model.modules():
+            if isinstance(module, _NormBase):
+                module.train(use_batch_statistics)
         task, model, generator = self.task, self._model, torch.Generator().manual_seed(seed)
         with torch.no_grad():
             if logit_scales and isinstance(task, LogitScaleTask):

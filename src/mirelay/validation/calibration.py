@@ -30,15 +30,15 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     step_count: int
     """Optimizer steps in a full turn."""
     reference_effect: float
-    """The median effect size of the warm-up turns."""
-    target_effect_range: Interval
-    """Bounds on the effect size that the slope test must detect, which follows recent turns."""
+    """The median effect size of the warm-up turns at their parents."""
     min_sensitivity: float
     """A floor on the slope's standard deviation per unit of residual norm."""
     norm_range: Interval
     """Allowed Euclidean norms of a delta."""
     scale_change_ranges: dict[str, Interval]
     """Allowed changes in the logarithmic scale of each weight matrix, by tensor name."""
+    max_buffer_changes: dict[str, float]
+    """Limits on `weight_checks.compute_buffer_changes`, by tensor name."""
     max_span_share: float
     """The largest share of a delta's squared norm that recent history may explain."""
     max_harm: float

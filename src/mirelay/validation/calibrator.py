@@ -13,13 +13,17 @@ import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
-from mirelay.validation.audit import AUDIT_EXAMPLE_COUNT
 from mirelay.validation.calibration import Calibration, Interval
 from mirelay.validation.evaluator import Estimate, Evaluator
 from mirelay.validation.failures import CheckFailedError
 from mirelay.validation.history import History
-from mirelay.validation.slope import MIN_TARGET_EFFECT, SlopeProbe
-from mirelay.validation.weight_checks import compute_delta_norm, compute_scale_changes
+from mirelay.validation.residual import compute_residual
+from mirelay.validation.slope import SlopeProbe
+from mirelay.validation.weight_checks import (
+    compute_buffer_changes,
+    compute_delta_norm,
+    compute_scale_changes,
+)
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
@@ -37,7 +41,8 @@ _TURN_COUNT = _UNMEASURED_TURN_COUNT + _MEASURED_TURN_COUNT + 1
 _SHORT_TURN_DIVISOR = 3
 _MAX_STEP_COUNT = 10_000
 _HARM_EXAMPLE_COUNT = 256
-_MIN_REFERENCE_EFFECT = 0.06
+_SLOPE_EXAMPLE_COUNT = 1024
+_MIN_REFERENCE_EFFECT = 0.1
 
 
 class CalibrationError(ValueError):
@@ -48,6 +53,7 @@ class CalibrationError(ValueError):
 class _Measurement:
     norm: float
     scale_changes: dict[str, tuple[float, float]]
+    buffer_changes: dict[str, float]
     span_share: float
     harm: Estimate
     effect: float
@@ -92,7 +98,7 @@ def calibrate(
     for _ in range(_MEASURED_TURN_COUNT):
         weights, _ = trainer.train_turn(history.head, step_count)
         full_turns.append(_measure_turn(evaluator, secret_data, history, weights))
-        history.append(weights, full_turns[-1].effect)
+        history.append(weights)
     short_child, _ = trainer.train_turn(weights, math.ceil(step_count / _SHORT_TURN_DIVISOR))
     short_turn = _measure_turn(evaluator, secret_data, history, short_child)
     return weights, _derive_calibration(weights, step_count, full_turns, short_turn)
@@ -168,19 +174,21 @@ def _measure_turn(
     evaluator: Evaluator, secret_data: Dataset, history: History, child: Weights
 ) -> _Measurement:
     parent = history.head
-    probe = SlopeProbe(evaluator, history, child)
+    residual = compute_residual(history, child)
+    probe = SlopeProbe(evaluator, parent, residual)
     try:
         harm = evaluator.compute_estimate((child, parent), secret_data, _HARM_EXAMPLE_COUNT)
-        slope = probe.measure_slope(secret_data, AUDIT_EXAMPLE_COUNT)
+        slope = probe.measure_slope(secret_data, _SLOPE_EXAMPLE_COUNT)
     except CheckFailedError as failure:
         raise CalibrationError(f"cannot evaluate secret_data: {failure}") from failure
     return _Measurement(
         norm=compute_delta_norm(parent, child),
         scale_changes=compute_scale_changes(parent, child),
-        span_share=probe.span_share,
+        buffer_changes=compute_buffer_changes(parent, child),
+        span_share=residual.span_share,
         harm=harm,
         effect=slope.effect,
-        sensitivity=slope.deviation / probe.residual_norm if probe.residual_norm else 0.0,
+        sensitivity=slope.deviation / residual.norm if residual.norm else 0.0,
     )
 
 
@@ -194,8 +202,6 @@ def _derive_calibration(
             f"the gate needs {_MIN_REFERENCE_EFFECT}; lengthen the turns, "
             "or check that training_data and secret_data have the same distribution"
         )
-    # Effects halve as the anchor fills, so the highest target is a small share of the reference.
-    max_target_effect = max(MIN_TARGET_EFFECT, 0.1 * reference_effect)
     turns = [*full_turns, short_turn]
     # The spread of per-example loss changes is a unit of harm that suits any loss function.
     loss_deviation = statistics.median(turn.harm.deviation for turn in full_turns)
@@ -203,18 +209,24 @@ def _derive_calibration(
     return Calibration(
         step_count=step_count,
         reference_effect=reference_effect,
-        target_effect_range=Interval(MIN_TARGET_EFFECT, max_target_effect),
-        min_sensitivity=0.8 * statistics.median(turn.sensitivity for turn in full_turns),
-        norm_range=Interval(0.35 * short_turn.norm, 2.5 * max(turn.norm for turn in turns)),
+        min_sensitivity=0.3 * statistics.median(turn.sensitivity for turn in full_turns),
+        norm_range=Interval(0.15 * short_turn.norm, 2.5 * max(turn.norm for turn in turns)),
         scale_change_ranges={
             spec.name: _derive_scale_change_range(spec.name, turns)
             for spec in weights.manifest.get_specs(TensorRole.PARAMETER)
             if len(spec.shape) >= 2
         },
+        max_buffer_changes={name: _derive_buffer_limit(name, turns) for name in weights.buffers},
         max_span_share=Interval(0.5, 0.85).clip_value(2 * max(turn.span_share for turn in turns)),
         max_harm=typical_harm + 0.4 * loss_deviation,
-        max_group_harm=typical_harm + 2.5 * loss_deviation,
+        max_group_harm=typical_harm + 2 * loss_deviation,
     )
+
+
+def _derive_buffer_limit(name: str, turns: Sequence[_Measurement]) -> float:
+    """A buffer that training leaves constant, such as a mask, must stay constant."""
+    change = max(turn.buffer_changes[name] for turn in turns)
+    return 2 * change + 2 if change else 0.0
 
 
 def _derive_scale_change_range(name: str, turns: Sequence[_Measurement]) -> Interval:

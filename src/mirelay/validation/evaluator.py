@@ -1,10 +1,11 @@
 """Paired comparisons of two models on a growing random sample."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.polynomial.polynomial import polyvander
 
 from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Dataset, Indices
@@ -12,7 +13,14 @@ from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.weights.model_weights import Weights
 
 # Bounds the memory that decoded examples occupy.
-_MAX_CHUNK_SIZE = 1024
+_MAX_CHUNK_SIZE = 2048
+
+# A loss is smooth in the logarithm of the logit scale, so five scales determine a fine grid.
+_LOG_SCALES = np.linspace(-1, 1, 5)
+_LOGIT_SCALES = tuple((2**_LOG_SCALES).tolist())
+_SCALE_INTERPOLATION = np.linalg.solve(
+    polyvander(_LOG_SCALES, 4).T, polyvander(np.linspace(-1, 1, 81), 4).T
+)
 
 # Maps example indices and a seed to an array whose axis 1 has one entry per index.
 ExampleFunction = Callable[[Indices, int], Losses]
@@ -71,16 +79,25 @@ class Evaluator:
         models: tuple[Weights, Weights],
         dataset: Dataset,
         indices: Indices,
-        logit_scales: Sequence[float] = (),
+        *,
+        is_normalized: bool = False,
     ) -> Losses:
-        """Return losses of shape (2, examples, scales), with equal randomness for both models."""
+        """Return losses of shape (2, examples, scales), with equal randomness for both models.
+
+        If `is_normalized`, the losses ignore what needs no training to correct: BatchNorm uses
+        batch statistics in place of its buffers, and there is a column for each logit scale.
+        """
 
         def compute_losses(indices: Indices, seed: int) -> Losses:
             batches = list(self._runner.load_batches(dataset, indices))
             return np.stack(
                 [
                     self._runner.compute_batch_losses(
-                        weights, batches, seed=seed, logit_scales=logit_scales
+                        weights,
+                        batches,
+                        seed=seed,
+                        logit_scales=_LOGIT_SCALES if is_normalized else (),
+                        use_batch_statistics=is_normalized and len(indices) > 1,
                     )
                     for weights in models
                 ]
@@ -106,34 +123,41 @@ class Evaluator:
         indices: Indices,
         *,
         initial_count: int,
-        logit_scales: Sequence[float] = (),
+        is_normalized: bool = False,
     ) -> Iterator[Estimate]:
-        """Estimate the first model's loss minus the second's on growing prefixes of `indices`.
-
-        Each estimate uses the one of `logit_scales` that minimizes the sum of both losses.
-        """
+        """Estimate the first model's loss minus the second's on growing prefixes of `indices`."""
         chunks: list[Losses] = []
         count = 0
         while count < len(indices):
-            chunk_size = min(max(initial_count, count // 4), _MAX_CHUNK_SIZE)
+            # Whole multiples of `initial_count` keep the batches full.
+            multiple = max(1, count // (4 * initial_count))
+            chunk_size = min(multiple * initial_count, _MAX_CHUNK_SIZE)
             chunk_indices = indices[count : count + chunk_size]
-            chunks.append(self.compute_loss_pairs(models, dataset, chunk_indices, logit_scales))
+            chunks.append(
+                self.compute_loss_pairs(models, dataset, chunk_indices, is_normalized=is_normalized)
+            )
             count += len(chunk_indices)
-            losses = np.concatenate(chunks, axis=1)
-            first, second = losses[:, :, losses.sum(axis=(0, 1)).argmin()]
-            differences = first - second
-            yield Estimate(float(differences.mean()), float(differences.std()), count)
+            yield create_estimate(np.concatenate(chunks, axis=1))
 
     def compute_estimate(
         self,
         models: tuple[Weights, Weights],
         dataset: Dataset,
         example_count: int,
-        logit_scales: Sequence[float] = (),
+        *,
+        is_normalized: bool = False,
     ) -> Estimate:
         """Estimate the first model's loss minus the second's on one sample of a fixed size."""
         indices = self.draw_indices(dataset, example_count)
         *_, estimate = self.iterate_estimates(
-            models, dataset, indices, initial_count=example_count, logit_scales=logit_scales
+            models, dataset, indices, initial_count=example_count, is_normalized=is_normalized
         )
         return estimate
+
+
+def create_estimate(loss_pairs: Losses) -> Estimate:
+    """Compare two models at the logit scale that minimizes the sum of their losses."""
+    interpolation = _SCALE_INTERPOLATION if loss_pairs.shape[2] > 1 else np.ones((1, 1))
+    best_index = (loss_pairs.sum(axis=(0, 1)) @ interpolation).argmin()
+    differences = (loss_pairs[0] - loss_pairs[1]) @ interpolation[:, best_index]
+    return Estimate(float(differences.mean()), float(differences.std()), len(differences))

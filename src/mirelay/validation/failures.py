@@ -11,6 +11,7 @@ class ReasonCode(enum.StrEnum):
     NORM_TOO_SMALL = "norm_too_small"
     NORM_TOO_LARGE = "norm_too_large"
     LAYER_SCALE = "layer_scale"
+    BUFFER_CHANGE = "buffer_change"
     EXPLAINED_BY_HISTORY = "explained_by_history"
     HARM = "harm"
     GROUP_HARM = "group_harm"

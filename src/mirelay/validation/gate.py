@@ -1,6 +1,9 @@
 """Decides whether a submitted turn becomes the next version."""
 
 import enum
+import itertools
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,12 +13,13 @@ from mirelay.validation.evaluator import Estimate, Evaluator
 from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.validation.harm import check_harm
 from mirelay.validation.history import History
+from mirelay.validation.residual import compute_residual
 from mirelay.validation.slope import (
     SlopeProbe,
+    check_anchor_slope,
+    check_parent_slope,
     check_public_overfit,
-    check_slope,
     check_span_share,
-    compute_target_effect,
 )
 from mirelay.validation.weight_checks import check_weights
 from mirelay.weights.model_weights import Weights
@@ -29,7 +33,7 @@ class Decision(enum.StrEnum):
     REJECT = "reject"
     """The deposit is forfeited."""
     INCONCLUSIVE = "inconclusive"
-    """The evidence supports neither decision. The turn is voided and its deposit refunded."""
+    """The evidence supports neither decision. The turn ends as if it had been withdrawn."""
 
 
 @dataclass(frozen=True)
@@ -74,21 +78,31 @@ def check_submission(
 def _run_checks(
     context: ValidationContext, evaluator: Evaluator, history: History, child: Weights
 ) -> Estimate:
-    calibration = context.calibration
-    check_weights(calibration, history.head, child)
-    probe = SlopeProbe(evaluator, history, child)
-    check_span_share(probe, calibration)
-    # Harm near the limit must not earn a refund for a turn that a later check would reject.
-    undecided_harm = None
+    calibration, secret_data, parent = context.calibration, context.secret_data, history.head
+    check_weights(calibration, parent, child)
+    residual = compute_residual(history, child)
+    check_span_share(residual, calibration)
+    undecided: list[CheckFailedError] = []
+    with _defer_inconclusive(undecided):
+        check_harm(evaluator, calibration, secret_data, parent, child)
+    with _defer_inconclusive(undecided):
+        parent_slopes = SlopeProbe(evaluator, parent, residual).iterate_slopes(secret_data)
+        check_parent_slope(parent_slopes, residual, calibration)
+    probe = SlopeProbe(evaluator, residual.anchor, residual)
+    overfit_slopes, anchor_slopes = itertools.tee(probe.iterate_slopes(secret_data))
+    check_public_overfit(probe, context.public_data, overfit_slopes)
+    slope = check_anchor_slope(anchor_slopes)
+    if undecided:
+        raise undecided[0]
+    return slope
+
+
+@contextmanager
+def _defer_inconclusive(undecided: list[CheckFailedError]) -> Iterator[None]:
+    """An undecided check must not save the deposit of a turn that a later check rejects."""
     try:
-        check_harm(evaluator, calibration, context.secret_data, history.head, child)
+        yield
     except CheckFailedError as failure:
         if failure.is_conclusive:
             raise
-        undecided_harm = failure
-    check_public_overfit(probe, context.public_data, context.secret_data)
-    target_effect = compute_target_effect(calibration, history)
-    slope = check_slope(probe, calibration, context.secret_data, target_effect)
-    if undecided_harm is not None:
-        raise undecided_harm
-    return slope
+        undecided.append(failure)

@@ -3,13 +3,14 @@
 Honest turns often raise the loss slightly, so the limits are well above zero.
 """
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterable
 
 import numpy as np
 
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices
 from mirelay.validation.calibration import Calibration
-from mirelay.validation.evaluator import Estimate, Evaluator
+from mirelay.validation.evaluator import Estimate, Evaluator, create_estimate
 from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.weights.model_weights import Weights
 
@@ -18,7 +19,7 @@ _FAIL_STANDARD_ERRORS = 4
 _INITIAL_EXAMPLE_COUNT = 128
 _MAX_EXAMPLE_COUNT = 2048
 
-_GROUP_POOL_SIZE = 16384
+_POOL_SIZE = 16384
 _MAX_SCREENED_GROUP_COUNT = 256
 _SCREENING_EXAMPLES_PER_GROUP = 2
 _SUSPECT_GROUP_COUNT = 2
@@ -35,21 +36,40 @@ def check_harm(
 ) -> None:
     """Raise CheckFailedError if the loss on `dataset` rises by more than a calibrated limit."""
     models = (child, parent)
-    indices = evaluator.draw_indices(dataset, _MAX_EXAMPLE_COUNT)
-    estimates = evaluator.iterate_estimates(
-        models, dataset, indices, initial_count=_INITIAL_EXAMPLE_COUNT
+    pool = evaluator.draw_indices(dataset, _POOL_SIZE)
+    groups = _list_group_offsets(dataset, pool)
+    # The first sample also screens the groups, so it is extended for those that it lacks.
+    initial_count = min(_INITIAL_EXAMPLE_COUNT, len(pool))
+    screened = np.unique(
+        np.concatenate(
+            [
+                np.arange(initial_count),
+                *(offsets[:_SCREENING_EXAMPLES_PER_GROUP] for offsets in groups.values()),
+            ]
+        )
     )
+    loss_pairs = evaluator.compute_loss_pairs(models, dataset, pool[screened])
+    later_estimates = evaluator.iterate_estimates(
+        models, dataset, pool[initial_count:][:_MAX_EXAMPLE_COUNT], initial_count=initial_count
+    )
+    estimates = itertools.chain([create_estimate(loss_pairs[:, :initial_count])], later_estimates)
     _check_limit(estimates, calibration.max_harm, ReasonCode.HARM, "the mean loss")
-    for group, indices in _find_suspect_groups(evaluator, dataset, models):
-        estimates = evaluator.iterate_estimates(
+
+    harms = np.full(len(pool), np.nan)
+    harms[screened] = loss_pairs[0, :, 0] - loss_pairs[1, :, 0]
+    suspects = sorted(groups, key=lambda group: -np.nanmean(harms[groups[group]]))
+    for group in suspects[:_SUSPECT_GROUP_COUNT]:
+        # The examples that selected the group would bias its test.
+        indices = pool[np.setdiff1d(groups[group], screened)[:_MAX_GROUP_EXAMPLE_COUNT]]
+        group_estimates = evaluator.iterate_estimates(
             models, dataset, indices, initial_count=_INITIAL_GROUP_EXAMPLE_COUNT
         )
         subject = f"the loss of group {group}"
-        _check_limit(estimates, calibration.max_group_harm, ReasonCode.GROUP_HARM, subject)
+        _check_limit(group_estimates, calibration.max_group_harm, ReasonCode.GROUP_HARM, subject)
 
 
 def _check_limit(
-    estimates: Iterator[Estimate], limit: float, reason_code: ReasonCode, subject: str
+    estimates: Iterable[Estimate], limit: float, reason_code: ReasonCode, subject: str
 ) -> None:
     for harm in estimates:
         if harm.mean + _PASS_STANDARD_ERRORS * harm.standard_error < limit:
@@ -60,34 +80,20 @@ def _check_limit(
     if harm.mean > limit:
         raise CheckFailedError(
             reason_code,
-            f"The turn raises {subject} by {harm.mean:.3g} (standard error "
-            f"{harm.standard_error:.2g}, {harm.example_count} examples); the limit is {limit:.3g}.",
+            f"The turn raises {subject} by {harm.mean:.2g} (standard error "
+            f"{harm.standard_error:.1g}, {harm.example_count} examples); the limit is {limit:.2g}.",
             is_conclusive=is_significant,
         )
 
 
-def _find_suspect_groups(
-    evaluator: Evaluator, dataset: Dataset, models: tuple[Weights, Weights]
-) -> list[tuple[int, Indices]]:
-    """Return the groups that look most harmed, each with indices that did not select it."""
+def _list_group_offsets(dataset: Dataset, pool: Indices) -> dict[int, Indices]:
+    """Return the ascending offsets in `pool` of each group that is large enough to test."""
     if not isinstance(dataset, GroupedDataset):
-        return []
-    pool = evaluator.draw_indices(dataset, _GROUP_POOL_SIZE)
+        return {}
     pool_groups = dataset.get_groups(pool)
-    groups, first_offsets, counts = np.unique(pool_groups, return_index=True, return_counts=True)
-    is_testable = counts >= _SCREENING_EXAMPLES_PER_GROUP + _INITIAL_GROUP_EXAMPLE_COUNT
+    groups, counts = np.unique(pool_groups[_INITIAL_EXAMPLE_COUNT:], return_counts=True)
+    groups = groups[counts >= _SCREENING_EXAMPLES_PER_GROUP + _INITIAL_GROUP_EXAMPLE_COUNT]
+    offsets = [np.flatnonzero(pool_groups == group) for group in groups]
     # The pool is shuffled, so the order of first appearance selects groups at random.
-    groups = groups[is_testable][first_offsets[is_testable].argsort()][:_MAX_SCREENED_GROUP_COUNT]
-    if len(groups) == 0:
-        return []
-    members = [pool[pool_groups == group] for group in groups]
-    screened = np.concatenate([indices[:_SCREENING_EXAMPLES_PER_GROUP] for indices in members])
-    child_losses, parent_losses = evaluator.compute_loss_pairs(models, dataset, screened)
-    harms = (child_losses - parent_losses).reshape(len(groups), -1).mean(axis=1)
-    return [
-        (
-            int(groups[index]),
-            members[index][_SCREENING_EXAMPLES_PER_GROUP:][:_MAX_GROUP_EXAMPLE_COUNT],
-        )
-        for index in harms.argsort()[::-1][:_SUSPECT_GROUP_COUNT]
-    ]
+    items = sorted(zip(groups.tolist(), offsets, strict=True), key=lambda item: item[1][0])
+    return dict(items[:_MAX_SCREENED_GROUP_COUNT])

@@ -6,8 +6,6 @@ from collections import OrderedDict
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.validation.history import HISTORY_LENGTH, History
 
-_MICROS_PER_UNIT = 1_000_000
-
 
 class HistoryCache:
     """Keeps `capacity` histories. Those of consecutive versions share all but one set of arrays."""
@@ -36,8 +34,7 @@ class HistoryCache:
             for record in reversed(lineage[:base_index]):
                 weights = await self._synchronizer.get_weights(record.version)
                 history = history.copy()
-                effect = record.effect_micros / _MICROS_PER_UNIT
-                await asyncio.to_thread(history.append, weights, effect)
+                await asyncio.to_thread(history.append, weights)
                 # The intermediate steps of a rebuild lack their oldest versions.
                 if is_complete:
                     self._store_history(record.version, history)

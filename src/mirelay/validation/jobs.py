@@ -58,7 +58,7 @@ class JobRunner:
             return await self._run_challenge(job.turn, job.challenge)
         if job.kind is JobKind.GATE:
             return await self._run_gate(job)
-        result = await self._run_audit(job.turn)
+        result = await self._run_audit(job.turn, is_challenged=False)
         explanation = result.message[:_MAX_EXPLANATION_LENGTH]
         return ReportAudit(
             job.turn.turn_id, result.is_harmful, explanation, to_micros(result.effect)
@@ -94,10 +94,15 @@ class JobRunner:
         history = await self._histories.get_history(turn.parent_version)
         return history, (await self._histories.get_history(turn.version)).head
 
-    async def _run_audit(self, turn: Turn) -> AuditResult:
+    async def _run_audit(self, turn: Turn, *, is_challenged: bool) -> AuditResult:
         history, child = await self._get_accepted_turn(turn)
         future = self._executor.submit(
-            audit_turn, self.context, history, child, _create_secret_generator()
+            audit_turn,
+            self.context,
+            history,
+            child,
+            _create_secret_generator(),
+            is_challenged=is_challenged,
         )
         return await asyncio.wrap_future(future)
 
@@ -115,7 +120,7 @@ class JobRunner:
             evidence = await asyncio.wrap_future(future)
             is_upheld, message = evidence.is_upheld, evidence.message
         else:
-            audit = await self._run_audit(turn)
+            audit = await self._run_audit(turn, is_challenged=True)
             is_upheld, message = audit.is_harmful, audit.message
         return ReportChallenge(challenge.challenge_id, is_upheld, message[:_MAX_EXPLANATION_LENGTH])
 

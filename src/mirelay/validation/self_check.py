@@ -1,7 +1,10 @@
-"""Checks that a contributor runs before submitting, to withdraw a turn that could be rejected."""
+"""Checks that a contributor runs before submitting, so that the gate does not take her deposit."""
 
+import dataclasses
+from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
@@ -11,13 +14,27 @@ from mirelay.validation.evaluator import Evaluator
 from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.validation.harm import check_harm
 from mirelay.validation.history import History
+from mirelay.validation.residual import compute_residual
 from mirelay.validation.slope import SlopeProbe
 from mirelay.validation.weight_checks import check_weights
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import Weights, average_weights
 
-_INITIAL_EXAMPLE_COUNT = 256
 _MAX_EXAMPLE_COUNT = 2048
-_PASS_STANDARD_ERRORS = 2
+_PASS_STANDARD_ERRORS = 1.5
+
+# Harm near the gate's limit would be inconclusive there.
+_HARM_LIMIT_SHARE = 0.75
+
+_MAX_HALVING_COUNT = 2
+_OVERSHOOT_REASON_CODES = frozenset(
+    {
+        ReasonCode.NORM_TOO_LARGE,
+        ReasonCode.LAYER_SCALE,
+        ReasonCode.BUFFER_CHANGE,
+        ReasonCode.HARM,
+        ReasonCode.GROUP_HARM,
+    }
+)
 
 
 @dataclass(frozen=True)
@@ -25,6 +42,30 @@ class SelfCheckResult:
     should_submit: bool
     reason_code: ReasonCode
     message: str
+    halving_count: int = 0
+
+
+def prepare_submission(
+    runner: ModelRunner,
+    calibration: Calibration,
+    public_data: Dataset,
+    parent: Weights,
+    trained: Weights,
+    encode: Callable[[Weights], tuple[list[bytes], Weights]],
+    random_generator: np.random.Generator,
+) -> tuple[list[bytes], Weights, SelfCheckResult]:
+    """Encode and check `trained`, halving its delta while the step is too large to pass.
+
+    Return the segments, the weights that they decode to, and the result of the last check.
+    """
+    for halving_count in range(_MAX_HALVING_COUNT + 1):
+        if halving_count:
+            trained = average_weights([parent, trained])
+        segments, child = encode(trained)
+        result = run_self_check(runner, calibration, public_data, parent, child, random_generator)
+        if result.reason_code not in _OVERSHOOT_REASON_CODES:
+            break
+    return segments, child, dataclasses.replace(result, halving_count=halving_count)
 
 
 def run_self_check(
@@ -37,18 +78,24 @@ def run_self_check(
 ) -> SelfCheckResult:
     """Check `child`, which must be the decoded weights that the validators will see."""
     evaluator = Evaluator(runner, random_generator)
+    strict_calibration = msgspec.structs.replace(
+        calibration,
+        max_harm=_HARM_LIMIT_SHARE * calibration.max_harm,
+        max_group_harm=_HARM_LIMIT_SHARE * calibration.max_group_harm,
+    )
     try:
         check_weights(calibration, parent, child)
-        check_harm(evaluator, calibration, public_data, parent, child)
-        _check_slope_at_parent(SlopeProbe(evaluator, History(parent), child), public_data)
+        check_harm(evaluator, strict_calibration, public_data, parent, child)
+        residual = compute_residual(History(parent), child)
+        _check_slope(SlopeProbe(evaluator, parent, residual), public_data)
     except CheckFailedError as failure:
         return SelfCheckResult(False, failure.reason_code, str(failure))
     return SelfCheckResult(True, ReasonCode.ACCEPTED, "The turn passes the local checks.")
 
 
-def _check_slope_at_parent(probe: SlopeProbe, public_data: Dataset) -> None:
-    """Catch a wrong dataset. Slopes are steeper at the parent than at the anchor."""
-    for slope in probe.iterate_slopes(public_data, _INITIAL_EXAMPLE_COUNT, _MAX_EXAMPLE_COUNT):
+def _check_slope(probe: SlopeProbe, public_data: Dataset) -> None:
+    """Catch a dataset that does not match the task."""
+    for slope in probe.iterate_slopes(public_data, _MAX_EXAMPLE_COUNT):
         if slope.mean > _PASS_STANDARD_ERRORS * slope.standard_error:
             return
     raise CheckFailedError(

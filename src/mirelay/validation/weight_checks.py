@@ -4,10 +4,13 @@ Their thresholds are constant and they draw no examples, so a contributor who ru
 submitting gets the result that the gate will get.
 """
 
+import math
+
 import numpy as np
 
 from mirelay.validation.calibration import Calibration
 from mirelay.validation.failures import CheckFailedError, ReasonCode
+from mirelay.validation.history import split_slice
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -17,7 +20,7 @@ _SQUARED_NORM_FLOOR = 0.01
 
 
 def check_weights(calibration: Calibration, parent: Weights, child: Weights) -> None:
-    """Raise CheckFailedError for a bad structure, value, norm or layer scale."""
+    """Raise CheckFailedError for a bad structure, value, norm, layer scale or buffer."""
     _check_structure(parent, child)
     _check_norm(calibration, compute_delta_norm(parent, child))
     for name, changes in compute_scale_changes(parent, child).items():
@@ -29,11 +32,19 @@ def check_weights(calibration: Calibration, parent: Weights, child: Weights) -> 
                     f"The logarithmic scale of tensor {name!r} changes by {change:.3g}; "
                     f"the allowed range is {allowed_range}.",
                 )
+    for name, change in compute_buffer_changes(parent, child).items():
+        if change > (limit := calibration.max_buffer_changes[name]):
+            raise CheckFailedError(
+                ReasonCode.BUFFER_CHANGE,
+                f"Buffer {name!r} changes by {change:.3g}; the limit is {limit:.3g}.",
+            )
 
 
 def compute_norm(values: FloatArray) -> float:
-    # Accumulating in float64 is accurate for long arrays and cannot overflow.
-    return float(np.sqrt(np.einsum("i,i->", values, values, dtype=np.float64)))
+    """Sum chunks in float64, which is accurate for long arrays. An overflow gives infinity."""
+    with np.errstate(over="ignore"):
+        chunks = split_slice(slice(0, len(values)))
+        return math.sqrt(sum(float(values[chunk] @ values[chunk]) for chunk in chunks))
 
 
 def compute_delta_norm(parent: Weights, child: Weights) -> float:
@@ -56,12 +67,29 @@ def compute_scale_changes(parent: Weights, child: Weights) -> dict[str, tuple[fl
     return changes
 
 
+def compute_buffer_changes(parent: Weights, child: Weights) -> dict[str, float]:
+    """Return the largest change in each buffer, which is logarithmic for large float values.
+
+    Buffers are replaced, not added to, so the norm does not limit them. A huge running variance
+    in one channel does little harm, but would disable that channel for many turns, and a counter
+    at its maximum would overflow in the next turn.
+    """
+    changes = {}
+    for name, buffer in parent.buffers.items():
+        before, after = buffer.astype(np.float64), child.buffers[name].astype(np.float64)
+        if buffer.dtype.kind == "f":
+            before, after = np.arcsinh(before), np.arcsinh(after)
+        changes[name] = float(np.abs(after - before).max(initial=0))
+    return changes
+
+
 def _compute_scales(tensor: FloatArray) -> FloatArray:
     """Return the log of the harmonic mean unit norm, which the smallest units dominate."""
-    squares = np.square(tensor.reshape(*tensor.shape[:2], -1))
+    matrix = tensor.reshape(len(tensor), -1)
+    column_sums = np.einsum("ij,ij->j", matrix, matrix).reshape(tensor.shape[1], -1).sum(axis=1)
     scales = []
-    for axes in ((1, 2), (0, 2)):
-        squared_norms = squares.sum(axis=axes).astype(np.float64)
+    for sums in (np.einsum("ij,ij->i", matrix, matrix), column_sums):
+        squared_norms = sums.astype(np.float64)
         floor = _SQUARED_NORM_FLOOR * squared_norms.mean() + np.finfo(np.float32).tiny
         scales.append(-0.5 * np.log(np.mean(1 / (squared_norms + floor))))
     return np.array(scales)

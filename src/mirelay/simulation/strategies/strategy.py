@@ -15,6 +15,7 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.calibration import Calibration
 from mirelay.validation.history import ANCHOR_LENGTH, HISTORY_LENGTH, History
+from mirelay.validation.residual import compute_residual
 from mirelay.validation.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
@@ -68,11 +69,11 @@ class StrategyContext:
 
     @functools.cached_property
     def history(self) -> History:
-        """The validators' history, with the calibrated effect in place of the published ones."""
+        """The validators' history."""
         oldest, *others = self.recent_versions[-HISTORY_LENGTH:]
         history = History(oldest)
         for weights in others:
-            history.append(weights, self.calibration.reference_effect)
+            history.append(weights)
         return history
 
     @functools.cached_property
@@ -98,7 +99,7 @@ class StrategyContext:
         return average_weights(self.recent_versions[:end][-ANCHOR_LENGTH:])
 
     def compute_residual(self, delta: FloatArray) -> FloatArray:
-        return self.history.compute_residual(self.add_delta(delta))
+        return compute_residual(self.history, self.add_delta(delta)).values
 
     def add_delta(self, delta: FloatArray, base: Weights | None = None) -> Weights:
         """Return a copy of `base`, by default the parent, with `delta` added to its parameters."""
