@@ -210,7 +210,7 @@ def _derive_calibration(
         step_count=step_count,
         reference_effect=reference_effect,
         min_sensitivity=0.3 * statistics.median(turn.sensitivity for turn in full_turns),
-        norm_range=Interval(0.15 * short_turn.norm, 2.5 * max(turn.norm for turn in turns)),
+        norm_range=Interval(0.25 * short_turn.norm, 1.5 * max(turn.norm for turn in turns)),
         scale_change_ranges={
             spec.name: _derive_scale_change_range(spec.name, turns)
             for spec in weights.manifest.get_specs(TensorRole.PARAMETER)
@@ -226,7 +226,7 @@ def _derive_calibration(
 def _derive_buffer_limit(name: str, turns: Sequence[_Measurement]) -> float:
     """A buffer that training leaves constant, such as a mask, must stay constant."""
     change = max(turn.buffer_changes[name] for turn in turns)
-    return 2 * change + 2 if change else 0.0
+    return 1.25 * change + 1 if change else 0.0
 
 
 def _derive_scale_change_range(name: str, turns: Sequence[_Measurement]) -> Interval:

@@ -30,7 +30,7 @@ _PASS_STANDARD_ERRORS = 2.0
 
 # Wald's test of zero against a target effect size, which is below that of weak, late honest turns.
 _REJECT_LOG_RATIO = -4.0
-_PARENT_TARGET_EFFECT = 0.03
+_PARENT_TARGET_EFFECT = 0.02
 _ANCHOR_TARGET_EFFECT = 0.01
 _MAX_TARGET_FACTOR = 10.0
 
