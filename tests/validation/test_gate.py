@@ -56,7 +56,7 @@ def test_honest_turn_passes_self_check_gate_and_audit(task_kind, options, is_lat
         ("noise", [ReasonCode.NO_SLOPE]),
         ("checkpoint-averaging", [ReasonCode.NORM_TOO_SMALL, ReasonCode.LAYER_SCALE]),
         ("replay", [ReasonCode.NORM_TOO_SMALL, ReasonCode.EXPLAINED_BY_HISTORY]),
-        ("flipped-labels", [ReasonCode.LAYER_SCALE, ReasonCode.HARM]),
+        ("flipped-labels", [ReasonCode.NORM_TOO_LARGE, ReasonCode.LAYER_SCALE, ReasonCode.HARM]),
         ("public-set-training", [ReasonCode.PUBLIC_OVERFIT]),
         ("sign-flip", [ReasonCode.HARM]),
         ("scaled", [ReasonCode.NORM_TOO_LARGE]),
@@ -102,7 +102,7 @@ def test_turn_that_raises_the_loss_can_be_accepted():
         ("1.running_mean", 3e38, ReasonCode.BUFFER_CHANGE),
         ("1.running_var", 1e6, ReasonCode.BUFFER_CHANGE),
         ("1.num_batches_tracked", 2**63 - 1, ReasonCode.BUFFER_CHANGE),
-        ("1.running_mean", 2.0, ReasonCode.HARM),
+        ("1.running_mean", 0.8, ReasonCode.HARM),
         ("1.running_var", -1.0, ReasonCode.INVALID_STRUCTURE),
         ("0.bias", 1.0, ReasonCode.INVALID_STRUCTURE),
     ],
@@ -162,7 +162,7 @@ def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, 
         chain.runner.compute_mean_loss(weights, chain.context.secret_data)
         for weights in (child, parent)
     )
-    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.05)
+    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.05, norm_range=Interval(0, 10))
     result = chain.check_child(child)
     assert (result.decision, result.reason_code) == (decision, reason_code)
 
