@@ -18,7 +18,7 @@ from mirelay.simulation.history import (
 def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
     """Find fees for a turn that expired, or that its holder withdrew from without training.
 
-    A rejection, or a withdrawal after training, is a judgment of the delta and not of the timing.
+    A verdict of the gate, or a withdrawal after training, judges the delta and not the timing.
     """
     accounts = history.select_records(AccountCreated)
     honest_ids = {account.account_id for account in accounts if account.behavior == "honest"}
@@ -33,7 +33,9 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
     ]
     for closed in ledger.get_events("turn_closed"):
         turn_id = closed["turn_id"]
-        is_judged = closed["reason_code"] == "withdrawn" and turn_id in trained_ids
+        is_judged = bool(ledger.get_turn_events("turn_submitted", turn_id)) or (
+            closed["reason_code"] == "withdrawn" and turn_id in trained_ids
+        )
         if closed["outcome"] != "abandoned" or not closed["forfeited"] or is_judged:
             continue
         for assigned in ledger.get_turn_events("turn_assigned", turn_id):

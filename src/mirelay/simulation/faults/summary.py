@@ -124,7 +124,8 @@ def _summarize_leader_losses(
             commit_delay_max_s=max(values),
             honest_turn_count=len(turns[kind]),
             surviving_turn_count=sum(
-                turn.outcome not in (Outcome.VOIDED, Outcome.ABANDONED) for turn in turns[kind]
+                turn.submitted_s is not None and turn.outcome is not Outcome.VOIDED
+                for turn in turns[kind]
             ),
         )
         for kind, values in delays_s.items()
