@@ -124,6 +124,18 @@ class LedgerDriver:
     def submit_turn(self, key, turn_id, size_bytes=100):
         return self.send(key, create_submission(turn_id, size_bytes))
 
+    def withdraw_turn(self, key=HOLDER, held_ms=1000):
+        """Return the fee of a new turn that is withdrawn after `held_ms`."""
+        turn_id = self.start_turn(key)
+        self.advance_time(held_ms)
+        self.send(key, commands.WithdrawTurn(turn_id))
+        return self.state.turns[turn_id].settlement.forfeited
+
+    def add_account(self, balance=INITIAL_BALANCE):
+        key = create_key(f"added account {next(self._nonces)}")
+        self.redeem_voucher(key, balance)
+        return key
+
     def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
         return self.send(VALIDATORS[0], commands.ReportGate(turn_id, decision, "test", "", 0))
 

@@ -188,6 +188,37 @@ def test_bond_doubles_and_never_exceeds_max_bond(driver):
     assert driver.get_balance(STANDBY) == INITIAL_BALANCE - 2 * BOND
 
 
+def test_challenge_backlog_is_logarithmic_in_the_funds_and_spam_loses_every_bond(driver):
+    spammer, turn_id = driver.add_account(1_000_000), driver.complete_turn()
+    for _ in range(20):
+        driver.send(spammer, commands.OpenChallenge(turn_id, 10**9))
+    assert len(driver.state.open_challenges) == 13
+    for challenge_id in list(driver.state.open_challenges):
+        driver.report_challenge(challenge_id, is_upheld=False)
+    driver.report_audit(turn_id)
+    driver.advance_time(WINDOW_MS)
+    assert driver.get_balance(spammer) == 1_000_000 - BOND * (2**13 - 1)
+    assert driver.get_settlement(turn_id) == PAID_IN_FULL
+
+
+@pytest.mark.parametrize("challenger", [HOLDER, CHALLENGER], ids=["same account", "accomplice"])
+def test_self_challenge_loses_half_of_the_deposit(driver, challenger):
+    challenge_id = driver.start_challenge(driver.complete_turn(HOLDER), challenger)
+    driver.report_challenge(challenge_id, is_upheld=True)
+    total = driver.get_balance(HOLDER) + driver.get_balance(CHALLENGER)
+    assert total == 2 * INITIAL_BALANCE - DEPOSIT // 2
+
+
+def test_operator_cannot_return_to_an_earlier_secret(driver):
+    first_hash = driver.state.secret_data_hash
+    entry = driver.send(HOLDER, commands.RotateSecret("1" * 64))
+    assert get_refusal_code(entry) is ErrorCode.UNAUTHORIZED
+    driver.send(OPERATOR, commands.RotateSecret("1" * 64))
+    entry = driver.send(OPERATOR, commands.RotateSecret(first_hash))
+    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+    assert driver.state.secret_data_hash == "1" * 64
+
+
 def test_sponsored_credits_cannot_back_a_bond(driver):
     driver.redeem_voucher(UNREGISTERED, 10 * BOND, is_sponsored=True)
     entry = driver.send(UNREGISTERED, commands.OpenChallenge(driver.complete_turn(), BOND))

@@ -1,7 +1,9 @@
 import pytest
 
 from mirelay.protocol import commands
+from mirelay.protocol.errors import RequestError
 from mirelay.scheduling.jobs import JobBoard
+from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
 
@@ -35,6 +37,46 @@ def test_audit_waits_for_a_second_validator_for_half_a_gate_timeout():
     board.record_poll(1, None, 0)
     assert poll_for_job(board, 0, 999) is None
     assert poll_for_job(board, 0, 1000) == "audit-1"
+
+
+def test_challenges_of_one_turn_run_in_order_so_that_a_copy_cannot_take_the_award():
+    harness = Harness()
+    harness.accept_turn(harness.assign_turn(harness.accounts[0]))
+    for account_id in harness.accounts:
+        harness.apply_request(account_id, commands.OpenChallenge(1, 200, "trigger"))
+    board = JobBoard(harness.state)
+    job_ids = [poll_for_job(board, index, 0) for index in range(1, 4)]
+    assert job_ids == ["audit-1", "challenge-1", None]
+
+
+def test_idle_validators_join_a_gate_once_and_only_after_it_is_sharded():
+    board = create_board(is_accepted=False)
+    assert [poll_for_job(board, index, 0) for index in range(2)] == ["gate-1", None]
+    assert board.share_gate("gate-1", "seed", 0) is not None
+    assert board.share_gate("gate-1", "other seed", 0) is None
+    assert board.share_gate("gate-2", "seed", 0) is None
+    assert [board.take_job(index, 0).seed for index in (1, 2)] == ["seed", "seed"]
+    assert board.record_poll(1, "gate-1", 10) is not None
+    assert poll_for_job(board, 1, 20) is None
+
+
+def test_successor_of_a_failed_validator_continues_the_sharded_gate():
+    board = create_board(is_accepted=False, gate_timeout_ms=60_000)
+    poll_for_job(board, 0, 0)
+    board.share_gate("gate-1", "seed", 0)
+    board.record_poll(1, None, 4000)
+    assert board.take_job(1, 4000).seed == "seed"
+
+
+def test_validator_with_the_old_secret_is_refused_and_counts_as_offline():
+    harness = Harness()
+    board, old_hash = JobBoard(harness.state), harness.state.secret_data_hash
+    board.record_poll(0, None, 0)
+    harness.apply_request(OPERATOR_KEY, commands.RotateSecret("1" * 64))
+    with pytest.raises(RequestError, match="secret_outdated"):
+        board.require_current_secret(0, old_hash)
+    assert not board.list_online_validators(0)
+    board.require_current_secret(0, "1" * 64)
 
 
 def test_only_validator_audits_its_own_verdict():

@@ -1,7 +1,7 @@
 import pytest
 
 from mirelay.protocol.api import Presence, UploadDeclaration
-from mirelay.protocol.commands import MAX_SEGMENT_COUNT
+from mirelay.protocol.commands import MAX_SEGMENT_COUNT, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import RequestError
 from tests.deterministic.network_definition import create_blob
 from tests.scheduling.harness import Harness
@@ -76,6 +76,22 @@ def test_new_leader_grants_a_full_lease_and_then_voids(harness):
     assert harness.outcome is None
     harness.run_for(200, [harness.other])
     assert harness.outcome == VOIDED
+
+
+@pytest.mark.parametrize(
+    ("has_outage", "cause", "expected"),
+    [
+        (False, WithdrawalCause.OUT_OF_TIME, ("abandoned", 400)),
+        (True, WithdrawalCause.SELF_CHECK, ("abandoned", 10)),
+        (True, WithdrawalCause.OUT_OF_TIME, VOIDED),
+    ],
+)
+def test_overtime_costs_nothing_after_an_outage(harness, has_outage, cause, expected):
+    if has_outage:
+        harness.change_leader()
+    harness.run_for(4000, harness.accounts)
+    harness.apply_request(harness.holder, WithdrawTurn(harness.turn.turn_id, cause))
+    assert harness.outcome == expected
 
 
 def test_disruption_voids_only_the_turn_that_it_overlaps(harness):
