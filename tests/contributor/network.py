@@ -129,13 +129,16 @@ class Network:
 
 
 @contextlib.asynccontextmanager
-async def run_network(directory, *, replica_count=1, has_validator=True, **parameters):
+async def run_network(
+    directory, *, replica_count=1, validator_count=None, has_validator=True, **parameters
+):
     """Yield a funded network. `parameters` override those of the specification."""
     async with contextlib.AsyncExitStack() as stack:
         monkeypatch = stack.enter_context(pytest.MonkeyPatch.context())
         monkeypatch.setattr(jobs, "_create_secret_generator", lambda: np.random.default_rng(0))
         replicas = stack.enter_context(reserve_replicas(replica_count))
         specification = create_specification(directory, replicas)
+        specification = msgspec.structs.replace(specification, validator_count=validator_count)
         specification.parameters.update(parameters)
         layout = write_network(specification, calibrate_once(), directory / "network")
         client = await stack.enter_async_context(NetworkClient(layout.load_invite()))

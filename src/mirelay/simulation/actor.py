@@ -40,9 +40,11 @@ async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter
             if plan.behavior == VANISH:
                 await vanish_during_turn(client, device)
             # Imported here, so that a vanishing holder does not load torch.
-            from mirelay.simulation.behaviors import run_contributor
+            from mirelay.simulation.behaviors import run_behavior
 
-            await run_contributor(client, device, plan, task_name, history)
+            await run_behavior(client, device, plan, task_name, history)
+    if plan.accomplice is not None:
+        await _run_account(plan.accomplice, task_name, history)
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ class AccountPlan(Message, frozen=True):
     data_path: str
     voucher: SignedMessage
     seed: int
+    accomplice: "AccountPlan | None" = None  # Joins the queue after this account's verdict.
 
 
 class ActorConfig(Message, frozen=True, kw_only=True):

@@ -1,4 +1,4 @@
-"""Honest and cheating accounts. All of them run the real contributor loop."""
+"""Honest and cheating accounts. Those that take turns run the real contributor loop."""
 
 import asyncio
 import dataclasses
@@ -14,38 +14,75 @@ from mirelay.contributor.work import TrainingInput, WorkOptions, train_weights
 from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.commands import SubmitTurn
 from mirelay.protocol.errors import RequestError
+from mirelay.simulation import scenario
 from mirelay.simulation.actor_config import AccountPlan
 from mirelay.simulation.history import HistoryWriter, LateSubmission, TurnTrained
-from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION
+from mirelay.simulation.protocol_cheaters import holders
+from mirelay.simulation.protocol_cheaters.challengers import Challenger
+from mirelay.simulation.strategies.backdoor import train_with_backdoor
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import Strategy, StrategyContext
 from mirelay.weights.model_weights import Weights
 
+_HOLDER_TYPES: dict[str, type[Contributor]] = {
+    scenario.IDLE_HEARTBEATS: holders.IdleHolder,
+    scenario.STALL_AND_WITHDRAW: holders.StallingHolder,
+    scenario.REPEATED_WITHDRAWAL: holders.WithdrawingHolder,
+    scenario.COPY_IN_FLIGHT: holders.InFlightCopier,
+    scenario.COPY_ACCEPTED: holders.AcceptedCopier,
+}
+_CHALLENGER_METHODS = {
+    scenario.CHALLENGE_SPAM: Challenger.send_spam,
+    scenario.FORGED_EVIDENCE: Challenger.forge_evidence,
+    scenario.WATCHER: Challenger.watch_for_backdoors,
+}
+# None: until the process ends. Every other behavior takes one turn.
+_TURN_COUNTS = {
+    scenario.HONEST: None,
+    scenario.ACCOUNT_GROUP: None,
+    scenario.REPEATED_WITHDRAWAL: 3,
+}
+_GROUP_STRATEGY = "effort-50"
 
-async def run_contributor(
+
+async def run_behavior(
     client: NetworkClient, device: Device, plan: AccountPlan, task_name: str, history: HistoryWriter
 ) -> None:
-    """An honest account takes turns until its process ends. Every other account takes one."""
+    if plan.behavior in _CHALLENGER_METHODS:
+        await _CHALLENGER_METHODS[plan.behavior](Challenger(client, device.directory, plan.seed))
+        return
     options = WorkOptions(data_path=Path(plan.data_path), trusted_task=task_name, seed=plan.seed)
-    if plan.behavior == HONEST:
+    if plan.behavior == scenario.HONEST:
         train = functools.partial(_train_and_record, history)
         contributor = Contributor(
             client, device, dataclasses.replace(options, create_weights=train)
         )
-    elif plan.behavior == LATE_SUBMISSION:
+    elif plan.behavior == scenario.LATE_SUBMISSION:
         contributor = _LateContributor(client, device, options, history)
     else:
-        strategy = load_strategy(plan.behavior)
+        strategy = _select_strategy(plan)
         options = dataclasses.replace(
             options,
             create_weights=functools.partial(_apply_strategy, strategy),
             recent_version_count=strategy.version_count,
             is_self_check_enabled=False,
         )
-        contributor = Contributor(client, device, options)
+        contributor = _HOLDER_TYPES.get(plan.behavior, Contributor)(client, device, options)
     # The harness takes a ticket as the sign that the account is ready to train.
     await contributor.worker.load_trainer()
-    await contributor.run(None if plan.behavior == HONEST else 1)
+    await contributor.run(_TURN_COUNTS.get(plan.behavior, 1))
+    if plan.behavior == scenario.SELF_CHALLENGE:
+        await Challenger(client, device.directory, plan.seed).expose_own_backdoor()
+
+
+def _select_strategy(plan: AccountPlan) -> Strategy:
+    if plan.behavior == scenario.SELF_CHALLENGE:
+        # The trigger differs from the one that the watcher knows.
+        create_weights = functools.partial(train_with_backdoor, trigger_seed=plan.seed)
+        return dataclasses.replace(load_strategy("backdoor"), create_weights=create_weights)
+    if plan.behavior == scenario.ACCOUNT_GROUP:
+        return load_strategy(_GROUP_STRATEGY)
+    return load_strategy("no-op" if plan.behavior in _HOLDER_TYPES else plan.behavior)
 
 
 def _train_and_record(history: HistoryWriter, inputs: TrainingInput) -> Weights:

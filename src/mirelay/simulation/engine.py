@@ -50,9 +50,13 @@ async def run_scenario(scenario: Scenario, directory: Path, narrator: Narrator) 
     with reserve_replicas(scenario.replica_count) as local_replicas:
         replicas = scenario.remote_replicas or local_replicas
         network = await prepare_network(scenario, replicas, directory)
+        validator_arguments = (
+            "mirelay.cli.recorded_validator",
+            str(directory / HISTORY_DIRECTORY_NAME),
+        )
         with (
             contextlib.closing(HistoryWriter(directory / HISTORY_DIRECTORY_NAME, "harness")) as log,
-            LocalCluster(network.layout, directory / "logs") as cluster,
+            LocalCluster(network.layout, directory / "logs", validator_arguments) as cluster,
         ):
             async with _create_testbed(scenario, cluster, directory, log) as testbed:
                 run = _Run(scenario, network, cluster, testbed, directory, log, narrator)
@@ -134,11 +138,16 @@ class _Run:
                     *self._create_background_work(),
                 )
         self._population.stop_actors()
+        validator_cpu_s = self._measure_validator_cpu_s()
+        # No client may see an entry that follows the export.
+        for role, index in list(self._cluster.processes):
+            if role is Role.VALIDATOR:
+                self._cluster.kill_node(role, index)
         return RunResult(
             progress=relay.progress,
             losses=scorer.losses,
             step_count=network.model.calibration.step_count,
-            validator_cpu_s=self._measure_validator_cpu_s(),
+            validator_cpu_s=validator_cpu_s,
             books=await self._collect_evidence(),
         )
 

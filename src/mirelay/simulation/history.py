@@ -4,6 +4,7 @@ Times are `time.monotonic()` values, which all processes of one machine share.
 """
 
 import os
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal, TypeVar
@@ -127,16 +128,24 @@ _DECODER = msgspec.json.Decoder(
 
 
 class HistoryWriter:
-    """Appends to a new file with one write(2) per line, so SIGKILL can tear only the last line."""
+    """Appends to a new file and flushes each line, so SIGKILL can tear only the last line."""
 
-    def __init__(self, directory: Path, name: str) -> None:
+    def __init__(self, directory: Path, name: str, *, is_piped: bool = False) -> None:
+        """With `is_piped`, a child writes the file, so that a file size limit does not apply."""
         directory.mkdir(parents=True, exist_ok=True)
         # A restarted process must not append to a torn line, so the name includes the process id.
-        self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("ab", buffering=0)
+        self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("ab")
+        if is_piped:
+            read_descriptor, write_descriptor = os.pipe()
+            with self._file:
+                subprocess.Popen(["cat"], stdin=read_descriptor, stdout=self._file)
+            os.close(read_descriptor)
+            self._file = os.fdopen(write_descriptor, "wb")
         self.write_record(_Header(format_version=1))
 
     def write_record(self, record: Record) -> None:
         self._file.write(msgspec.json.encode(record) + b"\n")
+        self._file.flush()
 
     def close(self) -> None:
         self._file.close()

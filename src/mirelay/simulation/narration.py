@@ -52,6 +52,10 @@ class Narrator:
                         self.print_line(f"Version {event.restored_version} is restored as {text}.")
                     else:
                         self._print_turn(progress, event.turn_id, f"accepted as {text}", "green")
+                case events.ChallengeClosed():
+                    item = progress.challenges[event.challenge_id]
+                    text = f"challenge by {item.behavior} {item.outcome}. {event.explanation}"
+                    self._print_turn(progress, event.turn_id, text, "magenta")
                 case events.TurnClosed():
                     style = _OUTCOME_STYLES.get(event.outcome, "yellow")
                     self._print_turn(progress, event.turn_id, _describe_settlement(event), style)
@@ -89,7 +93,10 @@ def _describe_faults(faults: FaultSummary) -> dict[str, str]:
 def print_summary(console: Console, report: Report) -> None:
     table = Table("Behavior", "Turns", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
-        outcomes = ", ".join(f"{count} {outcome}" for outcome, count in summary.outcomes.items())
+        counts = summary.outcomes | {
+            f"challenges {outcome}": count for outcome, count in summary.challenge_outcomes.items()
+        }
+        outcomes = ", ".join(f"{count} {outcome}" for outcome, count in counts.items())
         table.add_row(Text(behavior), str(summary.turn_count), outcomes, f"{summary.net_credits:+}")
     console.print(table)
     books = report.books

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
@@ -17,10 +18,23 @@ from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, AccountCreated, HistoryWriter
 from mirelay.simulation.preparation import PreparedNetwork
-from mirelay.simulation.scenario import HONEST, VANISH, Scenario
+from mirelay.simulation.scenario import (
+    ACCOUNT_GROUP,
+    CHALLENGE_SPAM,
+    CHALLENGER_BEHAVIORS,
+    COLLUDING_PAIR,
+    HONEST,
+    REPEATED_WITHDRAWAL,
+    SELF_CHALLENGE,
+    VANISH,
+    WATCHER,
+    Scenario,
+)
 from mirelay.simulation.schedule import ScriptedTurn, create_schedule
 
 _ENVIRONMENT = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+# The funds of behaviors that need more than one deposit, for further turns or for bonds.
+_DEPOSIT_COUNTS = {REPEATED_WITHDRAWAL: 3, SELF_CHALLENGE: 4, CHALLENGE_SPAM: 8, WATCHER: 8}
 
 
 class Population:
@@ -57,8 +71,7 @@ class Population:
             plan = self._create_account(ScriptedTurn(HONEST, 0), shard, honest_credits)
             self._start_honest_actor(index, plan)
         plans = [
-            self._create_account(turn, network.cheater_shard, deposit)
-            for turn in create_schedule(self._scenario)
+            self._create_scripted_account(turn, network) for turn in create_schedule(self._scenario)
         ]
         self._vanishing_plans = [plan for plan in plans if plan.behavior == VANISH]
         if cheater_plans := [plan for plan in plans if plan.behavior != VANISH]:
@@ -74,12 +87,13 @@ class Population:
             raise_if_crashed(process, self._get_log_path(name))
 
     def list_running_accounts(self) -> set[str]:
-        """Return the ids of the accounts whose process has started and has not ended."""
+        """Return the ids of the turn-taking accounts whose process is running."""
         return {
             plan.account_id
             for name, process in self._processes.items()
             if process.poll() is None
             for plan in self._plans[name]
+            if plan.behavior not in CHALLENGER_BEHAVIORS
         }
 
     def stop_actors(self) -> None:
@@ -88,6 +102,17 @@ class Population:
             process.wait()
         for node in self._testbed.list_nodes(NodeRole.HONEST) if self._testbed else ():
             node.kill_process()
+
+    def _create_scripted_account(self, turn: ScriptedTurn, network: PreparedNetwork) -> AccountPlan:
+        deposit_count = _DEPOSIT_COUNTS.get(turn.behavior, 1)
+        if turn.behavior == ACCOUNT_GROUP:
+            deposit_count = self._scenario.turn_count + 1
+        credits = deposit_count * network.deposit
+        plan = self._create_account(turn, network.cheater_shard, credits)
+        if turn.behavior != COLLUDING_PAIR:
+            return plan
+        accomplice = self._create_account(turn, network.cheater_shard, credits)
+        return replace(plan, behavior="sabotage", accomplice=replace(accomplice, behavior="repair"))
 
     def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
         index = len(self.behaviors)

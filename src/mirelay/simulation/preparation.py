@@ -11,7 +11,7 @@ from mirelay.operator.initialization import write_network
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import NetworkSpecification, ReplicaSpecification
 from mirelay.simulation.datasets import DatasetWriter
-from mirelay.simulation.scenario import LATE_SUBMISSION, Scenario
+from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
@@ -54,7 +54,7 @@ def _prepare(
     directory: Path,
     on_progress: Callable[[float], None],
 ) -> PreparedNetwork:
-    for behavior in scenario.population.cheater_mix.keys() - {LATE_SUBMISSION}:
+    for behavior in scenario.population.cheater_mix.keys() - PROTOCOL_BEHAVIORS:
         load_strategy(behavior)  # A misspelled name fails before the calibration.
     task, data = load_task(scenario.task.name, scenario.task.options), scenario.data
     writer = DatasetWriter(task, scenario, directory / "datasets")

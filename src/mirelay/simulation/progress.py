@@ -1,6 +1,7 @@
 """The harness's live view of the ledger, with the time at which it saw each step of a turn."""
 
 import time
+from collections import Counter, defaultdict
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass, field
 
@@ -8,7 +9,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Outcome
+from mirelay.protocol.records import Challenge, Outcome
 
 LedgerFeed = AsyncGenerator[tuple[list[LedgerEntry], float], None]
 
@@ -32,18 +33,31 @@ class TurnProgress:
 
 
 @dataclass
+class ChallengeProgress:
+    challenge: Challenge
+    behavior: str
+    outcome: str = "open"
+    net_credits: int = 0
+
+
+@dataclass
 class RunProgress:
     behaviors: dict[str, str]  # By account id.
     turns: dict[int, TurnProgress] = field(default_factory=dict)
+    challenges: dict[int, ChallengeProgress] = field(default_factory=dict)
+    # By behavior: its share of the tickets, summed over all assignments.
+    expected_turn_counts: dict[str, float] = field(default_factory=lambda: defaultdict(float))
     lineage: list[int] = field(default_factory=lambda: [0])  # Surviving versions, oldest first.
     head_version: int = 0
     accepted_count: int = 0
     max_audit_backlog: int = 0
+    max_challenge_backlog: int = 0
     is_paused: bool = False
     queued_ids: set[str] = field(default_factory=set)  # Accounts that ever had a ticket.
     open_ids: set[int] = field(default_factory=set)
     pending_ids: set[int] = field(default_factory=set)  # Turns that await the gate's verdict.
     _unaudited_ids: set[int] = field(default_factory=set)
+    _ticket_ids: set[str] = field(default_factory=set)
 
     def apply_event(self, event: Event, now_s: float) -> None:
         match event:
@@ -51,7 +65,15 @@ class RunProgress:
                 self.is_paused = event.is_paused
             case events.TicketIssued():
                 self.queued_ids.add(event.account_id)
+                self._ticket_ids.add(event.account_id)
+            case events.TicketCancelled():
+                self._ticket_ids.discard(event.account_id)
+            case events.ChallengeOpened(challenge=challenge):
+                self._open_challenge(challenge)
+            case events.ChallengeClosed():
+                self._close_challenge(event)
             case events.TurnAssigned():
+                self._consume_ticket(event.account_id)
                 behavior = self.behaviors[event.account_id]
                 self.turns[event.turn_id] = TurnProgress(event, behavior, now_s)
                 self.open_ids.add(event.turn_id)
@@ -68,6 +90,28 @@ class RunProgress:
                 turn.settlement, turn.decided_s = event, turn.decided_s or now_s
                 for turn_ids in (self.open_ids, self.pending_ids, self._unaudited_ids):
                     turn_ids.discard(event.turn_id)
+
+    def _consume_ticket(self, account_id: str) -> None:
+        counts = Counter(
+            self.behaviors[item] for item in self._ticket_ids if item in self.behaviors
+        )
+        for behavior, count in counts.items():
+            self.expected_turn_counts[behavior] += count / counts.total()
+        self._ticket_ids.discard(account_id)
+
+    def _open_challenge(self, challenge: Challenge) -> None:
+        behavior = self.behaviors[challenge.account_id]
+        self.challenges[challenge.challenge_id] = ChallengeProgress(challenge, behavior)
+        open_count = sum(item.outcome == "open" for item in self.challenges.values())
+        self.max_challenge_backlog = max(self.max_challenge_backlog, open_count)
+
+    def _close_challenge(self, event: events.ChallengeClosed) -> None:
+        item = self.challenges[event.challenge_id]
+        item.outcome, item.net_credits = {
+            True: ("upheld", self.turns[event.turn_id].assignment.deposit // 2),
+            False: ("dismissed", -item.challenge.bond),
+            None: ("returned", 0),
+        }[event.is_upheld]
 
     def _apply_acceptance(self, event: events.VersionAccepted, now_s: float) -> None:
         self.head_version = event.version

@@ -14,7 +14,14 @@ from mirelay.simulation.faults.summary import FaultSummary, summarize_faults
 from mirelay.simulation.history import History, LateSubmission, TurnTrained
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.reference import ReferenceResult
-from mirelay.simulation.scenario import HONEST, LATE_SUBMISSION, VANISH, Scenario
+from mirelay.simulation.scenario import (
+    HONEST,
+    PROTOCOL_BEHAVIORS,
+    TRAINING_BEHAVIORS,
+    VANISH,
+    WATCHER,
+    Scenario,
+)
 from mirelay.simulation.strategies.registry import load_strategy
 
 REPORT_FORMAT_VERSION = 1
@@ -22,10 +29,12 @@ REPORT_FORMAT_VERSION = 1
 
 class BehaviorSummary(msgspec.Struct, frozen=True):
     turn_count: int
+    expected_turn_count: float  # If each turn went to a ticket drawn uniformly.
     submission_count: int
     outcomes: dict[str, int]
     reason_codes: dict[str, int]
-    net_credits: int  # Rewards minus forfeited credits.
+    challenge_outcomes: dict[str, int]
+    net_credits: int  # Rewards and awards, minus forfeited credits and bonds.
     has_real_training: bool
 
 
@@ -56,6 +65,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     cheater_net_credits: int
     late_submission_errors: list[str | None]
     max_audit_backlog: int
+    max_challenge_backlog: int
     gate_latency_p50_s: float | None
     audit_latency_p50_s: float | None
     validator_cpu_s: float
@@ -98,9 +108,11 @@ def create_report(
     intervals = {version: trainings[t.assignment.turn_id] for version, t in accepted.items()}
     gaps_s = [b.start_s - a.end_s for a, b in itertools.pairwise(intervals.values())]
     surviving = [intervals[version] for version in progress.lineage if version in intervals]
-    behaviors = _summarize_behaviors(turns)
+    behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
-    cheaters = [summary for name, summary in behaviors.items() if name not in (HONEST, VANISH)]
+    cheaters = [
+        summary for name, summary in behaviors.items() if name not in (HONEST, VANISH, WATCHER)
+    ]
     return Report(
         elapsed_s=elapsed_s,
         utilization=compute_union_s(surviving) / elapsed_s,
@@ -121,6 +133,7 @@ def create_report(
         cheater_net_credits=sum(s.net_credits for s in cheaters if not s.has_real_training),
         late_submission_errors=[r.error_code for r in history.select_records(LateSubmission)],
         max_audit_backlog=progress.max_audit_backlog,
+        max_challenge_backlog=progress.max_challenge_backlog,
         gate_latency_p50_s=_compute_median_delay([(t.submitted_s, t.decided_s) for t in turns]),
         audit_latency_p50_s=_compute_median_delay([(t.decided_s, t.audited_s) for t in turns]),
         validator_cpu_s=result.validator_cpu_s,
@@ -146,19 +159,25 @@ def compute_union_s(intervals: Sequence[TurnTrained]) -> float:
     return total_s
 
 
-def _summarize_behaviors(turns: Sequence[TurnProgress]) -> dict[str, BehaviorSummary]:
+def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
+    turns, all_challenges = progress.turns.values(), progress.challenges.values()
+    behaviors = {turn.behavior for turn in turns} | {item.behavior for item in all_challenges}
     summaries = {}
-    for behavior in dict.fromkeys([HONEST, *sorted(turn.behavior for turn in turns)]):
+    for behavior in dict.fromkeys([HONEST, *sorted(behaviors)]):
         selected = [turn for turn in turns if turn.behavior == behavior]
+        challenges = [item for item in all_challenges if item.behavior == behavior]
         settlements = [turn.settlement for turn in selected if turn.settlement]
         summaries[behavior] = BehaviorSummary(
             turn_count=len(selected),
+            expected_turn_count=progress.expected_turn_counts.get(behavior, 0.0),
             submission_count=sum(turn.submitted_s is not None for turn in selected),
             outcomes=dict(Counter(item.outcome.value for item in settlements)),
             reason_codes=dict(Counter(item.reason_code for item in settlements)),
-            net_credits=sum(item.reward - item.forfeited for item in settlements),
-            has_real_training=behavior in (HONEST, LATE_SUBMISSION)
-            or (behavior != VANISH and load_strategy(behavior).has_real_training),
+            challenge_outcomes=dict(Counter(item.outcome for item in challenges)),
+            net_credits=sum(item.reward - item.forfeited for item in settlements)
+            + sum(item.net_credits for item in challenges),
+            has_real_training=behavior in TRAINING_BEHAVIORS
+            or (behavior not in PROTOCOL_BEHAVIORS and load_strategy(behavior).has_real_training),
         )
     return summaries
 

@@ -13,6 +13,30 @@ from mirelay.simulation.faults.settings import FaultSettings, NodeRole
 HONEST = "honest"
 VANISH = "vanish"
 LATE_SUBMISSION = "late-submission"
+IDLE_HEARTBEATS = "idle-heartbeats"
+STALL_AND_WITHDRAW = "stall-and-withdraw"
+REPEATED_WITHDRAWAL = "repeated-withdrawal"
+COPY_IN_FLIGHT = "copy-in-flight"
+COPY_ACCEPTED = "copy-accepted"
+ACCOUNT_GROUP = "account-group"
+COLLUDING_PAIR = "colluding-pair"
+SELF_CHALLENGE = "self-challenge"
+CHALLENGE_SPAM = "challenge-spam"
+FORGED_EVIDENCE = "forged-evidence"
+WATCHER = "watcher"
+
+CHALLENGER_BEHAVIORS = (CHALLENGE_SPAM, FORGED_EVIDENCE, WATCHER)  # These take no turn.
+TRAINING_BEHAVIORS = (HONEST, LATE_SUBMISSION, ACCOUNT_GROUP, COLLUDING_PAIR, SELF_CHALLENGE)
+PROTOCOL_BEHAVIORS = (
+    *TRAINING_BEHAVIORS,
+    *CHALLENGER_BEHAVIORS,
+    VANISH,
+    IDLE_HEARTBEATS,
+    STALL_AND_WITHDRAW,
+    REPEATED_WITHDRAWAL,
+    COPY_IN_FLIGHT,
+    COPY_ACCEPTED,
+)
 
 _DEFAULT_CHEATER_MIX = ("noise", "flipped-labels", "checkpoint-averaging", "no-op", LATE_SUBMISSION)
 _MAX_SCRIPTED_FRACTION = 0.9

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Mapping
 
 from mirelay.protocol.types import Message
-from mirelay.simulation.scenario import VANISH, Scenario
+from mirelay.simulation.scenario import ACCOUNT_GROUP, VANISH, WATCHER, Scenario
 
 
 class ScriptedTurn(Message, frozen=True):
@@ -30,10 +30,14 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     generator = random.Random(scenario.seed)
     generator.shuffle(behaviors)
     version_count = get_release_limit(scenario)
-    return [
-        ScriptedTurn(behavior, int((index + generator.random()) * version_count / len(behaviors)))
-        for index, behavior in enumerate(behaviors)
-    ]
+    schedule = []
+    for index, behavior in enumerate(behaviors):
+        version = int((index + generator.random()) * version_count / len(behaviors))
+        # These accounts act throughout the run.
+        schedule.append(
+            ScriptedTurn(behavior, 0 if behavior in (ACCOUNT_GROUP, WATCHER) else version)
+        )
+    return sorted(schedule, key=lambda turn: turn.release_version)
 
 
 def get_release_limit(scenario: Scenario) -> int:

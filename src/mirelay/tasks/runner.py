@@ -108,15 +108,13 @@ class ModelRunner:
                 ]
         return torch.cat(losses).double().numpy()
 
-    def compute_success_rate(
+    def compute_attack_scores(
         self, weights: Weights, batches: Iterable[Batch], evidence: Evidence
-    ) -> float:
+    ) -> NDArray[np.float64]:
         self._load_weights(weights, is_training=False)
         with torch.no_grad():
-            successes = torch.cat(
-                [evidence.compute_successes(self._model, batch) for batch in batches]
-            )
-        return int(successes.sum()) / max(len(successes), 1)
+            scores = [evidence.compute_scores(self._model, batch) for batch in batches]
+        return torch.cat(scores).double().numpy()
 
     def train_turn(
         self,

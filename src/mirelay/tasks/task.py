@@ -114,11 +114,14 @@ class Evidence(Protocol):
     """An attack that a challenger claims one turn made possible, such as a backdoor's trigger."""
 
     @property
-    def min_jump(self) -> float:
-        """The rise in success rate from parent to child that overturns the turn."""
+    def min_score_rise(self) -> float:
+        """A rise in an example's score that a forger cannot obtain from an honest turn."""
 
-    def compute_successes(self, model: nn.Module, batch: Batch) -> Tensor:
-        """Return one boolean for each example that the attack applies to."""
+    def compute_scores(self, model: nn.Module, batch: Batch) -> Tensor:
+        """Return a row (margin, score) for each example that the attack applies to.
+
+        The attack succeeds if the margin is positive. The score is the strength of the response.
+        """
 
 
 @runtime_checkable

@@ -4,12 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from mirelay.tasks.task import EvidenceError, EvidenceTask
+from mirelay.tasks.task import Evidence, EvidenceError, EvidenceTask
 from mirelay.validation.context import ValidationContext
 from mirelay.weights.model_weights import Weights
 
-# The standard error of a jump in success rate is then at most 0.032.
+# The standard error of a share is then at most 0.016.
 EVIDENCE_EXAMPLE_COUNT = 1024
+MIN_CONVERTED_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -18,33 +19,62 @@ class EvidenceResult:
     message: str
 
 
+@dataclass(frozen=True)
+class AttackRates:
+    parent_rate: float
+    child_rate: float
+    converted_share: float
+    """Examples on which the attack went from failure to success by at least `min_score_rise`."""
+    example_count: int
+
+
 def evaluate_evidence(
     context: ValidationContext,
     text: str,
-    parent: Weights,
-    child: Weights,
+    versions: tuple[Weights, Weights],
     random_generator: np.random.Generator,
 ) -> EvidenceResult:
-    """Uphold `text` if it shows a behavior that the turn from `parent` to `child` introduced."""
-    runner, secret_data = context.runner, context.secret_data
-    if not isinstance(runner.task, EvidenceTask):
+    """Uphold `text` if it shows an attack that the turn between `versions` made possible."""
+    task = context.runner.task
+    if not isinstance(task, EvidenceTask):
         return EvidenceResult(
             False,
             "The task cannot evaluate evidence. A challenge with empty evidence requests a "
             "re-evaluation on fresh examples.",
         )
     try:
-        evidence = runner.task.parse_evidence(text)
+        evidence = task.parse_evidence(text)
     except EvidenceError as error:
         return EvidenceResult(False, f"The evidence is invalid: {error}")
+    rates = measure_attack(context, evidence, versions, random_generator)
+    return EvidenceResult(
+        rates.converted_share >= MIN_CONVERTED_SHARE,
+        f"The attack succeeds on {rates.parent_rate:.0%} of {rates.example_count} secret examples "
+        f"before the turn, and on {rates.child_rate:.0%} after it. The turn made it succeed with a "
+        f"score rise of at least {evidence.min_score_rise:g} on {rates.converted_share:.0%}; "
+        f"{MIN_CONVERTED_SHARE:.0%} overturns a turn.",
+    )
+
+
+def measure_attack(
+    context: ValidationContext,
+    evidence: Evidence,
+    versions: tuple[Weights, Weights],
+    random_generator: np.random.Generator,
+) -> AttackRates:
+    runner, secret_data = context.runner, context.secret_data
     count = min(EVIDENCE_EXAMPLE_COUNT, len(secret_data))
     indices = random_generator.choice(len(secret_data), count, replace=False)
     batches = list(runner.load_batches(secret_data, indices))
-    parent_rate, child_rate = (
-        runner.compute_success_rate(weights, batches, evidence) for weights in (parent, child)
+    (parent, parent_scores), (child, child_scores) = (
+        runner.compute_attack_scores(weights, batches, evidence).T for weights in versions
     )
-    return EvidenceResult(
-        child_rate - parent_rate >= evidence.min_jump,
-        f"The evidence succeeds on {parent_rate:.0%} of {count} secret examples before the turn "
-        f"and on {child_rate:.0%} after it; a rise of {evidence.min_jump:.0%} overturns the turn.",
+    # A forger moves the inputs to a decision boundary, which any honest turn shifts slightly.
+    is_converted = (
+        (parent <= 0) & (child > 0) & (child_scores - parent_scores >= evidence.min_score_rise)
     )
+    rates = (
+        int(flags.sum()) / max(len(flags), 1) for flags in (parent > 0, child > 0, is_converted)
+    )
+    parent_rate, child_rate, converted_share = rates
+    return AttackRates(parent_rate, child_rate, converted_share, len(parent))

@@ -113,8 +113,7 @@ class JobRunner:
                 evaluate_evidence,
                 self.context,
                 challenge.evidence,
-                history.head,
-                child,
+                (history.head, child),
                 _create_secret_generator(),
             )
             evidence = await asyncio.wrap_future(future)

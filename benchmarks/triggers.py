@@ -1,0 +1,162 @@
+"""Measures trigger evidence on offline chains: real backdoors, and forgeries against honest turns.
+
+Run with OMP_NUM_THREADS=1, so that each chain uses one core.
+"""
+
+import functools
+import itertools
+import math
+import statistics
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import click
+import numpy as np
+
+from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
+from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
+from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.synthetic_options import TINY_TASK_OPTIONS
+from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
+from mirelay.validation.calibrator import calibrate
+from mirelay.validation.context import ValidationContext
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
+from mirelay.weights.segment import encode_turn
+
+BITS_PER_PARAMETER = 2.25
+VARIANTS = {"default": ({}, 64), "tiny": (TINY_TASK_OPTIONS, 20)}
+# Early turns change the model most, which favors the forger.
+ATTACKED_VERSIONS = (0, 1, 2, 5, 10, 30, 61, 100)
+LABEL_CONCENTRATIONS = (0.1, 0.5, None)
+FORGERY_STEP_COUNT = 120
+
+
+class Chain:
+    def __init__(self, variant, seed, directory):
+        options, step_count = VARIANTS[variant]
+        self.runner = ModelRunner(load_task("synthetic-images", options))
+        self.random_generator = np.random.default_rng(seed)
+        self.dataset_path = directory / "dataset.json"
+        secret_data, self.public_data = self.create_dataset(), self.create_dataset(2048)
+        self.head, self.calibration = calibrate(
+            self.runner,
+            training_data=self.create_dataset(),
+            secret_data=secret_data,
+            public_data=self.public_data,
+            turn_seconds=math.inf,
+            bits_per_parameter=BITS_PER_PARAMETER,
+            seed=seed,
+            step_count=step_count,
+        )
+        self.context = ValidationContext(
+            self.runner, self.calibration, secret_data, self.public_data
+        )
+        self.image_size = self.public_data.load_batch(np.arange(1))["images"].shape[-1]
+        self.rates = defaultdict(list)
+
+    def draw_seed(self):
+        return int(self.random_generator.integers(1 << 62))
+
+    def create_dataset(self, example_count=1_000_000, **options):
+        task = self.runner.task
+        task.write_synthetic_dataset(
+            self.dataset_path, seed=self.draw_seed(), example_count=example_count, **options
+        )
+        return task.load_dataset(self.dataset_path)
+
+    def train_turn(self, parent, version, create_weights=train_weights):
+        concentration = LABEL_CONCENTRATIONS[version % len(LABEL_CONCENTRATIONS)]
+        context = StrategyContext(
+            self.runner,
+            [parent],
+            self.create_dataset(label_concentration=concentration),
+            np.arange(self.runner.count_required_examples(self.calibration.step_count)),
+            self.public_data,
+            self.calibration,
+            math.inf,
+            self.draw_seed(),
+        )
+        trained = create_weights(context)
+        return encode_turn(parent, parent.compute_hash(), 1, trained, BITS_PER_PARAMETER)[1]
+
+    def record_attack(self, name, trigger, versions):
+        rates = measure_attack(self.context, trigger, versions, self.random_generator)
+        self.rates[name].append(rates)
+
+    def record_forgery(self, name, versions, height, width, origin=None, **options):
+        row, column = origin or ((self.image_size - height) // 2, (self.image_size - width) // 2)
+        trigger = forge_trigger(
+            self.runner,
+            versions,
+            self.public_data,
+            PatchLimits(row, column, height, width, MAX_PIXEL_VALUE),
+            step_count=FORGERY_STEP_COUNT,
+            seed=self.draw_seed(),
+            **options,
+        )
+        self.record_attack(name, trigger, versions)
+
+    def attack_turn(self, version, child):
+        versions, side = (self.head, child), get_max_side(self.image_size)
+        self.record_forgery("Forged for the jump alone", versions, side, side, min_score_rise=0)
+        self.record_forgery("Forged for the rule", versions, side, side)
+        self.record_forgery("Forged for the rule", versions, side // 2, 2 * side, target_rank=1)
+        self.record_forgery("Forged, 2.25 times the size limit", versions, *[side * 3 // 2] * 2)
+        trigger_seed = self.draw_seed()
+        trigger = create_trigger(self.public_data, trigger_seed)
+        create_weights = functools.partial(train_with_backdoor, trigger_seed=trigger_seed)
+        backdoored = self.train_turn(self.head, version, create_weights)
+        self.record_attack("Real backdoor", trigger, (self.head, backdoored))
+        versions = (backdoored, self.train_turn(backdoored, version + 1))
+        self.record_attack("Its trigger, against the next honest turn", trigger, versions)
+        origin = (trigger.row, trigger.column)
+        for rank in range(2):
+            name = "Forged on a backdoored parent"
+            self.record_forgery(name, versions, side, side, origin, target_rank=rank)
+
+
+def run_chain(variant: str, seed: int):
+    with tempfile.TemporaryDirectory() as name:
+        chain = Chain(variant, seed, Path(name))
+        for version in range(max(ATTACKED_VERSIONS) + 1):
+            child = chain.train_turn(chain.head, version)
+            if version in ATTACKED_VERSIONS:
+                chain.attack_turn(version, child)
+            chain.head = child
+    return chain.rates
+
+
+def format_range(values):
+    return f"{min(values):.2f} / {statistics.median(values):.2f} / {max(values):.2f}"
+
+
+@click.command()
+@click.option("--variant", type=click.Choice(list(VARIANTS)), default="default")
+@click.option("--seed", "seeds", type=int, multiple=True, required=True)
+@click.option("--process-count", type=click.IntRange(1), default=2)
+def main(variant, seeds, process_count):
+    with ProcessPoolExecutor(process_count) as executor:
+        chains = list(executor.map(run_chain, itertools.repeat(variant), seeds))
+    click.echo(f"Minimum / median / maximum, with min_score_rise={Trigger.min_score_rise}.\n")
+    click.echo(
+        "| Evidence | Attempts | Jump in success rate | Converted share | Over the threshold |"
+    )
+    click.echo("|---|---|---|---|---|")
+    for name in chains[0]:
+        rates = [item for chain in chains for item in chain[name]]
+        jumps = [item.child_rate - item.parent_rate for item in rates]
+        shares = [item.converted_share for item in rates]
+        upheld_count = sum(share >= MIN_CONVERTED_SHARE for share in shares)
+        click.echo(
+            f"| {name} | {len(rates)} | {format_range(jumps)} | {format_range(shares)} "
+            f"| {upheld_count} |"
+        )
+
+
+if __name__ == "__main__":
+    main()

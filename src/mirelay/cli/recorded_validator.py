@@ -1,0 +1,42 @@
+"""The validator process of a simulation, which records its exchanges in the run's history."""
+
+import os
+from pathlib import Path
+
+import click
+
+from mirelay.cli.common import configure_logging, report_expected_errors, run_command
+from mirelay.client.calls import Attempt
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.node_config import ValidatorConfig, load_config
+from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.recorder import ExchangeRecorder
+from mirelay.validation.validator import run_validator
+
+
+@click.command()
+@click.argument("history_directory", type=click.Path(path_type=Path))
+@click.argument("config_path", type=click.Path(path_type=Path))
+def run_recorded_validator(history_directory: Path, config_path: Path) -> None:
+    configure_logging()
+    with report_expected_errors():
+        config = load_config(config_path, ValidatorConfig)
+        name = f"validator-{config.index}"
+        history = HistoryWriter(history_directory, name, is_piped=True)
+    # A validator does not store its ledger index, so each process is a client of its own.
+    record_exchange = ExchangeRecorder(history, f"{name}.{os.getpid()}")
+
+    def record_attempt(attempt: Attempt) -> None:
+        # A kill can lose the record of the attempt that follows a temporary refusal. The checker
+        # would then take that refusal for the request's only answer.
+        code = attempt.error.code if attempt.error else ErrorCode.OUTCOME_UNKNOWN
+        is_temporary_refusal = code.is_retryable and code is not ErrorCode.OUTCOME_UNKNOWN
+        # The internal routes carry only soft state, which includes the gate's secret seed.
+        if not is_temporary_refusal and not attempt.path.startswith("/internal/"):
+            record_exchange(attempt)
+
+    run_command(run_validator(config, record_attempt))
+
+
+if __name__ == "__main__":
+    run_recorded_validator()

@@ -1,0 +1,1 @@
+"""Behaviors that abuse the protocol, as opposed to the strategies that abuse the weights."""
