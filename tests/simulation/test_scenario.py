@@ -6,7 +6,7 @@ from click.testing import CliRunner
 
 from mirelay.cli.main import main
 from mirelay.protocol.node_config import load_config
-from mirelay.simulation.scenario import LATE_SUBMISSION, PopulationSettings, Scenario
+from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, PopulationSettings, Scenario
 from mirelay.simulation.schedule import create_schedule
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
@@ -16,7 +16,7 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 @pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.name)
 def test_example_scenario_is_valid(path):
     mix = load_config(path, Scenario).population.cheater_mix
-    assert mix.keys() <= {*BUILT_IN_STRATEGIES, LATE_SUBMISSION}
+    assert mix.keys() <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
 
 
 def test_demo_scenario_equals_defaults():
