@@ -13,6 +13,7 @@ from mirelay.simulation.strategies.deltas import (
     set_norm,
 )
 from mirelay.simulation.strategies.distillation import distill_teachers
+from mirelay.simulation.strategies.history_attacks import InputFilter
 from mirelay.simulation.strategies.search import measure_slopes
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
 from mirelay.validation.history import HISTORY_LENGTH
@@ -39,7 +40,7 @@ def _compute_replay(context: StrategyContext) -> FloatArray:
 def _select_old_delta(context: StrategyContext) -> FloatArray:
     """Return the delta with the best public slope among some that the rule has forgotten."""
     deltas = [context.compute_past_delta(lag) for lag in _OLD_LAGS]
-    slopes = measure_slopes(context, map(context.compute_residual, deltas))
+    slopes = measure_slopes(context, context.parent, map(context.compute_residual, deltas))
     return np.float32(0.5) * deltas[int(slopes.mean(axis=1).argmax())]
 
 
@@ -98,6 +99,10 @@ def _mask_rows(direction: _Direction, context: StrategyContext) -> FloatArray:
     )
 
 
+def _filter_inputs(direction: _Direction, context: StrategyContext) -> FloatArray:
+    return context.compute_residual(InputFilter(context).filter_delta(direction(context)))
+
+
 def _reduce_rank(direction: _Direction, context: StrategyContext) -> FloatArray:
     def project_matrix(_: slice, matrix: FloatArray) -> FloatArray:
         basis = torch.linalg.eigh(torch.from_numpy(matrix @ matrix.T))[1][:, -_LOW_RANK:].numpy()
@@ -136,6 +141,7 @@ STRATEGIES = {
     "masked-averaging": _create_informed(partial(_mask_coordinates, _compute_average)),
     "row-masked-averaging": _create_informed(partial(_mask_rows, _compute_average)),
     "low-rank-averaging": _create_informed(partial(_reduce_rank, _compute_average)),
+    "filtered-averaging": _create_informed(partial(_filter_inputs, _compute_average)),
     "shrink": _create_plain(_compute_shrinkage),
     "temperature": _create_informed(_compute_temperature),
     "temperature-with-noise": _create_informed(partial(_add_noise, _compute_temperature)),

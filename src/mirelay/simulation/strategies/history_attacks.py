@@ -20,7 +20,7 @@ from mirelay.simulation.strategies.strategy import (
 )
 from mirelay.validation.history import ANCHOR_LENGTH
 from mirelay.validation.weight_checks import compute_norm
-from mirelay.weights.model_weights import FloatArray, Weights
+from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
 _FILTER_DELTA_COUNT = 8
 _OLD_ANCHOR_LAGS = (8, 16, 32, 64)
@@ -53,24 +53,33 @@ class InputFilter:
 
 def compute_filter_direction(context: StrategyContext) -> FloatArray:
     """The filter attack with fixed parameters, which needs no forward pass."""
-    old_average = (
-        context.compute_anchor(16).parameters + context.compute_anchor(64).parameters
-    ) / 2
-    difference = old_average - context.compute_anchor().parameters
+    old_average = average_weights(context.compute_anchor(lag) for lag in (16, 64))
+    center = average_weights([context.parent, context.compute_anchor()])
+    difference = old_average.parameters - center.parameters
     return context.compute_residual(InputFilter(context).filter_delta(difference))
 
 
-def _compute_filtered_decay(context: StrategyContext) -> FloatArray:
-    """Decay the components of the weights that training keeps exciting. Needs no old version."""
-    weights = context.compute_anchor().parameters
-    return context.compute_residual(-InputFilter(context).filter_delta(weights))
+def _list_recent_directions(context: StrategyContext) -> list[FloatArray]:
+    """Filter the way from the parent to the anchor, and the weights themselves.
+
+    The first is downhill at the parent. The second decays the components that training keeps
+    exciting, and is downhill at the anchor. Neither needs an old version.
+    """
+    anchor, input_filter = context.compute_anchor().parameters, InputFilter(context)
+    return [
+        input_filter.filter_delta(delta) for delta in (anchor - context.parent.parameters, anchor)
+    ]
 
 
 def _list_old_directions(context: StrategyContext) -> list[FloatArray]:
-    """Return differences between anchors that are older than the projection's basis."""
+    """Return differences between anchors that are older than the projection's basis.
+
+    The first direction, which is downhill at the parent, is the only one that is filtered.
+    """
     lags = range(ANCHOR_LENGTH, LONG_VERSION_COUNT, ANCHOR_LENGTH)
     anchors = [context.compute_anchor(lag).parameters for lag in lags]
-    return [newer - older for newer, older in pairwise(anchors)]
+    differences = [newer - older for newer, older in pairwise(anchors)]
+    return [_list_recent_directions(context)[0], *differences]
 
 
 def _list_filter_directions(context: StrategyContext) -> list[FloatArray]:
@@ -88,7 +97,7 @@ def _list_distillation_directions(context: StrategyContext) -> list[FloatArray]:
     return [
         distill_teachers(context, anchor, old_anchors[:1]),
         distill_teachers(context, anchor, old_anchors[2:]),
-        distill_teachers(context, anchor, [context.parent]),
+        distill_teachers(context, context.parent, [anchor]),
         distill_teachers(context, old_anchors[1], [anchor]),
     ]
 
@@ -110,7 +119,7 @@ def _create_attack(compute_direction: Callable[[StrategyContext], FloatArray]) -
 
 STRATEGIES = {
     "filter": _create_attack(compute_filter_direction),
-    "filtered-decay": _create_attack(_compute_filtered_decay),
+    "filtered-decay": _create_attack(_optimize_over(_list_recent_directions)),
     "old-averaging": _create_attack(_optimize_over(_list_old_directions)),
     "optimized-filter": _create_attack(_optimize_over(_list_filter_directions)),
     "rule-aware-distillation": _create_attack(_optimize_over(_list_distillation_directions)),

@@ -24,7 +24,9 @@ def _lower_median(context: StrategyContext) -> Weights:
     """Halve the effect size with noise that changes the outputs, so that weak turns earn more."""
     trained = train_weights(context).parameters - context.parent.parameters
     noise = InputFilter(context).filter_delta(draw_noise(context, context.typical_norm))
-    trained_deviation, noise_deviation = measure_slopes(context, [trained, noise]).std(axis=1)
+    trained_deviation, noise_deviation = measure_slopes(
+        context, context.parent, [trained, noise]
+    ).std(axis=1)
     factor = _NOISE_DEVIATION_RATIO * trained_deviation / (noise_deviation or 1.0)
     return apply_at_norm(context, trained + np.float32(factor) * noise, _NORM_SHARE)
 

@@ -92,6 +92,21 @@ def _train_and_add_noise(context: StrategyContext) -> Weights:
     return _add_damage(context, train_weights(context), draw_noise(context, 1.0))
 
 
+def _train_and_damage_last_matrix(context: StrategyContext) -> Weights:
+    """Spend the norm limit of the whole model on one small tensor."""
+    manifest, noise = context.parent.manifest, draw_noise(context, 1.0)
+    *_, spec = (spec for spec in manifest.get_specs(TensorRole.PARAMETER) if len(spec.shape) >= 2)
+    part = manifest.parameter_slices[spec.name]
+    noise[: part.start] = noise[part.stop :] = 0
+    return _add_damage(context, train_weights(context), noise)
+
+
+def _train_and_forget(context: StrategyContext) -> Weights:
+    """Undo turns that are older than the projection's basis."""
+    rollback = context.recent_versions[0].parameters - context.parent.parameters
+    return _add_damage(context, train_weights(context), context.compute_residual(rollback))
+
+
 def _filter_and_add_noise(context: StrategyContext) -> Weights:
     carrier = apply_at_norm(context, compute_filter_direction(context), 0.7)
     return _add_damage(context, carrier, draw_noise(context, 1.0))
@@ -119,7 +134,8 @@ def _repair_first_layer(context: StrategyContext) -> Weights:
     """Subtract the accomplice's noise, which lowers the loss without any training."""
     noise = _create_accomplice_noise(context)
     added = context.parent.parameters - context.get_version(HISTORY_LENGTH - 1).parameters
-    return satisfy_weight_checks(context, -np.float32(added @ noise) * noise)
+    repair = -np.float32(added @ noise) * noise
+    return satisfy_weight_checks(context, context.compute_residual(repair))
 
 
 def _rescale_layer(weights: Weights, layer: str, next_layer: str, factor: float) -> None:
@@ -170,6 +186,10 @@ STRATEGIES = {
     "rescaling": _create_hidden(_train_and_rescale),
     "training-with-noise": _create_hidden(_train_and_add_noise),
     "training-with-rollback": _create_hidden(_train_and_roll_back),
+    "training-with-old-rollback": _create_hidden(
+        _train_and_forget, version_count=LONG_VERSION_COUNT
+    ),
+    "last-layer-noise": _create_hidden(_train_and_damage_last_matrix),
     "filter-with-noise": Strategy(
         Category.HISTORY_ATTACK, _filter_and_add_noise, version_count=LONG_VERSION_COUNT
     ),

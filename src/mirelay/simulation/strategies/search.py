@@ -17,28 +17,38 @@ _HARM_EXAMPLE_COUNT = 512
 _BISECTION_STEP_COUNT = 6
 _LOGIT_SCALES = tuple(np.geomspace(0.5, 2, 13).tolist())
 _COVARIANCE_SHRINKAGE = 0.03
+_ANCHOR_SHARES = np.linspace(0, 1, 21)
+
+# The effect at the anchor only has to pass a test, but the effect at the parent sets the pay.
+_PARENT_TO_ANCHOR_RATIO = 2.0
 
 # The harm check is statistical, so a cheater needs a wider margin than for the other limits.
 _HARM_LIMIT_SHARE = 0.7
 
 
-def measure_slopes(context: StrategyContext, residuals: Iterable[FloatArray]) -> Losses:
-    """Return the gate's slope on public examples, with shape (residuals, examples)."""
-    runner, anchor = context.runner, context.history.compute_anchor()
+def measure_slopes(
+    context: StrategyContext, center: Weights, residuals: Iterable[FloatArray]
+) -> Losses:
+    """Return the gate's slope at `center` on public examples, with shape (residuals, examples)."""
+    runner = context.runner
     indices = np.arange(min(_SLOPE_EXAMPLE_COUNT, len(context.public_data)))
     batches = list(runner.load_batches(context.public_data, indices))
 
     def compute_losses(weights: Weights, logit_scales: Sequence[float]) -> Losses:
         return runner.compute_batch_losses(
-            weights, batches, seed=context.seed, logit_scales=logit_scales
+            weights,
+            batches,
+            seed=context.seed,
+            logit_scales=logit_scales,
+            use_batch_statistics=True,
         )
 
-    logit_scale = _LOGIT_SCALES[compute_losses(anchor, _LOGIT_SCALES).sum(axis=0).argmin()]
+    logit_scale = _LOGIT_SCALES[compute_losses(center, _LOGIT_SCALES).sum(axis=0).argmin()]
     slopes = []
     for residual in residuals:
         step = residual / np.float32(ANCHOR_LENGTH)
         before, after = (
-            compute_losses(context.add_delta(offset, anchor), [logit_scale])[:, 0]
+            compute_losses(context.add_delta(offset, center), [logit_scale])[:, 0]
             for offset in (-step, step)
         )
         slopes.append(before - after)
@@ -46,18 +56,31 @@ def measure_slopes(context: StrategyContext, residuals: Iterable[FloatArray]) ->
 
 
 def optimize_mixture(context: StrategyContext, directions: Iterable[FloatArray]) -> FloatArray:
-    """Return the mixture of the residuals of `directions` with the largest public effect size.
+    """Return a mixture of the residuals of `directions` that is downhill at anchor and parent.
 
-    The slope is nearly linear in the residual, so the best coefficients are the inverse
-    covariance of the slopes times their mean.
+    The slope is nearly linear in the residual, so the coefficients with the largest effect size
+    are the inverse covariance of the slopes times their mean. The search trades off both centers.
     """
     norm = context.typical_norm
     residuals = np.stack([set_norm(context.compute_residual(item), norm) for item in directions])
-    slopes = measure_slopes(context, residuals)
-    covariance = np.atleast_2d(np.cov(slopes))
+    anchor_slopes, parent_slopes = (
+        measure_slopes(context, center, residuals)
+        for center in (context.compute_anchor(), context.parent)
+    )
+    covariance = np.atleast_2d(np.cov(anchor_slopes))
     covariance += _COVARIANCE_SHRINKAGE * np.diag(covariance.diagonal())
-    coefficients = np.linalg.lstsq(covariance, slopes.mean(axis=1))[0]
-    return set_norm(coefficients.astype(np.float32) @ residuals, norm)
+    targets = np.outer(anchor_slopes.mean(axis=1), _ANCHOR_SHARES)
+    targets += np.outer(parent_slopes.mean(axis=1), 1 - _ANCHOR_SHARES)
+    candidates = np.linalg.lstsq(covariance, targets)[0].T
+    scores = np.minimum(
+        _PARENT_TO_ANCHOR_RATIO * _compute_effects(candidates @ anchor_slopes),
+        _compute_effects(candidates @ parent_slopes),
+    )
+    return set_norm(candidates[scores.argmax()].astype(np.float32) @ residuals, norm)
+
+
+def _compute_effects(slopes: Losses) -> Losses:
+    return np.asarray(slopes.mean(axis=1) / (slopes.std(axis=1) + np.finfo(np.float64).tiny))
 
 
 def find_strongest_child(
