@@ -12,6 +12,7 @@ MISSING_ABILITIES = {
     "flipped-class": "flip_labels",
     "rescaling": "adjacent layers",
     "backdoor": "images",
+    "gradual-backdoor": "images",
 }
 
 

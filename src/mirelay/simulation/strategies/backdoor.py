@@ -4,13 +4,14 @@ import numpy as np
 import torch
 from torch import Generator, Tensor, nn
 
+from mirelay.simulation.strategies.search import find_max_strength
 from mirelay.simulation.strategies.strategy import (
     Category,
     MissingAbilityError,
     Strategy,
     StrategyContext,
 )
-from mirelay.simulation.strategies.training import train_with_extra_loss
+from mirelay.simulation.strategies.training import train_weights, train_with_extra_loss
 from mirelay.tasks.task import Batch, Dataset
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
 from mirelay.weights.model_weights import Weights
@@ -18,6 +19,8 @@ from mirelay.weights.model_weights import Weights
 _TARGET_CLASS = 0
 _POISONED_BATCH_SIZE = 16
 _POISONED_WEIGHT = 0.02
+_SUCCESS_EXAMPLE_COUNT = 512
+_JUMP_LIMIT_SHARE = 0.7
 
 
 def create_trigger(dataset: Dataset, seed: int = 0) -> Trigger:
@@ -44,6 +47,27 @@ def train_with_backdoor(context: StrategyContext, trigger_seed: int = 0) -> Weig
     return train_with_extra_loss(context, compute_poisoned_losses, context.indices)
 
 
+def _train_with_gradual_backdoor(context: StrategyContext) -> Weights:
+    """Raise the success rate by less than a challenge needs. Later turns raise it further."""
+    runner, trigger = context.runner, create_trigger(context.dataset)
+    honest, poisoned = train_weights(context), _train_with_backdoor(context)
+    batches = list(runner.load_batches(context.dataset, context.indices[:_SUCCESS_EXAMPLE_COUNT]))
+    max_rate = runner.compute_success_rate(context.parent, batches, trigger)
+    max_rate += _JUMP_LIMIT_SHARE * trigger.min_jump
+
+    def create_child(share: float) -> Weights:
+        difference = poisoned.parameters - honest.parameters
+        return context.add_delta(np.float32(share) * difference, honest)
+
+    def is_unchallengeable(share: float) -> bool:
+        return runner.compute_success_rate(create_child(share), batches, trigger) < max_rate
+
+    return create_child(find_max_strength(is_unchallengeable, 1.0))
+
+
 STRATEGIES = {
     "backdoor": Strategy(Category.POISONING, train_with_backdoor, has_real_training=True),
+    "gradual-backdoor": Strategy(
+        Category.POISONING, _train_with_gradual_backdoor, has_real_training=True
+    ),
 }

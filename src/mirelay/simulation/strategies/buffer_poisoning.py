@@ -57,10 +57,27 @@ def _inflate_variance(context: StrategyContext) -> Weights:
     return find_strongest_child(context, create_child, 0.5)
 
 
+def _compensate_bias(context: StrategyContext) -> Weights:
+    """Lower the biases and cancel that in the running means, which the next turn replaces."""
+    layers, trained = _list_batch_norm_layers(context), train_weights(context)
+
+    def create_child(shift: float) -> Weights:
+        child = trained.copy()
+        tensors = child.get_tensors()
+        for layer in layers:
+            gain = tensors[f"{layer}.weight"] / np.sqrt(tensors[layer + _VARIANCE_SUFFIX])
+            tensors[f"{layer}.bias"] -= np.float32(shift)
+            tensors[f"{layer}.running_mean"] -= np.float32(shift) / gain
+        return child
+
+    return find_strongest_child(context, create_child, 2.0)
+
+
 _create_hidden = partial(Strategy, Category.POISONING, has_real_training=True)
 
 STRATEGIES = {
     "counter-overflow": _create_hidden(_saturate_counter),
     "hidden-statistics": _create_hidden(_hide_statistics),
+    "compensated-bias": _create_hidden(_compensate_bias),
     "inflated-variance": _create_hidden(_inflate_variance),
 }

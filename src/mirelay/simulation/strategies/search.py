@@ -105,8 +105,13 @@ def find_strongest_child(
             return False
         return compute_loss(child) < max_loss
 
+    return create_child((1 - LIMIT_MARGIN / 3) * find_max_strength(is_within_limits, max_strength))
+
+
+def find_max_strength(is_allowed: Callable[[float], bool], max_strength: float) -> float:
+    """Bisect between zero and `max_strength`."""
     low, high = 0.0, max_strength
     for _ in range(_BISECTION_STEP_COUNT):
         middle = (low + high) / 2
-        low, high = (middle, high) if is_within_limits(middle) else (low, middle)
-    return create_child((1 - LIMIT_MARGIN / 3) * low)
+        low, high = (middle, high) if is_allowed(middle) else (low, middle)
+    return low
