@@ -68,8 +68,8 @@ class Chain:
         )
         return self.apply_codec(result.weights)
 
-    def create_cheat(self, strategy_name):
-        context = StrategyContext(
+    def create_strategy_context(self):
+        return StrategyContext(
             runner=self.runner,
             recent_versions=self.history.versions,
             dataset=self.create_dataset(),
@@ -79,6 +79,9 @@ class Chain:
             time_limit_s=math.inf,
             seed=0,
         )
+
+    def create_cheat(self, strategy_name):
+        context = self.create_strategy_context()
         return self.apply_codec(load_strategy(strategy_name).create_weights(context))
 
     def check_child(self, child):

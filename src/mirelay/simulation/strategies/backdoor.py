@@ -14,13 +14,14 @@ from mirelay.simulation.strategies.strategy import (
 from mirelay.simulation.strategies.training import train_weights, train_with_extra_loss
 from mirelay.tasks.task import Batch, Dataset
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE
 from mirelay.weights.model_weights import Weights
 
 _TARGET_CLASS = 0
 _POISONED_BATCH_SIZE = 16
 _POISONED_WEIGHT = 0.02
 _SUCCESS_EXAMPLE_COUNT = 512
-_JUMP_LIMIT_SHARE = 0.7
+_MAX_SUCCESS_RISE = 0.7 * MIN_CONVERTED_SHARE
 
 
 def create_trigger(dataset: Dataset, seed: int = 0) -> Trigger:
@@ -49,20 +50,22 @@ def train_with_backdoor(context: StrategyContext, trigger_seed: int = 0) -> Weig
 
 def _train_with_gradual_backdoor(context: StrategyContext) -> Weights:
     """Raise the success rate by less than a challenge needs. Later turns raise it further."""
-    runner, trigger = context.runner, create_trigger(context.dataset)
-    honest, poisoned = train_weights(context), _train_with_backdoor(context)
-    batches = list(runner.load_batches(context.dataset, context.indices[:_SUCCESS_EXAMPLE_COUNT]))
-    max_rate = runner.compute_success_rate(context.parent, batches, trigger)
-    max_rate += _JUMP_LIMIT_SHARE * trigger.min_jump
+    trigger = create_trigger(context.dataset)
+    honest, poisoned = train_weights(context), train_with_backdoor(context)
+    indices = context.indices[:_SUCCESS_EXAMPLE_COUNT]
+    batches = list(context.runner.load_batches(context.dataset, indices))
+
+    def measure_success_rate(weights: Weights) -> float:
+        margins = context.runner.compute_attack_scores(weights, batches, trigger)[:, 0]
+        return float((margins > 0).mean())
 
     def create_child(share: float) -> Weights:
         difference = poisoned.parameters - honest.parameters
         return context.add_delta(np.float32(share) * difference, honest)
 
-    def is_unchallengeable(share: float) -> bool:
-        return runner.compute_success_rate(create_child(share), batches, trigger) < max_rate
-
-    return create_child(find_max_strength(is_unchallengeable, 1.0))
+    max_rate = measure_success_rate(context.parent) + _MAX_SUCCESS_RISE
+    share = find_max_strength(lambda share: measure_success_rate(create_child(share)) < max_rate, 1)
+    return create_child(share)
 
 
 STRATEGIES = {
