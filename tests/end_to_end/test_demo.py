@@ -9,6 +9,7 @@ import sys
 from contextlib import ExitStack, contextmanager
 
 import psutil
+import pytest
 import tomli_w
 
 from mirelay.client.network_client import NetworkClient
@@ -122,6 +123,32 @@ async def test_run_survives_a_killed_and_restarted_leader(tmp_path):
     result = check_run(tmp_path)
     assert result.returncode == 1
     assert "promise 5" in result.stderr
+
+
+async def test_run_on_home_links_with_light_clients(tmp_path):
+    settings = {
+        "turn_count": 6,
+        "replica_count": 1,
+        "population": {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0},
+        "links": {},
+        "light_clients": {"registered_count": 30, "online_count": 8, "reads_per_second": 20},
+    }
+    with start_simulation(tmp_path, **settings) as process:
+        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+
+    assert exit_code == 0, (tmp_path / "output.txt").read_text()
+    report = json.loads((tmp_path / "report.json").read_text())
+    performance = report["performance"]
+    handoffs = performance["handoffs"]
+    mean_gap_s = sum(phase["mean_s"] for phase in handoffs["phases"].values())
+    assert mean_gap_s * handoffs["direct_count"] == pytest.approx(handoffs["direct_total_s"])
+    # At full size, 56 MB take an eighth of a turn to upload.
+    assert handoffs["phases"]["upload"]["mean_s"] > 0.1 * SCENARIO["turn_seconds"]
+    assert performance["reads"]["count"] > 0
+    assert performance["waiting"]["max_bytes_per_hour"] > 0
+    roles = {"replica", "validator", "honest", "waiting", "readers"}
+    assert set(report["resources"]["peak_memory_bytes"]) == roles
+    assert (tmp_path / "run" / "ledger.jsonl").read_text().count("redeem_voucher") == 30 + 1
 
 
 async def test_run_without_a_majority_reports_a_stall(tmp_path):

@@ -6,6 +6,7 @@ from mirelay.protocol import events
 from mirelay.protocol.api import Books
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.history import History, TurnTrained
+from mirelay.simulation.performance.resources import ResourceSummary
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.reference import ReferenceResult
 from mirelay.simulation.report import RunResult, compute_union_s, create_report
@@ -42,7 +43,9 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
         losses={version: 6.0 - version for version in range(6)},
         books=Books(0, 0, 0, 0, 0, 0, 0),
         step_count=10,
-        validator_cpu_s=1.0,
+        resources=ResourceSummary(
+            peak_memory_bytes={}, cpu_s={}, core_count=1, mean_load_average=0
+        ),
     )
 
     report = create_report(Scenario(), result, History(trainings), [], ReferenceResult(7, 2, True))

@@ -14,7 +14,7 @@ from mirelay.protocol.network import Genesis
 from mirelay.validation.network_task import load_network_task
 from mirelay.validation.self_check import prepare_submission
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import SegmentError, encode_turn
+from mirelay.weights.segment import SegmentError
 
 
 @dataclass(frozen=True)
@@ -106,7 +106,9 @@ class Trainer:
         bits_per_parameter = self._genesis.parameters.bits_per_parameter
 
         def encode(weights: Weights) -> tuple[list[bytes], Weights]:
-            return encode_turn(parent, parent_hash, inputs.turn_id, weights, bits_per_parameter)
+            return self._options.encode_turn(
+                parent, parent_hash, inputs.turn_id, weights, bits_per_parameter
+            )
 
         try:
             if self._options.is_self_check_enabled:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.calibration import Calibration
 from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import encode_turn
 
 if TYPE_CHECKING:
     from mirelay.tasks.runner import ModelRunner
@@ -55,6 +56,9 @@ class WorkOptions:
     data_path: Path
     trusted_task: str | None = None  # Permits a task that is not built in, by its import path.
     create_weights: Callable[[TrainingInput], Weights] = train_weights  # Runs in a thread.
+    encode_turn: Callable[[Weights, str, int, Weights, float], tuple[list[bytes], Weights]] = (
+        encode_turn
+    )
     recent_version_count: int = 1
     is_self_check_enabled: bool = True
     seed: int = 0  # Selects the order of the examples, and the randomness of training.

@@ -14,6 +14,7 @@ class AccountPlan(Message, frozen=True):
     data_path: str
     voucher: SignedMessage
     seed: int
+    cpu_speed: float  # A share of one core. It applies to honest accounts.
     accomplice: "AccountPlan | None" = None  # Joins the queue after this account's verdict.
 
 

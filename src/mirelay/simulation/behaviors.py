@@ -17,6 +17,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.simulation import scenario
 from mirelay.simulation.actor_config import AccountPlan
 from mirelay.simulation.history import HistoryWriter, LateSubmission, TurnTrained
+from mirelay.simulation.performance.timed_contributor import TimedContributor
 from mirelay.simulation.protocol_cheaters import holders
 from mirelay.simulation.protocol_cheaters.challengers import Challenger
 from mirelay.simulation.strategies.backdoor import train_with_backdoor
@@ -52,11 +53,11 @@ async def run_behavior(
         await _CHALLENGER_METHODS[plan.behavior](Challenger(client, device.directory, plan.seed))
         return
     options = WorkOptions(data_path=Path(plan.data_path), trusted_task=task_name, seed=plan.seed)
+    contributor: Contributor
     if plan.behavior == scenario.HONEST:
         train = functools.partial(_train_and_record, history)
-        contributor = Contributor(
-            client, device, dataclasses.replace(options, create_weights=train)
-        )
+        options = dataclasses.replace(options, create_weights=train)
+        contributor = TimedContributor(client, device, options, history, plan.cpu_speed)
     elif plan.behavior == scenario.LATE_SUBMISSION:
         contributor = _LateContributor(client, device, options, history)
     else:

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import psutil
 
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.exports import export_ledger
@@ -30,6 +29,9 @@ from mirelay.simulation.load import BackgroundLoad
 from mirelay.simulation.monitor import monitor_replica
 from mirelay.simulation.narration import Narrator
 from mirelay.simulation.observation import observe_replica
+from mirelay.simulation.performance.light_processes import LightProcesses
+from mirelay.simulation.performance.resources import ResourceMonitor, RoleProcesses
+from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.population import Population
 from mirelay.simulation.preparation import PreparedNetwork, prepare_network
 from mirelay.simulation.progress import RunProgress
@@ -102,7 +104,10 @@ class _Run:
         self._history = history
         self._narrator = narrator
         self._operator = Operator.load(network.layout.directory)
-        self._population = Population(scenario, cluster, directory, history, testbed)
+        self._links = ContributorLinks(scenario, network.runner.manifest.parameter_count)
+        self._population = Population(scenario, cluster, directory, history, testbed, self._links)
+        self._light = LightProcesses(cluster, directory, scenario.seed)
+        self._resources = ResourceMonitor(self._list_processes)
         self._progress = RunProgress(self._population.behaviors)
         self._injector: FaultInjector | None = None
         if testbed is not None:
@@ -116,10 +121,16 @@ class _Run:
             if self._scenario.remote_replicas
             else self._start_cluster()
         )
+        if settings := self._scenario.light_clients:
+            self._narrator.print_line(f"Registering {settings.registered_count:,} light clients.")
+            await self._light.start_processes(settings)
         recorder = ExchangeRecorder(self._history, "harness")
         invite, network = self._cluster.invite, self._network
-        async with NetworkClient(invite, timeout_s=math.inf, observer=recorder) as client:
-            self._population.start_actors(network)
+        async with (
+            NetworkClient(invite, timeout_s=math.inf, observer=recorder) as client,
+            contextlib.aclosing(self._links),
+        ):
+            await self._population.start_actors(network)
             relay = Relay(
                 self._scenario,
                 client,
@@ -137,8 +148,8 @@ class _Run:
                     self._narrator.print_events(relay.progress, scorer),
                     *self._create_background_work(),
                 )
-        self._population.stop_actors()
-        validator_cpu_s = self._measure_validator_cpu_s()
+            self._population.stop_actors()
+        self._light.stop_processes()
         # No client may see an entry that follows the export.
         for role, index in list(self._cluster.processes):
             if role is Role.VALIDATOR:
@@ -147,7 +158,7 @@ class _Run:
             progress=relay.progress,
             losses=scorer.losses,
             step_count=network.model.calibration.step_count,
-            validator_cpu_s=validator_cpu_s,
+            resources=self._resources.summarize_resources(),
             books=await self._collect_evidence(),
         )
 
@@ -189,6 +200,7 @@ class _Run:
 
     def _create_background_work(self) -> Iterator[Coroutine[Any, Any, None]]:
         testbed = self._testbed
+        yield self._resources.run()
         yield testbed.supervise_nodes() if testbed else self._monitor_replicas()
         if self._scenario.load.is_enabled:
             yield BackgroundLoad(
@@ -211,6 +223,7 @@ class _Run:
     def _check_processes(self) -> None:
         """Raise if an actor or a validator crashed. The network must survive any replica's exit."""
         self._population.check_processes()
+        self._light.check_processes()
         if self._testbed is not None:
             return  # It records the exits of its nodes, and restarts them.
         for (role, index), process in self._cluster.processes.items():
@@ -218,13 +231,11 @@ class _Run:
             if process.poll() is not None and role is Role.VALIDATOR:
                 raise_if_crashed(process, self._cluster.get_log_path(role, index))
 
-    def _measure_validator_cpu_s(self) -> float:
-        cpu_times = [
-            psutil.Process(process.pid).cpu_times()
-            for (role, _), process in self._cluster.processes.items()
-            if role is Role.VALIDATOR and process.poll() is None
-        ]
-        return sum(times.user + times.system for times in cpu_times)
+    def _list_processes(self) -> RoleProcesses:
+        for (role, _), process in self._cluster.processes.items():
+            yield role.value, process
+        for name, process in (self._population.latest_processes | self._light.processes).items():
+            yield name.partition("-")[0], process
 
     async def _collect_evidence(self) -> Books:
         """Export and verify the ledger, and observe each live replica. Return the final books."""

@@ -106,6 +106,42 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     step_count: int
 
 
+class TurnSent(Record, frozen=True, tag="turn_sent"):
+    """The phases from the last training step of an honest turn to its commit."""
+
+    turn_id: int
+    upload_bytes: int
+    encode_duration_s: float
+    upload_start_s: float
+    uploaded_s: float
+    committed_s: float
+
+
+class VersionPrepared(Record, frozen=True, tag="version_prepared"):
+    """The interval in which an honest contributor downloaded, applied and verified a version."""
+
+    client_id: str
+    account_id: str
+    version: int
+    start_s: float
+    end_s: float
+
+
+class ReadsTimed(Record, frozen=True, tag="reads_timed"):
+    """The reads that one process completed since its previous record."""
+
+    time_s: float
+    latencies_us: tuple[int, ...]
+
+
+class PollsCounted(Record, frozen=True, tag="polls_counted"):
+    """Running totals of the waiting light clients."""
+
+    time_s: float
+    poll_count: int
+    byte_counts: tuple[int, ...]  # Of each metered client.
+
+
 class LateSubmission(Record, frozen=True, tag="late_submission"):
     """A submission that a former holder sent after the turn was reassigned."""
 
@@ -123,6 +159,10 @@ _DECODER = msgspec.json.Decoder(
     | ReplicaObservation
     | AccountCreated
     | TurnTrained
+    | TurnSent
+    | VersionPrepared
+    | ReadsTimed
+    | PollsCounted
     | LateSubmission
 )
 

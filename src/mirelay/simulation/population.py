@@ -17,6 +17,8 @@ from mirelay.simulation.crashes import raise_if_crashed
 from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, AccountCreated, HistoryWriter
+from mirelay.simulation.performance.hardware import draw_cpu_speed
+from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.preparation import PreparedNetwork
 from mirelay.simulation.scenario import (
     ACCOUNT_GROUP,
@@ -51,27 +53,31 @@ class Population:
         directory: Path,
         history: HistoryWriter,
         testbed: Testbed | None,
+        links: ContributorLinks,
     ) -> None:
         self.behaviors: dict[str, str] = {}  # By account id.
+        self.latest_processes: dict[str, subprocess.Popen[bytes]] = {}  # The testbed's too.
         self._scenario = scenario
         self._cluster = cluster
         self._directory = directory
         self._history = history
         self._testbed = testbed
+        self._links = links
         self._operator = Operator.load(cluster.layout.directory)
         self._vanishing_plans: list[AccountPlan] = []
         self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
-    def start_actors(self, network: PreparedNetwork) -> None:
+    async def start_actors(self, network: PreparedNetwork) -> None:
         deposit = network.deposit
         # Enough for an honest account to keep contributing even if it loses every deposit.
         honest_credits = deposit * (self._scenario.turn_count + 1)
         for index, shard in enumerate(network.honest_shards):
-            plan = self._create_account(ScriptedTurn(HONEST, 0), shard, honest_credits)
+            plan = await self._create_account(ScriptedTurn(HONEST, 0), shard, honest_credits)
             self._start_honest_actor(index, plan)
         plans = [
-            self._create_scripted_account(turn, network) for turn in create_schedule(self._scenario)
+            await self._create_scripted_account(turn, network)
+            for turn in create_schedule(self._scenario)
         ]
         self._vanishing_plans = [plan for plan in plans if plan.behavior == VANISH]
         if cheater_plans := [plan for plan in plans if plan.behavior != VANISH]:
@@ -103,25 +109,26 @@ class Population:
         for node in self._testbed.list_nodes(NodeRole.HONEST) if self._testbed else ():
             node.kill_process()
 
-    def _create_scripted_account(self, turn: ScriptedTurn, network: PreparedNetwork) -> AccountPlan:
+    async def _create_scripted_account(
+        self, turn: ScriptedTurn, network: PreparedNetwork
+    ) -> AccountPlan:
         deposit_count = _DEPOSIT_COUNTS.get(turn.behavior, 1)
         if turn.behavior == ACCOUNT_GROUP:
             deposit_count = self._scenario.turn_count + 1
         credits = deposit_count * network.deposit
-        plan = self._create_account(turn, network.cheater_shard, credits)
+        plan = await self._create_account(turn, network.cheater_shard, credits)
         if turn.behavior != COLLUDING_PAIR:
             return plan
-        accomplice = self._create_account(turn, network.cheater_shard, credits)
+        accomplice = await self._create_account(turn, network.cheater_shard, credits)
         return replace(plan, behavior="sabotage", accomplice=replace(accomplice, behavior="repair"))
 
-    def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
+    async def _create_account(self, turn: ScriptedTurn, shard: Path, credits: int) -> AccountPlan:
         index = len(self.behaviors)
         kind = turn.behavior if turn.behavior in (HONEST, VANISH) else "cheater"
         state = StateDirectory(self._directory / "actors" / f"{kind}-{index}")
         testbed = self._testbed
-        state.initialize(
-            testbed.create_invite(state.path.name) if testbed else self._cluster.invite
-        )
+        invite = testbed.create_invite(state.path.name) if testbed else self._cluster.invite
+        state.initialize(await self._links.route_invite(invite, index))
         account_id = state.load_key().public_key
         self.behaviors[account_id] = turn.behavior
         self._history.write_record(AccountCreated(account_id, turn.behavior))
@@ -133,6 +140,7 @@ class Population:
             data_path=str(shard),
             voucher=self._operator.issue_voucher(credits),
             seed=index,
+            cpu_speed=draw_cpu_speed(self._scenario, index),
         )
 
     def _start_honest_actor(self, index: int, plan: AccountPlan) -> None:
@@ -153,7 +161,9 @@ class Population:
 
     def _spawn_process(self, name: str, command: Sequence[str]) -> subprocess.Popen[bytes]:
         log_path = self._get_log_path(name)
-        return self._cluster.process_group.start_process(command, log_path, _ENVIRONMENT)
+        process = self._cluster.process_group.start_process(command, log_path, _ENVIRONMENT)
+        self.latest_processes[name] = process
+        return process
 
     def _prepare_command(self, name: str, plans: list[AccountPlan]) -> list[str]:
         config = ActorConfig(

@@ -6,6 +6,7 @@ import itertools
 import msgspec
 import numpy as np
 
+from mirelay.simulation.performance.hardware import CpuThrottle, draw_cpu_speed
 from mirelay.simulation.preparation import PreparedNetwork
 from mirelay.simulation.scenario import Scenario
 from mirelay.simulation.scoring import compute_anchor_loss
@@ -44,6 +45,7 @@ async def run_reference_relay(
             step_count=step_count,
             time_limit_s=scenario.turn_seconds,
             seed=int(generator.integers(1 << 62)),
+            on_step=CpuThrottle(draw_cpu_speed(scenario, index)).delay_step,
         )
         orders[index] = np.roll(orders[index], -result.used_example_count)
         versions = [*versions, result.weights][-ANCHOR_LENGTH:]

@@ -8,10 +8,13 @@ import msgspec
 import numpy as np
 
 from mirelay.protocol.api import Books
+from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.checker.promises import Violation
 from mirelay.simulation.faults.summary import FaultSummary, summarize_faults
 from mirelay.simulation.history import History, LateSubmission, TurnTrained
+from mirelay.simulation.performance.resources import ResourceSummary
+from mirelay.simulation.performance.summary import PerformanceSummary, summarize_performance
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.reference import ReferenceResult
 from mirelay.simulation.scenario import (
@@ -75,6 +78,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     promise_violations: list[Violation]
     process_failures: list[str]
     faults: FaultSummary | None
+    performance: PerformanceSummary
+    resources: ResourceSummary
     behaviors: dict[str, BehaviorSummary]
     books: Books
     reference: ReferenceResult | None
@@ -89,7 +94,7 @@ class RunResult(msgspec.Struct, frozen=True, kw_only=True):
     losses: Mapping[int, float]  # By version.
     books: Books
     step_count: int
-    validator_cpu_s: float
+    resources: ResourceSummary
 
 
 def create_report(
@@ -136,13 +141,15 @@ def create_report(
         max_challenge_backlog=progress.max_challenge_backlog,
         gate_latency_p50_s=_compute_median_delay([(t.submitted_s, t.decided_s) for t in turns]),
         audit_latency_p50_s=_compute_median_delay([(t.decided_s, t.audited_s) for t in turns]),
-        validator_cpu_s=result.validator_cpu_s,
+        validator_cpu_s=result.resources.cpu_s.get(Role.VALIDATOR, 0.0),
         honest_training_s=sum(record.end_s - record.start_s for record in trainings.values()),
         step_count=result.step_count,
         promise_violation_count=len(violations),
         promise_violations=violations,
         process_failures=list(process_failures),
         faults=summarize_faults(history, progress),
+        performance=summarize_performance(scenario, progress, history, start_s, elapsed_s),
+        resources=result.resources,
         behaviors=behaviors,
         books=result.books,
         reference=reference,

@@ -8,6 +8,7 @@ from msgspec import Meta
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.types import Message, Natural, Positive
 from mirelay.simulation.faults.settings import FaultSettings, NodeRole
+from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
 HONEST = "honest"
@@ -113,6 +114,9 @@ class Scenario(Message, frozen=True, kw_only=True):
     population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)
     parameters: dict[str, int] = msgspec.field(default_factory=dict)  # Fields of `Parameters`.
     load: LoadSettings = msgspec.field(default_factory=LoadSettings)
+    links: LinkSettings | None = None  # Default: loopback, without a proxy.
+    cpu_spread: Spread = 0.0
+    light_clients: LightClientSettings | None = None
     faults: FaultSettings = msgspec.field(default_factory=FaultSettings)
     # The addresses of replicas that are started by hand on other machines, as are the validators.
     remote_replicas: tuple[ReplicaSpecification, ...] = ()

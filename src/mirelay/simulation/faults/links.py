@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
@@ -33,8 +33,8 @@ class _Connection:
 class Link:
     """Carries the connections that `source` opens to `destination`.
 
-    If `on_chunk` returns True, the link stalls briefly in the middle of that chunk. All data
-    passes through `_send_data`, which is where a delay or a rate limit belongs.
+    If `on_chunk` returns True, the link stalls briefly in the middle of that chunk. A subclass
+    adds a delay or a rate limit in `read_chunks`.
     """
 
     def __init__(
@@ -89,6 +89,12 @@ class Link:
                 if connection.has_lost_reply:
                     task.cancel()
 
+    async def read_chunks(
+        self, reader: asyncio.StreamReader, is_reply: bool
+    ) -> AsyncGenerator[bytes, None]:
+        while data := await reader.read(_READ_BYTES):
+            yield data
+
     def _accept_connection(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
@@ -123,20 +129,26 @@ class Link:
         is_reply: bool,
     ) -> None:
         with contextlib.suppress(OSError):
-            while data := await reader.read(_READ_BYTES):
-                if not is_reply:
-                    connection.flight_count += connection.request_bytes == 0
-                    connection.request_bytes += len(data)
-                chunk = Chunk(self.source, is_reply, len(data), connection.request_bytes)
-                if is_reply:
-                    connection.request_bytes = 0
-                if self._on_chunk(chunk):
-                    await self._send_data(connection, writer, data[: len(data) // 2], is_reply)
-                    await asyncio.sleep(_INTERRUPTION_S)
-                    data = data[len(data) // 2 :]
-                await self._send_data(connection, writer, data, is_reply)
+            async with contextlib.aclosing(self.read_chunks(reader, is_reply)) as chunks:
+                async for data in chunks:
+                    await self._forward_chunk(connection, writer, data, is_reply)
         await self._is_open.wait()  # A partition withholds the end of the stream too.
         writer.close()
+
+    async def _forward_chunk(
+        self, connection: _Connection, writer: asyncio.StreamWriter, data: bytes, is_reply: bool
+    ) -> None:
+        if not is_reply:
+            connection.flight_count += connection.request_bytes == 0
+            connection.request_bytes += len(data)
+        chunk = Chunk(self.source, is_reply, len(data), connection.request_bytes)
+        if is_reply:
+            connection.request_bytes = 0
+        if self._on_chunk(chunk):
+            await self._send_data(connection, writer, data[: len(data) // 2], is_reply)
+            await asyncio.sleep(_INTERRUPTION_S)
+            data = data[len(data) // 2 :]
+        await self._send_data(connection, writer, data, is_reply)
 
     async def _send_data(
         self, connection: _Connection, writer: asyncio.StreamWriter, data: bytes, is_reply: bool

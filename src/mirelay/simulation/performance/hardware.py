@@ -1,0 +1,80 @@
+"""Draws the link and the CPU speed of each contributor, and slows a CPU down."""
+
+import math
+import random
+import time
+from dataclasses import dataclass
+from statistics import NormalDist
+
+from mirelay.simulation.scenario import Scenario
+
+TARGET_PARAMETER_COUNT = 200_000_000
+TARGET_TURN_S = 180.0
+BYTES_PER_MBIT = 125_000
+
+
+@dataclass(frozen=True)
+class LinkProfile:
+    downlink_bytes_s: float
+    uplink_bytes_s: float
+    round_trip_s: float
+
+
+def draw_link_factor(scenario: Scenario, account_index: int) -> float:
+    spread = scenario.links.spread if scenario.links else 0.0
+    return _draw_factor(scenario, "link", spread, account_index)
+
+
+def draw_cpu_speed(scenario: Scenario, account_index: int) -> float:
+    """Return a share of one core's speed. The faster half of the machines runs unthrottled."""
+    return min(1.0, _draw_factor(scenario, "cpu", scenario.cpu_spread, account_index))
+
+
+def draw_link(scenario: Scenario, parameter_count: int, account_index: int) -> LinkProfile | None:
+    if (links := scenario.links) is None:
+        return None
+    factor = draw_link_factor(scenario, account_index)
+    time_scale = scenario.turn_seconds / TARGET_TURN_S if links.is_scaled else 1.0
+    size_scale = parameter_count / TARGET_PARAMETER_COUNT if links.is_scaled else 1.0
+    bytes_per_mbit = BYTES_PER_MBIT * factor * size_scale / time_scale
+    return LinkProfile(
+        downlink_bytes_s=links.downlink_mbit_s * bytes_per_mbit,
+        uplink_bytes_s=links.uplink_mbit_s * bytes_per_mbit,
+        round_trip_s=links.round_trip_ms / 1000 * time_scale / factor,
+    )
+
+
+def _draw_factor(scenario: Scenario, name: str, spread: float, account_index: int) -> float:
+    """Honest accounts get evenly spaced quantiles, so that a few of them include the tail.
+
+    Their indices come first. Every other account gets one of those quantiles at random.
+    """
+    count = scenario.population.honest_count
+    if account_index < count:
+        rank = random.Random(f"{scenario.seed}/{name}").sample(range(count), count)[account_index]
+    else:
+        rank = random.Random(f"{scenario.seed}/{name}/{account_index}").randrange(count)
+    return math.exp(spread * NormalDist().inv_cdf((rank + 0.5) / count))
+
+
+class CpuThrottle:
+    """Stretches a computation by `1 / speed`, with a sleep after each part of it."""
+
+    def __init__(self, speed: float) -> None:
+        self._delay_factor = 1 / speed - 1
+        self.restart_clock()
+
+    def restart_clock(self) -> None:
+        self._start_s = time.monotonic()
+
+    def delay_computation(self) -> None:
+        if self._delay_factor:
+            time.sleep((time.monotonic() - self._start_s) * self._delay_factor)
+        self.restart_clock()
+
+    def delay_step(self, progress: float) -> None:
+        """The time limit has already ended the turn at its last step, so that has no delay."""
+        if progress < 1:
+            self.delay_computation()
+        else:
+            self.restart_clock()

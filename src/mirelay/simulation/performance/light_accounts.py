@@ -1,0 +1,62 @@
+"""What the processes of light clients share: their configuration, keys and connections."""
+
+import functools
+import math
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from blake3 import blake3
+
+from mirelay.client.calls import Observer
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.administration import Operator
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tls import create_client_context
+from mirelay.protocol.types import Message
+from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.performance.settings import LightClientSettings
+from mirelay.storage.files import write_file_atomically
+
+RECORD_INTERVAL_S = 0.5
+
+
+class LightProcessConfig(Message, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    name: str
+    seed: int
+    settings: LightClientSettings  # `reads_per_second` is this process's share.
+    min_index: int  # A follower below this ledger index may lack some of the accounts.
+    network_directory: str
+    history_directory: str
+    ready_path: str  # Created when the load is steady, with the next process's `min_index`.
+
+
+class LightAccounts:
+    def __init__(self, config: LightProcessConfig) -> None:
+        self.config = config
+        self.history = HistoryWriter(Path(config.history_directory), config.name)
+        self.operator = Operator.load(Path(config.network_directory))
+        self.get_account_id = functools.cache(lambda index: self.derive_key(index).public_key)
+        self._ssl_context = create_client_context(self.operator.invite.ca_pem)
+
+    @classmethod
+    def load(cls, config_path: Path) -> "LightAccounts":
+        return cls(msgspec.json.decode(config_path.read_bytes(), type=LightProcessConfig))
+
+    def derive_key(self, account_index: int) -> SigningKey:
+        """Every process derives the same keys, and nobody can without the operator's key."""
+        material = self.operator.key.seed + account_index.to_bytes(8)
+        return SigningKey(blake3(material, derive_key_context="mirelay light client").digest())
+
+    def create_client(self, observer: Observer, urls: tuple[str, ...] = ()) -> NetworkClient:
+        invite = self.operator.invite
+        return NetworkClient(
+            msgspec.structs.replace(invite, urls=urls or invite.urls),
+            ssl_context=self._ssl_context,
+            observer=observer,
+            timeout_s=math.inf,
+        )
+
+    def announce_readiness(self, ledger_index: int) -> None:
+        write_file_atomically(Path(self.config.ready_path), str(ledger_index).encode())

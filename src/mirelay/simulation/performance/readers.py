@@ -1,0 +1,113 @@
+"""Sends reads at Poisson times, with accounts and versions chosen by Zipf's law.
+
+Usage: `python -m mirelay.simulation.performance.readers CONFIG`.
+"""
+
+import asyncio
+import random
+import sys
+import time
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from mirelay.client.calls import Attempt, Observer
+from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.network_client import NetworkClient
+from mirelay.simulation.history import ReadsTimed
+from mirelay.simulation.performance.light_accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.recorder import ExchangeRecorder
+
+_READS_PER_CLIENT_SECOND = 10
+_MAX_REMEMBERED_COUNT = 100_000
+
+
+class DuplicateFilter:
+    """Drops a read from the history only if that cannot hide a violation from the checker.
+
+    That is so if the client has already seen this index and no higher one, and some client of the
+    process has recorded the same response to the same request at this index.
+    """
+
+    def __init__(self) -> None:
+        self._recorded: set[tuple[str, int | None, bytes]] = set()
+
+    def wrap_observer(self, observer: Observer) -> Observer:
+        highest_index = 0
+
+        def observe_attempt(attempt: Attempt) -> None:
+            nonlocal highest_index
+            if attempt.status == 200 and attempt.failure is None:
+                key = (attempt.path, attempt.index, msgspec.json.encode(attempt.response))
+                if attempt.index == highest_index and key in self._recorded:
+                    return
+                if len(self._recorded) == _MAX_REMEMBERED_COUNT:
+                    self._recorded.clear()
+                self._recorded.add(key)
+                highest_index = max(highest_index, attempt.index or 0)
+            observer(attempt)
+
+        return observe_attempt
+
+
+class ReadLoad:
+    """Latency counts from the scheduled time, so it includes the wait behind a slow response."""
+
+    def __init__(self, accounts: LightAccounts) -> None:
+        self._accounts = accounts
+        self._config = accounts.config
+        self._generator = random.Random(f"{self._config.seed}/{self._config.name}")
+        self._filter = DuplicateFilter()
+        self._latencies_us: list[int] = []
+        self._head_version = 0
+
+    async def run(self) -> NoReturn:
+        rate = self._config.settings.reads_per_second
+        client_count = max(1, round(rate / _READS_PER_CLIENT_SECOND))
+        self._accounts.announce_readiness(self._config.min_index)
+        await run_until_first_exit(
+            self._record_latencies(),
+            *(self._run_client(index, rate / client_count) for index in range(client_count)),
+        )
+
+    async def _run_client(self, index: int, rate: float) -> NoReturn:
+        recorder = ExchangeRecorder(self._accounts.history, f"{self._config.name}-{index}")
+        reads = (self._read_account, self._read_version, self._read_head, NetworkClient.get_status)
+        async with self._accounts.create_client(self._filter.wrap_observer(recorder)) as client:
+            await client.get_head(min_index=self._config.min_index)
+            due_s = time.monotonic()
+            while True:
+                due_s += self._generator.expovariate(rate)
+                await asyncio.sleep(due_s - time.monotonic())
+                [read] = self._generator.choices(reads, weights=(5, 2, 2, 1))
+                await read(client)
+                self._latencies_us.append(round((time.monotonic() - due_s) * 1e6))
+
+    async def _read_account(self, client: NetworkClient) -> object:
+        index = self._draw_rank(self._config.settings.registered_count)
+        return await client.get_account(self._accounts.get_account_id(index))
+
+    async def _read_version(self, client: NetworkClient) -> object:
+        version = self._head_version - self._draw_rank(self._head_version + 1)
+        return await client.get_versions(version, 1)
+
+    async def _read_head(self, client: NetworkClient) -> object:
+        head = await client.get_head()
+        self._head_version = max(self._head_version, head.version)
+        return head
+
+    def _draw_rank(self, count: int) -> int:
+        """A log-uniform rank has a probability that is proportional to its inverse."""
+        return int((count + 1) ** self._generator.random()) - 1
+
+    async def _record_latencies(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(RECORD_INTERVAL_S)
+            record = ReadsTimed(time.monotonic(), tuple(self._latencies_us))
+            self._latencies_us.clear()
+            self._accounts.history.write_record(record)
+
+
+if __name__ == "__main__":
+    asyncio.run(ReadLoad(LightAccounts.load(Path(sys.argv[1]))).run())

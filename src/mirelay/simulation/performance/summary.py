@@ -1,0 +1,123 @@
+"""The part of the report that explains its speed."""
+
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from mirelay.simulation.history import (
+    AccountCreated,
+    History,
+    PollsCounted,
+    ReadsTimed,
+    TurnSent,
+    TurnTrained,
+)
+from mirelay.simulation.performance.handoffs import HandoffSummary, summarize_handoffs
+from mirelay.simulation.performance.hardware import draw_link_factor
+from mirelay.simulation.progress import RunProgress, TurnProgress
+from mirelay.simulation.scenario import HONEST, Scenario
+
+_SECONDS_PER_HOUR = 3600
+
+
+class ReadSummary(msgspec.Struct, frozen=True):
+    count: int
+    per_second: float
+    latency_p50_s: float
+    latency_p99_s: float
+    latency_max_s: float
+
+
+class WaitingSummary(msgspec.Struct, frozen=True):
+    """Bytes are TLS records in both directions, of a sample of the waiting clients."""
+
+    polls_per_second: float
+    mean_bytes_per_hour: float
+    max_bytes_per_hour: float
+
+
+class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """docs/performance.md defines each field."""
+
+    handoffs: HandoffSummary
+    max_upload_bytes: int | None
+    discarded_honest_share: float | None
+    slowest_quarter_turn_ratio: float | None
+    reads: ReadSummary | None
+    waiting: WaitingSummary | None
+
+
+def summarize_performance(
+    scenario: Scenario, progress: RunProgress, history: History, start_s: float, elapsed_s: float
+) -> PerformanceSummary:
+    end_s = start_s + elapsed_s
+    turns = list(progress.turns.values())
+    honest_turns = [turn for turn in turns if turn.behavior == HONEST]
+    return PerformanceSummary(
+        handoffs=summarize_handoffs(turns, history),
+        max_upload_bytes=max(
+            (record.upload_bytes for record in history.select_records(TurnSent)), default=None
+        ),
+        discarded_honest_share=_compute_discarded_share(honest_turns, progress.lineage, history),
+        slowest_quarter_turn_ratio=_compute_slowest_quarter_ratio(scenario, honest_turns, history),
+        reads=_summarize_reads(history, start_s, end_s),
+        waiting=_summarize_waiting(history, start_s, end_s),
+    )
+
+
+def _compute_discarded_share(
+    honest_turns: Sequence[TurnProgress], lineage: Sequence[int], history: History
+) -> float | None:
+    """A turn whose training was interrupted has no record, and counts for as long as it lasted."""
+    durations_s = {r.turn_id: r.end_s - r.start_s for r in history.select_records(TurnTrained)}
+    surviving_versions = set(lineage)
+    total_s = discarded_s = 0.0
+    for turn in honest_turns:
+        held_s = (turn.decided_s or turn.assigned_s) - turn.assigned_s
+        duration_s = durations_s.get(turn.assignment.turn_id, held_s)
+        total_s += duration_s
+        if turn.acceptance is None or turn.acceptance.version not in surviving_versions:
+            discarded_s += duration_s
+    return discarded_s / total_s if total_s else None
+
+
+def _compute_slowest_quarter_ratio(
+    scenario: Scenario, honest_turns: Sequence[TurnProgress], history: History
+) -> float | None:
+    """Return the slowest links' share of the accepted honest turns, over their fair share."""
+    holder_ids = [turn.assignment.account_id for turn in honest_turns if turn.acceptance]
+    if scenario.links is None or scenario.links.spread == 0 or not holder_ids:
+        return None
+    accounts = [item for item in history.select_records(AccountCreated) if item.behavior == HONEST]
+    indices = sorted(range(len(accounts)), key=lambda index: draw_link_factor(scenario, index))
+    slow_ids = {accounts[index].account_id for index in indices[: math.ceil(len(accounts) / 4)]}
+    turn_share = sum(account_id in slow_ids for account_id in holder_ids) / len(holder_ids)
+    return turn_share / (len(slow_ids) / len(accounts))
+
+
+def _summarize_reads(history: History, start_s: float, end_s: float) -> ReadSummary | None:
+    latencies_us = [
+        latency_us
+        for record in history.select_records(ReadsTimed)
+        if start_s < record.time_s <= end_s
+        for latency_us in record.latencies_us
+    ]
+    if not latencies_us:
+        return None
+    p50_s, p99_s, max_s = (np.percentile(latencies_us, [50, 99, 100]) / 1e6).tolist()
+    count = len(latencies_us)
+    return ReadSummary(count, count / (end_s - start_s), p50_s, p99_s, max_s)
+
+
+def _summarize_waiting(history: History, start_s: float, end_s: float) -> WaitingSummary | None:
+    records = [r for r in history.select_records(PollsCounted) if start_s <= r.time_s <= end_s]
+    if len(records) < 2:
+        return None
+    first, last = records[0], records[-1]
+    elapsed_s = last.time_s - first.time_s
+    rates = np.subtract(last.byte_counts, first.byte_counts) / elapsed_s * _SECONDS_PER_HOUR
+    return WaitingSummary(
+        (last.poll_count - first.poll_count) / elapsed_s, float(rates.mean()), float(rates.max())
+    )

@@ -1,0 +1,159 @@
+"""Registers the light accounts, and keeps the online ones polling on their own connections.
+
+Usage: `python -m mirelay.simulation.performance.waiting CONFIG`.
+
+A ticket of a client that cannot train would be drawn, and would block a call until its timeout.
+So the online clients hold tickets only before the first turn. Each learns there the poll interval
+of its position, leaves the queue, and keeps that interval. See journal/handoff-roofline.md.
+"""
+
+import asyncio
+import contextlib
+import random
+import resource
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
+from typing import NoReturn
+
+from mirelay.client.concurrency import run_concurrently, run_until_first_exit
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.commands import JoinQueue, LeaveQueue, RedeemVoucher
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.types import T
+from mirelay.simulation.history import PollsCounted
+from mirelay.simulation.performance.hardware import LinkProfile
+from mirelay.simulation.performance.light_accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.performance.shaping import AccessLink
+from mirelay.simulation.recorder import ExchangeRecorder
+
+_CONCURRENCY = 128
+_METERED_CLIENT_COUNT = 40
+_METERED_LINK = LinkProfile(downlink_bytes_s=1e9, uplink_bytes_s=1e9, round_trip_s=0.0)
+# The leader ranks the online tickets once a second, so the first polls get too low a position.
+_RANKING_PASS_COUNT = 3
+_RANKING_DELAY_S = 0.5
+_SPARE_DESCRIPTOR_COUNT = 2048
+
+
+class _WaitingClient:
+    def __init__(self, client: NetworkClient, key: SigningKey) -> None:
+        self.poll_count = 0
+        self._client = client
+        self._key = key
+        self._interval_s = 0.0
+
+    async def join_queue(self) -> None:
+        await self._client.submit_request(self._key, JoinQueue())
+
+    async def learn_interval(self) -> None:
+        self._interval_s = (await self._send_poll()).poll_interval_ms / 1000
+
+    async def leave_queue(self) -> None:
+        await self._client.submit_request(self._key, LeaveQueue())
+
+    async def poll_forever(self, phase: float) -> NoReturn:
+        due_s = time.monotonic() + phase * self._interval_s
+        while True:
+            await asyncio.sleep(due_s - time.monotonic())
+            due_s = time.monotonic() + self._interval_s
+            await self._send_poll()
+
+    async def _send_poll(self) -> PresenceReply:
+        return await self._client.send_presence(self._key, self._create_presence)
+
+    def _create_presence(self) -> Presence:
+        self.poll_count += 1
+        return Presence(self._key.public_key[:32], self.poll_count)
+
+
+async def run_waiting_clients(accounts: LightAccounts) -> NoReturn:
+    ledger_index = await _register_accounts(accounts)
+    async with contextlib.AsyncExitStack() as stack:
+        clients, links = await _create_clients(accounts, stack)
+        await _apply_to_each(_WaitingClient.join_queue, clients)
+        for _ in range(_RANKING_PASS_COUNT):
+            await asyncio.sleep(_RANKING_DELAY_S)
+            await _apply_to_each(_WaitingClient.learn_interval, clients)
+        await _apply_to_each(_WaitingClient.leave_queue, clients)
+        accounts.announce_readiness(ledger_index)
+        generator = random.Random(accounts.config.seed)
+        await run_until_first_exit(
+            _record_polls(accounts, clients, links),
+            *(client.poll_forever(generator.random()) for client in clients),
+        )
+
+
+async def _register_accounts(accounts: LightAccounts) -> int:
+    """Return a ledger index that includes every registration."""
+    recorder = ExchangeRecorder(accounts.history, "light-registration")
+    async with accounts.create_client(recorder) as client:
+        deposit = (await client.get_genesis()).parameters.deposit
+
+        async def register_account(index: int) -> None:
+            # Balances differ, so that the checker notices a read of the wrong account.
+            request = RedeemVoucher(accounts.operator.issue_voucher(deposit + index))
+            await client.submit_request(accounts.derive_key(index), request)
+
+        await _apply_to_each(register_account, range(accounts.config.settings.registered_count))
+        return client.index
+
+
+async def _create_clients(
+    accounts: LightAccounts, stack: contextlib.AsyncExitStack
+) -> tuple[list[_WaitingClient], list[AccessLink]]:
+    """Return the clients in queue order, and the links that count the bytes of an even sample."""
+    online_count = accounts.config.settings.online_count
+    stride = max(1, online_count // _METERED_CLIENT_COUNT)
+    clients, links = [], []
+    for index in range(online_count):
+        urls = accounts.operator.invite.urls
+        if index % stride == stride // 2:
+            links.append(AccessLink(_METERED_LINK))
+            stack.push_async_callback(links[-1].close)
+            urls = await links[-1].start_proxies(urls)
+        recorder = ExchangeRecorder(accounts.history, f"waiting-{index}")
+        client = await stack.enter_async_context(accounts.create_client(recorder, urls))
+        clients.append(_WaitingClient(client, accounts.derive_key(index)))
+    return clients, links
+
+
+async def _apply_to_each(function: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+    iterator = iter(items)
+
+    async def consume_items() -> None:
+        for item in iterator:
+            await function(item)
+
+    await run_concurrently([consume_items() for _ in range(_CONCURRENCY)])
+
+
+async def _record_polls(
+    accounts: LightAccounts, clients: list[_WaitingClient], links: list[AccessLink]
+) -> NoReturn:
+    while True:
+        await asyncio.sleep(RECORD_INTERVAL_S)
+        if clients:
+            poll_count = sum(client.poll_count for client in clients)
+            byte_counts = tuple(link.byte_count for link in links)
+            accounts.history.write_record(PollsCounted(time.monotonic(), poll_count, byte_counts))
+
+
+def _raise_descriptor_limit(online_count: int) -> None:
+    """A client that has yet to find the leader connects to two replicas."""
+    required_count = 2 * online_count + _SPARE_DESCRIPTOR_COUNT
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if required_count > hard_limit != resource.RLIM_INFINITY:
+        sys.exit(
+            f"Error: online_count={online_count} needs {required_count} file descriptors, "
+            f"but the hard limit is {hard_limit}."
+        )
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
+
+
+if __name__ == "__main__":
+    light_accounts = LightAccounts.load(Path(sys.argv[1]))
+    _raise_descriptor_limit(light_accounts.config.settings.online_count)
+    asyncio.run(run_waiting_clients(light_accounts))

@@ -1,0 +1,132 @@
+"""The performance summary of a run whose every time is known."""
+
+import subprocess
+import sys
+
+import msgspec
+import pytest
+
+from mirelay.client.calls import Attempt
+from mirelay.protocol.records import Outcome
+from mirelay.simulation.history import (
+    AccountCreated,
+    Exchange,
+    History,
+    PollsCounted,
+    ReadsTimed,
+    TurnSent,
+    VersionPrepared,
+)
+from mirelay.simulation.performance.hardware import draw_link_factor
+from mirelay.simulation.performance.readers import DuplicateFilter
+from mirelay.simulation.performance.summary import summarize_performance
+from mirelay.simulation.progress import RunProgress
+from mirelay.simulation.scenario import Scenario
+from tests.simulation.test_report import play_turn
+
+
+def create_exchange(client_id, path, received_s, response=None):
+    return Exchange(client_id, "GET", path, 0, received_s, status=200, response=response)
+
+
+def summarize_handoff(committed_s):
+    """The first turn trains until 107, the second from 111, and a cheater precedes the third."""
+    progress = RunProgress({"honest": "honest", "noise": "noise"})
+    records = [play_turn(progress, "honest", start_s, Outcome.PAID) for start_s in (100, 110)]
+    play_turn(progress, "noise", 120, Outcome.REJECTED)
+    records += [
+        play_turn(progress, "honest", 130, Outcome.PAID),
+        TurnSent(1, 500, 0.1, 107.3, 108.3, committed_s),
+        create_exchange("harness", "/v1/head", 109.0, {"version": 1}),
+        create_exchange("next", "/v1/presence", 109.1, {"head_version": 1}),
+        create_exchange("next", "/v1/blobs/a", 109.7),
+        create_exchange("other", "/v1/blobs/a", 109.8),
+        VersionPrepared("next", "honest", 1, 109.2, 110.0),
+        create_exchange("next", "/v1/presence", 110.6, {"head_version": 1, "turn": {"turn_id": 2}}),
+        create_exchange("next", "/v1/blobs/b", 125.0),
+    ]
+    return summarize_performance(Scenario(), progress, History(records), 100, 40)
+
+
+def test_direct_handoff_is_divided_into_phases():
+    summary = summarize_handoff(committed_s=108.4)
+    handoffs = summary.handoffs
+    assert (handoffs.direct_count, handoffs.direct_total_s) == (1, 4)
+    assert (handoffs.interrupted_count, handoffs.interrupted_total_s) == (1, 14)
+    assert {name: phase.mean_s for name, phase in handoffs.phases.items()} == pytest.approx(
+        {
+            "encode": 0.1,
+            "self_check": 0.2,
+            "upload": 1.0,
+            "commit": 0.1,
+            "gate": 0.6,
+            "call": 0.2,
+            "download": 0.5,
+            "apply": 0.3,
+            "assignment": 0.6,
+            "first_step": 0.4,
+        }
+    )
+    assert summary.max_upload_bytes == 500
+
+
+def test_overlapping_phases_still_sum_to_the_gap():
+    phases = summarize_handoff(committed_s=109.5).handoffs.phases
+    assert phases["gate"].mean_s == phases["call"].mean_s == 0
+    assert sum(phase.mean_s for phase in phases.values()) == pytest.approx(4)
+
+
+def test_discarded_training_includes_interrupted_turns():
+    progress = RunProgress({"honest": "honest"})
+    records = [
+        play_turn(progress, "honest", 0, Outcome.PAID),
+        play_turn(progress, "honest", 10, Outcome.REJECTED),
+    ]
+    play_turn(progress, "honest", 20, Outcome.ABANDONED)
+    summary = summarize_performance(Scenario(), progress, History(records), 0, 30)
+    assert summary.discarded_honest_share == pytest.approx((6 + 10) / (6 + 6 + 10))
+
+
+def test_slowest_quarter_is_compared_with_its_fair_share():
+    settings = {"population": {"honest_count": 4}, "links": {"spread": 1}}
+    scenario = msgspec.convert(settings, Scenario)
+    slowest, *_, fastest = sorted("0123", key=lambda name: draw_link_factor(scenario, int(name)))
+    progress = RunProgress(dict.fromkeys("0123", "honest"))
+    records = [AccountCreated(name, "honest") for name in "0123"]
+    for index, name in enumerate([slowest, *[fastest] * 7]):
+        records.append(play_turn(progress, name, 10 * index, Outcome.PAID))
+    summary = summarize_performance(scenario, progress, History(records), 0, 80)
+    assert summary.slowest_quarter_turn_ratio == 0.5
+
+
+def test_light_clients_count_only_while_the_chain_runs():
+    records = [
+        ReadsTimed(99, (9_000_000,)),
+        ReadsTimed(105, (1000, 2000, 3000)),
+        ReadsTimed(111, (9_000_000,)),
+        PollsCounted(99, 0, (0, 0)),
+        PollsCounted(101, 50, (5000, 5000)),
+        PollsCounted(109, 90, (5008, 5024)),
+    ]
+    summary = summarize_performance(Scenario(), RunProgress({}), History(records), 100, 10)
+    assert msgspec.structs.astuple(summary.reads) == pytest.approx((3, 0.3, 0.002, 0.00298, 0.003))
+    assert msgspec.structs.astuple(summary.waiting) == (5, 7200, 10_800)
+
+
+def test_filter_keeps_every_read_that_could_be_a_violation():
+    recorded = []
+    observe = DuplicateFilter().wrap_observer(recorded.append)
+    for index, balance in ((5, 1), (5, 1), (5, 2), (6, 1), (6, 1), (5, 1)):
+        fields = {"replica_id": 0, "start_time": 0, "min_index": 0, "request": None}
+        observe(
+            Attempt(method="GET", path="/a", status=200, index=index, response=balance, **fields)
+        )
+    assert [(item.index, item.response) for item in recorded] == [(5, 1), (5, 2), (6, 1), (5, 1)]
+
+
+def test_light_clients_do_not_load_torch():
+    code = (
+        "import sys; from mirelay.simulation.performance import readers, waiting; "
+        "sys.exit('torch' in sys.modules)"
+    )
+    assert subprocess.run([sys.executable, "-c", code], check=False).returncode == 0
