@@ -54,3 +54,16 @@ def test_wrong_or_malformed_hash_is_refused(tmp_path):
         cache.save(create_weights(0), "0" * 64)
     with pytest.raises(ValueError, match="invalid hash"):
         cache.load("../weights")
+
+
+def test_no_flipped_header_bit_survives_a_load(tmp_path):
+    """Replicas serve the file itself, and the weights hash does not cover all of its header."""
+    cache = SnapshotCache(tmp_path, 1)
+    weights_hash = save_version(cache, 0)
+    path = cache.get_path(weights_hash)
+    original = path.read_bytes()
+    for offset in range(8 + int.from_bytes(original[:8], "little")):
+        damaged = bytearray(original)
+        damaged[offset] ^= 1
+        path.write_bytes(damaged)
+        assert SnapshotCache(tmp_path, 1).load(weights_hash) is None, offset

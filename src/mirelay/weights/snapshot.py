@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from safetensors import SafetensorError, safe_open
 
-from mirelay.weights.manifest import SAFETENSORS_DTYPES, Manifest
+from mirelay.weights.manifest import SAFETENSORS_DTYPES, Manifest, TensorSpec
 from mirelay.weights.model_weights import Weights, get_little_endian_bytes
 
 SNAPSHOT_FORMAT_VERSION = "1"
@@ -32,18 +32,28 @@ def write_weights(weights: Weights, file: BinaryIO) -> None:
     The safetensors writer is not used because it orders metadata keys randomly, and a download
     can only resume on another replica if both replicas serve the same bytes.
     """
+    file.write(_encode_header(weights.manifest))
+    tensors = weights.get_tensors()
+    for _, spec in _list_entries(weights.manifest):
+        file.write(get_little_endian_bytes(tensors[spec.name]))
+
+
+def _list_entries(manifest: Manifest) -> list[tuple[str, TensorSpec]]:
     # Descending item size keeps every tensor aligned without padding, which the format forbids.
-    specs = sorted(weights.manifest.tensors, key=lambda spec: -np.dtype(spec.dtype).itemsize)
-    entries = [(name, spec) for spec in specs for name in (spec.name, *spec.aliases)]
+    specs = sorted(manifest.tensors, key=lambda spec: -np.dtype(spec.dtype).itemsize)
+    return [(name, spec) for spec in specs for name in (spec.name, *spec.aliases)]
+
+
+def _encode_header(manifest: Manifest) -> bytes:
     header: dict[str, object] = {
         "__metadata__": {
             "format": "pt",
             _FORMAT_VERSION_KEY: SNAPSHOT_FORMAT_VERSION,
-            _MANIFEST_KEY: msgspec.json.encode(weights.manifest).decode(),
+            _MANIFEST_KEY: msgspec.json.encode(manifest).decode(),
         }
     }
     offset = 0
-    for name, spec in entries:
+    for name, spec in _list_entries(manifest):
         header[name] = {
             "dtype": SAFETENSORS_DTYPES[spec.dtype],
             "shape": spec.shape,
@@ -52,10 +62,7 @@ def write_weights(weights: Weights, file: BinaryIO) -> None:
         offset += spec.byte_count
     header_bytes = msgspec.json.encode(header)
     header_bytes += b" " * (-len(header_bytes) % 8)
-    file.write(struct.pack("<Q", len(header_bytes)) + header_bytes)
-    tensors = weights.get_tensors()
-    for _, spec in entries:
-        file.write(get_little_endian_bytes(tensors[spec.name]))
+    return struct.pack("<Q", len(header_bytes)) + header_bytes
 
 
 def load_weights(path: Path) -> Weights:
@@ -64,9 +71,19 @@ def load_weights(path: Path) -> Weights:
         with safe_open(path, framework="numpy") as file:
             manifest = _read_manifest(file.metadata() or {})
             _check_layout(file, manifest)
-            return _read_tensors(file, manifest)
+            weights = _read_tensors(file, manifest)
+        _check_header(path, manifest)
     except (SafetensorError, msgspec.DecodeError, ValueError) as error:
         raise SnapshotError(f"{path} is not a valid weights file: {error}") from error
+    return weights
+
+
+def _check_header(path: Path, manifest: Manifest) -> None:
+    """The weights hash omits parts of the header, and a replica serves the file as it is."""
+    expected_header = _encode_header(manifest)
+    with path.open("rb") as file:
+        if file.read(len(expected_header)) != expected_header:
+            raise SnapshotError("its header differs from the one that its manifest determines")
 
 
 def _read_manifest(metadata: dict[str, str]) -> Manifest:
