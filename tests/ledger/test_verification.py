@@ -51,6 +51,14 @@ def test_removed_field_with_a_default_fails(settled_driver):
         verify_ledger([msgspec.json.encode(entry), *lines[1:]])
 
 
+def test_repeated_key_fails(settled_driver):
+    """The hash covers the last value of a key, and a reader may take the first."""
+    *lines, last_line = settled_driver.export_lines()
+    altered = last_line.replace(b'"reward":', b'"reward":999,"reward":')
+    with pytest.raises(LedgerVerificationError, match="repeats the key 'reward'"):
+        verify_ledger([*lines, altered])
+
+
 def test_rehashed_entry_with_an_invented_transfer_fails(settled_driver):
     entry = settled_driver.entries[-1]
     entry = replace(entry, events=(*entry.events, events.Transfer("external", "a", 1)))

@@ -1,6 +1,7 @@
 """Offline audit of an exported ledger: hashes, signatures, rules and balances."""
 
 import codecs
+import json
 from collections.abc import Iterable
 
 import msgspec
@@ -67,9 +68,20 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
 def _decode_entry(line: bytes) -> LedgerEntry:
     entry = ENTRY_DECODER.decode(line)
     # The decoder fills in defaults, which would hide a removed field.
-    if encode_canonical_json(entry) != encode_canonical_json(msgspec.json.decode(line)):
+    fields = json.loads(line, object_pairs_hook=_create_unambiguous_object)
+    if encode_canonical_json(entry) != encode_canonical_json(fields):
         raise LedgerVerificationError(f"Entry {entry.index} lacks a field.")
     return entry
+
+
+def _create_unambiguous_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
+    """The hash covers only the last value of a repeated key, and a reader may take the first."""
+    fields: dict[str, object] = {}
+    for key, value in pairs:
+        if key in fields:
+            raise LedgerVerificationError(f"An object repeats the key {key!r}.")
+        fields[key] = value
+    return fields
 
 
 def _replay_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:
