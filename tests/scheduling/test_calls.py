@@ -109,3 +109,17 @@ def test_priority_ticket_precedes_earlier_calls_of_a_new_leader():
     harness.run_for(100, [other], has_validator=False)
     harness.run_for(100, [other, holder])
     assert harness.state.turns[2].account_id == holder
+
+
+def test_holder_who_causes_voids_cannot_keep_the_chain():
+    """She submits what no validator finishes, or is silent while nobody else polls."""
+    harness = Harness()
+    holder, other = harness.accounts
+    turn = harness.assign_turn(holder)
+    for expected_account_id in (holder, other):
+        harness.submit_turn(turn)
+        harness.run_for(2500, [other, holder])
+        assert harness.get_outcome(turn) == ("voided", 0)
+        turn = harness.state.turns[turn.turn_id + 1]
+        assert turn.account_id == expected_account_id
+    assert harness.state.tickets[holder].number == 1

@@ -6,12 +6,14 @@ from dataclasses import dataclass
 
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.commands import RequeueTicket
+from mirelay.protocol.records import Outcome
 from mirelay.scheduling.presence import PresenceTable
 
 # Calls are drawn among this many senior tickets, so that accounts that joined together do not
 # get consecutive turns.
 DRAW_SIZE = 256
 _DRAW_INTERVAL_MS = 100
+_MAX_VOIDED_COUNT = 2
 
 
 @dataclass(slots=True)
@@ -87,8 +89,16 @@ class CallList:
         return None
 
     def _has_priority(self, account_id: str) -> bool:
+        """A holder can cause a void, so a second one in a row must not give her the next turn."""
         ticket = self._state.tickets.get(account_id)
-        return ticket is not None and ticket.has_priority
+        if ticket is None or not ticket.has_priority:
+            return False
+        voided_count = sum(
+            settlement.outcome is Outcome.VOIDED
+            for turn_id in self._state.account_turn_ids[account_id][-_MAX_VOIDED_COUNT:]
+            if (settlement := self._state.turns[turn_id].settlement) is not None
+        )
+        return voided_count < _MAX_VOIDED_COUNT
 
     def _is_ready(self, account_id: str, time_ms: int) -> bool:
         device = self._presence.find_online_device(account_id, time_ms)
