@@ -48,6 +48,9 @@ class ModelRunner:
         self.task = task
         self._model = task.create_model()
         self.manifest = create_manifest(self._model)
+        self._norm_layers = [item for item in self._model.modules() if isinstance(item, _NormBase)]
+        self.has_independent_losses = not self._norm_layers
+        """Whether a loss is the same in any batch. Cleared once the task draws random numbers."""
 
     def create_initial_weights(self, seed: int) -> Weights:
         with _seed_torch(seed):
@@ -92,10 +95,10 @@ class ModelRunner:
         With `use_batch_statistics`, normalization layers ignore their running statistics.
         """
         self._load_weights(weights, is_training=False)
-        for module in self._model.modules():
-            if isinstance(module, _NormBase):
-                module.train(use_batch_statistics)
+        for layer in self._norm_layers:
+            layer.train(use_batch_statistics)
         task, model, generator = self.task, self._model, torch.Generator().manual_seed(seed)
+        initial_state = generator.get_state()
         with torch.no_grad():
             if logit_scales and isinstance(task, LogitScaleTask):
                 losses = [
@@ -106,6 +109,7 @@ class ModelRunner:
                 losses = [
                     task.compute_losses(model, batch, generator)[:, None] for batch in batches
                 ]
+        self.has_independent_losses &= generator.get_state().equal(initial_state)
         return torch.cat(losses).double().numpy()
 
     def compute_attack_scores(

@@ -1,5 +1,6 @@
 """Paired comparisons of two models on a growing random sample."""
 
+import functools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -21,6 +22,10 @@ _LOGIT_SCALES = tuple((2**_LOG_SCALES).tolist())
 _SCALE_INTERPOLATION = np.linalg.solve(
     polyvander(_LOG_SCALES, 4).T, polyvander(np.linspace(-1, 1, 81), 4).T
 )
+
+# The second model of a slope sees only a sample of the examples with a lower cross-entropy.
+_EASY_LOSS = 0.2
+_MIN_PROBABILITY = 0.1
 
 # Maps example indices and a seed to an array whose axis 1 has one entry per index.
 ExampleFunction = Callable[[Indices, int], Losses]
@@ -64,10 +69,7 @@ class Evaluator:
         self._map_examples = map_examples
         self._random_generator = random_generator
         self.example_count = 0
-
-    @property
-    def forward_count(self) -> int:
-        return 2 * self.example_count
+        self.forward_count = 0
 
     def draw_indices(self, dataset: Dataset, max_count: int) -> Indices:
         """Return distinct indices in random order. Repeats would overstate the evidence."""
@@ -87,25 +89,12 @@ class Evaluator:
         If `is_normalized`, the losses ignore what needs no training to correct: BatchNorm uses
         batch statistics in place of its buffers, and there is a column for each logit scale.
         """
-
-        def compute_losses(indices: Indices, seed: int) -> Losses:
-            batches = list(self._runner.load_batches(dataset, indices))
-            return np.stack(
-                [
-                    self._runner.compute_batch_losses(
-                        weights,
-                        batches,
-                        seed=seed,
-                        logit_scales=_LOGIT_SCALES if is_normalized else (),
-                        use_batch_statistics=is_normalized and len(indices) > 1,
-                    )
-                    for weights in models
-                ]
-            )
-
+        compute_losses = functools.partial(self._compute_loss_pairs, models, dataset, is_normalized)
         seed = int(self._random_generator.integers(1 << 63))
         losses = self._map_examples(compute_losses, indices, seed)
         self.example_count += len(indices)
+        # An example that the second model skipped has equal losses.
+        self.forward_count += len(indices) + int((losses[0] != losses[1]).any(axis=1).sum())
         is_finite = np.isfinite(losses).all(axis=(1, 2))
         if not is_finite.all():
             raise CheckFailedError(
@@ -115,6 +104,37 @@ class Evaluator:
                 is_conclusive=bool(is_finite.any()),
             )
         return losses
+
+    def _compute_loss_pairs(
+        self,
+        models: tuple[Weights, Weights],
+        dataset: Dataset,
+        is_normalized: bool,
+        indices: Indices,
+        seed: int,
+    ) -> Losses:
+        compute_losses = functools.partial(
+            self._runner.compute_batch_losses,
+            seed=seed,
+            logit_scales=_LOGIT_SCALES if is_normalized else (),
+            use_batch_statistics=is_normalized and len(indices) > 1,
+        )
+        batches = list(self._runner.load_batches(dataset, indices))
+        first = compute_losses(models[0], batches)
+        has_logits = first.shape[1] > 1
+        if not (has_logits and self._runner.has_independent_losses):
+            return np.stack([first, compute_losses(models[1], batches)])
+        # A confident, correct prediction has almost no slope. Weighting the differences of the
+        # sampled examples by their inverse probability keeps the mean unbiased.
+        probabilities = (first[:, len(_LOGIT_SCALES) // 2] / _EASY_LOSS).clip(_MIN_PROBABILITY, 1)
+        is_sampled = np.random.default_rng(seed).random(len(indices)) < probabilities
+        second = first.copy()
+        if is_sampled.any():
+            losses = compute_losses(
+                models[1], self._runner.load_batches(dataset, indices[is_sampled])
+            )
+            second[is_sampled] += (losses - first[is_sampled]) / probabilities[is_sampled, None]
+        return np.stack([first, second])
 
     def iterate_estimates(
         self,

@@ -7,11 +7,8 @@ No threshold here depends on recent turns, so their holders cannot move one agai
 journal/gate.md has the measurements behind the constants.
 """
 
-import dataclasses
 import math
 from collections.abc import Iterable, Iterator
-
-import numpy as np
 
 from mirelay.tasks.task import Dataset
 from mirelay.validation.calibration import Calibration
@@ -34,11 +31,10 @@ _PARENT_TARGET_EFFECT = 0.02
 _ANCHOR_TARGET_EFFECT = 0.01
 _MAX_TARGET_FACTOR = 10.0
 
-_OVERFIT_MAX_EXAMPLE_COUNT = 2048
-_OVERFIT_PASS_GAP = 0.1
-_OVERFIT_FAIL_STANDARD_ERRORS = 4.5
-# Slopes have heavy tails, so a smaller sample understates the standard error.
-_OVERFIT_MIN_FAIL_EXAMPLE_COUNT = 256
+_OVERFIT_MAX_PUBLIC_COUNT = 2048
+_OVERFIT_MAX_SECRET_COUNT = 8192
+_OVERFIT_PASS_GAP = 0.08
+_OVERFIT_FAIL_STANDARD_ERRORS = 3.5
 
 
 class SlopeProbe:
@@ -47,10 +43,9 @@ class SlopeProbe:
     def __init__(self, evaluator: Evaluator, center: Weights, residual: Residual) -> None:
         self._evaluator = evaluator
         # Accepting the turn moves a full anchor by this step.
-        step = residual.values * np.float32(1 / ANCHOR_LENGTH)
         self._models = (
-            dataclasses.replace(center, parameters=center.parameters - step),
-            dataclasses.replace(center, parameters=center.parameters + step),
+            residual.add_to(center, -1 / ANCHOR_LENGTH),
+            residual.add_to(center, 1 / ANCHOR_LENGTH),
         )
 
     def iterate_slopes(
@@ -84,23 +79,24 @@ def check_public_overfit(
     probe: SlopeProbe, public_data: Dataset, secret_slopes: Iterable[Estimate]
 ) -> None:
     """Raise CheckFailedError if the slope is significantly steeper on the public examples."""
-    public_slopes = probe.iterate_slopes(public_data, _OVERFIT_MAX_EXAMPLE_COUNT)
-    for public, secret in zip(public_slopes, secret_slopes, strict=False):
-        gap = public.mean - secret.mean
+    public_slopes = probe.iterate_slopes(public_data, _OVERFIT_MAX_PUBLIC_COUNT)
+    public = next(public_slopes)
+    for secret in secret_slopes:
         # The unit is the secret deviation, because fitted examples inflate the public one.
-        if gap < _OVERFIT_PASS_GAP * secret.deviation:
+        if public.mean - secret.mean <= _OVERFIT_PASS_GAP * secret.deviation:
             return
-        standard_error = math.hypot(public.standard_error, secret.standard_error)
-        if (
-            public.example_count >= _OVERFIT_MIN_FAIL_EXAMPLE_COUNT
-            and gap > _OVERFIT_FAIL_STANDARD_ERRORS * standard_error
-        ):
-            raise CheckFailedError(
-                ReasonCode.PUBLIC_OVERFIT,
-                f"The turn was fitted to the public dataset: its effect size is "
-                f"{public.effect:.2f} on {public.example_count} public examples and "
-                f"{secret.effect:.2f} on {secret.example_count} secret examples.",
-            )
+        if secret.example_count >= _OVERFIT_MAX_SECRET_COUNT:
+            break
+        public = next(public_slopes, public)
+    # Slopes have heavy tails, so only the full samples can fail a turn.
+    standard_error = math.hypot(public.standard_error, secret.standard_error)
+    if public.mean - secret.mean > _OVERFIT_FAIL_STANDARD_ERRORS * standard_error:
+        raise CheckFailedError(
+            ReasonCode.PUBLIC_OVERFIT,
+            f"The turn was fitted to the public dataset: its effect size is "
+            f"{public.effect:.2f} on {public.example_count} public examples and "
+            f"{secret.effect:.2f} on {secret.example_count} secret examples.",
+        )
 
 
 def check_parent_slope(
