@@ -10,7 +10,6 @@ from mirelay.validation.failures import CheckFailedError
 from mirelay.validation.gate import EFFECT_DECIMALS
 from mirelay.validation.harm import check_harm
 from mirelay.validation.history import History
-from mirelay.validation.residual import compute_residual
 from mirelay.validation.slope import SlopeProbe
 from mirelay.weights.model_weights import Weights
 
@@ -46,7 +45,7 @@ def audit_turn(
     parent = history_at_parent.head
     effect = 0.0
     try:
-        probe = SlopeProbe(evaluator, parent, compute_residual(history_at_parent, child))
+        probe = SlopeProbe(evaluator, parent, child.parameters - parent.parameters)
         slope = _measure_slope(probe, context)
         effect = round(slope.effect, EFFECT_DECIMALS)
         if is_challenged:

@@ -175,7 +175,7 @@ def _measure_turn(
 ) -> _Measurement:
     parent = history.head
     residual = compute_residual(history, child)
-    probe = SlopeProbe(evaluator, parent, residual)
+    probe = SlopeProbe(evaluator, parent, residual.values)
     try:
         harm = evaluator.compute_estimate((child, parent), secret_data, _HARM_EXAMPLE_COUNT)
         slope = probe.measure_slope(secret_data, _SLOPE_EXAMPLE_COUNT)

@@ -14,7 +14,7 @@ from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.weights.model_weights import Weights
 
 # Bounds the memory that decoded examples occupy.
-_MAX_CHUNK_SIZE = 2048
+_MAX_CHUNK_SIZE = 4096
 
 # A loss is smooth in the logarithm of the logit scale, so five scales determine a fine grid.
 _LOG_SCALES = np.linspace(-1, 1, 5)
@@ -149,8 +149,8 @@ class Evaluator:
         chunks: list[Losses] = []
         count = 0
         while count < len(indices):
-            # Whole multiples of `initial_count` keep the batches full.
-            multiple = max(1, count // (4 * initial_count))
+            # Each chunk reloads both models, so the chunks are few and their batches are full.
+            multiple = max(1, (count // initial_count + 1) // 2)
             chunk_size = min(multiple * initial_count, _MAX_CHUNK_SIZE)
             chunk_indices = indices[count : count + chunk_size]
             chunks.append(

@@ -86,9 +86,9 @@ def _run_checks(
     with _defer_inconclusive(undecided):
         check_harm(evaluator, calibration, secret_data, parent, child)
     with _defer_inconclusive(undecided):
-        parent_slopes = SlopeProbe(evaluator, parent, residual).iterate_slopes(secret_data)
+        parent_slopes = SlopeProbe(evaluator, parent, residual.values).iterate_slopes(secret_data)
         check_parent_slope(parent_slopes, residual, calibration)
-    probe = SlopeProbe(evaluator, residual.anchor, residual)
+    probe = SlopeProbe(evaluator, residual.anchor, residual.values)
     overfit_slopes, anchor_slopes = itertools.tee(probe.iterate_slopes(secret_data))
     check_public_overfit(probe, context.public_data, overfit_slopes)
     slope = check_anchor_slope(anchor_slopes)

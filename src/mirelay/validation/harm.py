@@ -23,6 +23,7 @@ _POOL_SIZE = 16384
 _MAX_SCREENED_GROUP_COUNT = 256
 _SCREENING_EXAMPLES_PER_GROUP = 2
 _SUSPECT_GROUP_COUNT = 2
+_SUSPECT_LIMIT_SHARE = 0.5
 _INITIAL_GROUP_EXAMPLE_COUNT = 16
 _MAX_GROUP_EXAMPLE_COUNT = 128
 
@@ -57,8 +58,10 @@ def check_harm(
 
     harms = np.full(len(pool), np.nan)
     harms[screened] = loss_pairs[0, :, 0] - loss_pairs[1, :, 0]
-    suspects = sorted(groups, key=lambda group: -np.nanmean(harms[groups[group]]))
-    for group in suspects[:_SUSPECT_GROUP_COUNT]:
+    group_harms = {group: np.nanmean(harms[offsets]) for group, offsets in groups.items()}
+    for group in sorted(groups, key=lambda group: -group_harms[group])[:_SUSPECT_GROUP_COUNT]:
+        if group_harms[group] < _SUSPECT_LIMIT_SHARE * calibration.max_group_harm:
+            break
         # The examples that selected the group would bias its test.
         indices = pool[np.setdiff1d(groups[group], screened)[:_MAX_GROUP_EXAMPLE_COUNT]]
         group_estimates = evaluator.iterate_estimates(

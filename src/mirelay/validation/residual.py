@@ -20,11 +20,6 @@ class Residual:
     anchor: Weights
     """Has the anchor's parameters and the head's buffers."""
 
-    def add_to(self, weights: Weights, factor: float) -> Weights:
-        parameters = self.values * np.float32(factor)
-        parameters += weights.parameters
-        return dataclasses.replace(weights, parameters=parameters)
-
 
 def compute_residual(history: History, child: Weights) -> Residual:
     """Subtract the nearest mixture of versions from `child`.

@@ -13,8 +13,6 @@ from mirelay.validation.calibration import Calibration
 from mirelay.validation.evaluator import Evaluator
 from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.validation.harm import check_harm
-from mirelay.validation.history import History
-from mirelay.validation.residual import compute_residual
 from mirelay.validation.slope import SlopeProbe
 from mirelay.validation.weight_checks import check_weights
 from mirelay.weights.model_weights import Weights, average_weights
@@ -86,8 +84,8 @@ def run_self_check(
     try:
         check_weights(calibration, parent, child)
         check_harm(evaluator, strict_calibration, public_data, parent, child)
-        residual = compute_residual(History(parent), child)
-        _check_slope(SlopeProbe(evaluator, parent, residual), public_data)
+        delta = child.parameters - parent.parameters
+        _check_slope(SlopeProbe(evaluator, parent, delta), public_data)
     except CheckFailedError as failure:
         return SelfCheckResult(False, failure.reason_code, str(failure))
     return SelfCheckResult(True, ReasonCode.ACCEPTED, "The turn passes the local checks.")

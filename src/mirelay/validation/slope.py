@@ -7,8 +7,11 @@ No threshold here depends on recent turns, so their holders cannot move one agai
 journal/gate.md has the measurements behind the constants.
 """
 
+import dataclasses
 import math
 from collections.abc import Iterable, Iterator
+
+import numpy as np
 
 from mirelay.tasks.task import Dataset
 from mirelay.validation.calibration import Calibration
@@ -16,7 +19,7 @@ from mirelay.validation.evaluator import Estimate, Evaluator
 from mirelay.validation.failures import CheckFailedError, ReasonCode
 from mirelay.validation.history import ANCHOR_LENGTH
 from mirelay.validation.residual import Residual
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import FloatArray, Weights
 
 MAX_SLOPE_EXAMPLE_COUNT = 32768
 _INITIAL_EXAMPLE_COUNT = 128
@@ -38,14 +41,17 @@ _OVERFIT_FAIL_STANDARD_ERRORS = 3.5
 
 
 class SlopeProbe:
-    """A finite difference of the loss along `residual`, centered on `center`."""
+    """A finite difference of the loss along `direction`, centered on `center`."""
 
-    def __init__(self, evaluator: Evaluator, center: Weights, residual: Residual) -> None:
+    def __init__(self, evaluator: Evaluator, center: Weights, direction: FloatArray) -> None:
         self._evaluator = evaluator
         # Accepting the turn moves a full anchor by this step.
+        step = direction * np.float32(1 / ANCHOR_LENGTH)
+        before = center.parameters - step
+        after = np.add(center.parameters, step, out=step)
         self._models = (
-            residual.add_to(center, -1 / ANCHOR_LENGTH),
-            residual.add_to(center, 1 / ANCHOR_LENGTH),
+            dataclasses.replace(center, parameters=before),
+            dataclasses.replace(center, parameters=after),
         )
 
     def iterate_slopes(
