@@ -1,6 +1,7 @@
 """Calibrated chains without a network, each built once per test process."""
 
 import copy
+import dataclasses
 import functools
 import math
 import tempfile
@@ -80,8 +81,8 @@ class Chain:
             seed=0,
         )
 
-    def create_cheat(self, strategy_name):
-        context = self.create_strategy_context()
+    def create_cheat(self, strategy_name, seed=0):
+        context = dataclasses.replace(self.create_strategy_context(), seed=seed)
         return self.apply_codec(load_strategy(strategy_name).create_weights(context))
 
     def check_child(self, child):

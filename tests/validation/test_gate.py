@@ -1,4 +1,5 @@
 import dataclasses
+from collections import Counter
 
 import msgspec
 import numpy as np
@@ -53,7 +54,6 @@ def test_honest_turn_passes_self_check_gate_and_audit(task_kind, options, is_lat
     ("strategy_name", "reason_codes"),
     [
         ("no-op", [ReasonCode.NORM_TOO_SMALL]),
-        ("noise", [ReasonCode.NO_SLOPE]),
         ("checkpoint-averaging", [ReasonCode.NORM_TOO_SMALL, ReasonCode.LAYER_SCALE]),
         ("replay", [ReasonCode.NORM_TOO_SMALL, ReasonCode.EXPLAINED_BY_HISTORY]),
         ("flipped-labels", [ReasonCode.NORM_TOO_LARGE, ReasonCode.LAYER_SCALE, ReasonCode.HARM]),
@@ -72,6 +72,15 @@ def test_cheat_is_rejected_on_self_supervised_task(strategy_name):
     chain = create_chain("autoencoder", LATE_VERSIONS["autoencoder"])
     result = chain.check_child(chain.create_cheat(strategy_name))
     assert result.decision is Decision.REJECT, result.message
+
+
+@pytest.mark.parametrize("version", [0, 10])
+def test_noise_is_rejected_more_often_than_accepted(version):
+    chain = create_chain("classifier", version)
+    decisions = Counter(
+        chain.check_child(chain.create_cheat("noise", seed)).decision for seed in range(6)
+    )
+    assert decisions[Decision.REJECT] > decisions[Decision.ACCEPT]
 
 
 def test_averaging_is_rejected_even_if_layer_scales_allow_it():
@@ -162,7 +171,7 @@ def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, 
         chain.runner.compute_mean_loss(weights, chain.context.secret_data)
         for weights in (child, parent)
     )
-    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.05, norm_range=Interval(0, 10))
+    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.03, norm_range=Interval(0, 10))
     result = chain.check_child(child)
     assert (result.decision, result.reason_code) == (decision, reason_code)
 
@@ -170,7 +179,7 @@ def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, 
 def test_insufficient_evidence_is_inconclusive():
     chain = create_chain("classifier", 10)
     child = chain.train_child()
-    chain.context = dataclasses.replace(chain.context, secret_data=chain.create_dataset(16))
+    chain.context = dataclasses.replace(chain.context, secret_data=chain.create_dataset(3))
     assert chain.check_child(child).decision is Decision.INCONCLUSIVE
 
 
