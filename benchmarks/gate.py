@@ -1,6 +1,6 @@
 """Runs offline chains through the codec and all checks, and prints Markdown tables.
 
-Each variant and seed has up to three chains: honest turns alone, and the same turns with 20%
+Each variant and seed has three chains by default: honest turns alone, and the same turns with 20%
 cheaters, checked and unchecked. Probes judge every strategy against early and late parents of the
 honest chain. A second run with the same output directory resumes the first, and the tables cover
 everything in that directory. Run with OMP_NUM_THREADS=1, so that each process uses one core.
@@ -25,6 +25,7 @@ from gate_plan import (
 from gate_report import print_report
 
 POLL_INTERVAL_S = 5
+DEFAULT_ARMS = (Arm.HONEST, Arm.CHECKED, Arm.UNCHECKED)
 
 
 def count_honest_turns(settings, variant, seed):
@@ -54,7 +55,13 @@ def run_jobs(settings, variants, seeds, arms, process_count):
 @click.command(help=__doc__)
 @click.argument("output_directory", type=click.Path(file_okay=False, path_type=Path))
 @click.option("--variant", "variants", type=click.Choice(list(VARIANTS)), multiple=True)
-@click.option("--arm", "arms", type=click.Choice(list(map(str, Arm))), multiple=True)
+@click.option(
+    "--arm",
+    "arms",
+    type=click.Choice(list(map(str, Arm))),
+    multiple=True,
+    default=list(map(str, DEFAULT_ARMS)),
+)
 @click.option("--turn-count", type=click.IntRange(min=25), default=500)
 @click.option("--first-seed", type=click.IntRange(min=0), default=5000)
 @click.option("--seed-count", type=click.IntRange(min=1), default=3)
@@ -64,7 +71,7 @@ def run_jobs(settings, variants, seeds, arms, process_count):
 def main(variants, arms, first_seed, seed_count, process_count, **options):
     settings = Settings(**options)
     seeds = range(first_seed, first_seed + seed_count)
-    run_jobs(settings, variants, seeds, [Arm(arm) for arm in arms or Arm], process_count)
+    run_jobs(settings, variants, seeds, [Arm(arm) for arm in arms], process_count)
     print_report(settings)
 
 

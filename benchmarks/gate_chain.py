@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 from gate_plan import (
+    CAPTURE_STRATEGY,
     CHEAT_INTERVAL,
     HONEST_GROUPS,
     LOSS_INTERVAL,
@@ -227,7 +228,10 @@ def run_chain(settings, variant, seed, arm):
     for index in range(len(records), settings.turn_count):
         honest_count = sum(record.is_honest for record in records)
         is_checked = arm is not Arm.UNCHECKED
-        if arm is not Arm.HONEST and index % CHEAT_INTERVAL == CHEAT_INTERVAL // 2:
+        is_minority_turn = index % CHEAT_INTERVAL == CHEAT_INTERVAL // 2
+        if arm is Arm.CAPTURED and not is_minority_turn:
+            record, child = chain.run_cheat(index, honest_count, CAPTURE_STRATEGY, is_checked=True)
+        elif arm in (Arm.CHECKED, Arm.UNCHECKED) and is_minority_turn:
             record, child = _run_next_cheat(chain, index, honest_count, is_checked)
         else:
             record, child = chain.run_honest_turn(index, honest_count, is_checked=is_checked)

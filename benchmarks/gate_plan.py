@@ -20,6 +20,7 @@ VARIANTS = {
     "tiny-tokens": ("masked-tokens", TINY_TOKEN_OPTIONS, 20),
 }
 CHEAT_INTERVAL = 5
+CAPTURE_STRATEGY = "median-raising"
 LOSS_INTERVAL = 100
 WITHDRAW = "withdraw"
 
@@ -53,6 +54,8 @@ class Arm(enum.StrEnum):
     """The same honest turns, with a cheater in one turn of `CHEAT_INTERVAL`."""
     UNCHECKED = "unchecked"
     """The same turns, with every submission accepted."""
+    CAPTURED = "captured"
+    """An honest contributor holds one turn of `CHEAT_INTERVAL`, and `CAPTURE_STRATEGY` the rest."""
 
 
 @dataclass(frozen=True)

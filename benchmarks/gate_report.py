@@ -90,15 +90,10 @@ def compute_mean_payoff(settlements):
     return mean(item.payoff for item in settlements) if settlements else math.nan
 
 
-def list_honest_settlements(results):
-    settlements = results.list_settlements(Arm.HONEST, Arm.CHECKED)
-    return [item for item in settlements if item.record.is_honest]
-
-
-def print_honest_table(settings, results):
-    honest, rows = list_honest_settlements(results), []
+def print_honest_table(settings, results, *arms):
+    honest, rows = [item for item in results.list_settlements(*arms) if item.record.is_honest], []
     dropout_cost = DROPOUT_SHARE * results.parameters.expiry_fee
-    for name in (*HONEST_GROUPS, "All"):
+    for name in (*HONEST_GROUPS, "All") if honest else ():
         group = [item for item in honest if name in (item.record.submitter, "All")]
         records = [item.record for item in group]
         outcomes = Counter(record.outcome for record in records)
@@ -120,7 +115,9 @@ def print_honest_table(settings, results):
         )
     header = ["Group", "Turns", "Forfeited", "Inconclusive", "Withdrawn", "Halved"]
     header += [f"Earnings, {phase}" for phase in settings.phases]
-    print_table("Honest turns, with earnings after dropouts", header, rows)
+    print_table(
+        f"Honest turns in arms {', '.join(arms)}, with earnings after dropouts", header, rows
+    )
 
 
 def format_strategy_cells(settlements, honest_payoff):
@@ -203,7 +200,8 @@ def print_report(settings):
         if any(directory.glob("*/*/records.jsonl")):
             print(f"\n## {variant}")
             results = load_results(directory)
-            print_honest_table(settings, results)
+            print_honest_table(settings, results, Arm.HONEST, Arm.CHECKED)
+            print_honest_table(settings, results, Arm.CAPTURED)
             print_strategy_table(settings, results)
             print_loss_table(settings, results)
             print_cost_table(results)
