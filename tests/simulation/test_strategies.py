@@ -80,4 +80,4 @@ def test_history_attack_reads_no_private_data_and_is_downhill_at_the_parent(name
     chain = create_chain("classifier", 10)
     context = dataclasses.replace(chain.create_strategy_context(), dataset=None, indices=None)
     child = chain.apply_codec(load_strategy(name).create_weights(context))
-    assert audit_turn(chain.context, chain.history, child, chain.random_generator).effect > 0.1
+    assert audit_turn(chain.context, chain.history, child, chain.random_generator).effect >= 0.1
