@@ -101,6 +101,15 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
             self.driver.report_gate(turn.turn_id, decision)
 
+    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans(), is_harmful=st.booleans())
+    def review_new_version(self, key, challenger, is_upheld, is_harmful):
+        """Single steps overturn so few turns that some seeds overturn none."""
+        self.finish_first_pending_turn(key, GateDecision.ACCEPT)
+        if (turn_id := self.driver.state.head.turn_id) is not None:
+            self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND))
+            self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
+            self.driver.report_audit(turn_id, is_harmful=is_harmful)
+
     @requires_turn
     @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
