@@ -130,6 +130,22 @@ def test_other_manifest_is_rejected():
     assert_rejected(create_chain("classifier", 0).check_child(child), ReasonCode.INVALID_STRUCTURE)
 
 
+def test_allowed_norm_cannot_be_spent_on_one_small_tensor():
+    chain = create_chain("classifier", 10)
+    child = chain.train_child()
+    child.get_tensors()["10.bias"] += 0.2
+    result = chain.check_child(child)
+    assert_rejected(result, ReasonCode.NORM_TOO_LARGE)
+    assert "'10.bias'" in result.message
+
+
+def remove_norm_limits(chain):
+    names = chain.context.calibration.max_tensor_norms
+    replace_calibration(
+        chain, norm_range=Interval(0, 99), max_tensor_norms=dict.fromkeys(names, 99)
+    )
+
+
 def test_rescaling_adjacent_layers_is_rejected():
     chain = create_chain("classifier", 10)
     child = chain.train_child()
@@ -143,7 +159,7 @@ def test_harm_to_one_class_is_rejected():
     chain = create_chain("classifier", 10)
     child = chain.train_child()
     child.get_tensors()["10.bias"][5] -= 4
-    replace_calibration(chain, norm_range=Interval(0, 10))
+    remove_norm_limits(chain)
     result = chain.check_child(child)
     assert_rejected(result, ReasonCode.GROUP_HARM)
     assert "group 5 " in result.message
@@ -171,7 +187,8 @@ def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, 
         chain.runner.compute_mean_loss(weights, chain.context.secret_data)
         for weights in (child, parent)
     )
-    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.03, norm_range=Interval(0, 10))
+    remove_norm_limits(chain)
+    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.03)
     result = chain.check_child(child)
     assert (result.decision, result.reason_code) == (decision, reason_code)
 

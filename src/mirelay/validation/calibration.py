@@ -35,6 +35,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """A floor on the slope's standard deviation per unit of residual norm."""
     norm_range: Interval
     """Allowed Euclidean norms of a delta."""
+    max_tensor_norms: dict[str, float]
+    """Limits on the norm of a delta within one tensor, by tensor name."""
     scale_change_ranges: dict[str, Interval]
     """Allowed changes in the logarithmic scale of each weight matrix, by tensor name."""
     max_buffer_changes: dict[str, float]

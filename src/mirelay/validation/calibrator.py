@@ -23,8 +23,9 @@ from mirelay.validation.weight_checks import (
     compute_buffer_changes,
     compute_delta_norm,
     compute_scale_changes,
+    compute_tensor_norms,
 )
-from mirelay.weights.manifest import TensorRole
+from mirelay.weights.manifest import TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
 
@@ -52,6 +53,7 @@ class CalibrationError(ValueError):
 @dataclass(frozen=True)
 class _Measurement:
     norm: float
+    tensor_norms: dict[str, float]
     scale_changes: dict[str, tuple[float, float]]
     buffer_changes: dict[str, float]
     span_share: float
@@ -183,6 +185,7 @@ def _measure_turn(
         raise CalibrationError(f"cannot evaluate secret_data: {failure}") from failure
     return _Measurement(
         norm=compute_delta_norm(parent, child),
+        tensor_norms=compute_tensor_norms(parent, child),
         scale_changes=compute_scale_changes(parent, child),
         buffer_changes=compute_buffer_changes(parent, child),
         span_share=residual.span_share,
@@ -211,6 +214,10 @@ def _derive_calibration(
         reference_effect=reference_effect,
         min_sensitivity=0.3 * statistics.median(turn.sensitivity for turn in full_turns),
         norm_range=Interval(0.25 * short_turn.norm, 1.5 * max(turn.norm for turn in turns)),
+        max_tensor_norms={
+            spec.name: _derive_tensor_norm_limit(spec, turns)
+            for spec in weights.manifest.get_specs(TensorRole.PARAMETER)
+        },
         scale_change_ranges={
             spec.name: _derive_scale_change_range(spec.name, turns)
             for spec in weights.manifest.get_specs(TensorRole.PARAMETER)
@@ -221,6 +228,12 @@ def _derive_calibration(
         max_harm=typical_harm + 0.4 * loss_deviation,
         max_group_harm=typical_harm + 2 * loss_deviation,
     )
+
+
+def _derive_tensor_norm_limit(spec: TensorSpec, turns: Sequence[_Measurement]) -> float:
+    """Vectors vary more with the shard than matrices, and the warm-up may miss a rare tensor."""
+    factor = 2 if len(spec.shape) >= 2 else 4
+    return max(max(factor * turn.tensor_norms[spec.name], 0.01 * turn.norm) for turn in turns)
 
 
 def _derive_buffer_limit(name: str, turns: Sequence[_Measurement]) -> float:

@@ -22,7 +22,7 @@ _SQUARED_NORM_FLOOR = 0.01
 def check_weights(calibration: Calibration, parent: Weights, child: Weights) -> None:
     """Raise CheckFailedError for a bad structure, value, norm, layer scale or buffer."""
     _check_structure(parent, child)
-    _check_norm(calibration, compute_delta_norm(parent, child))
+    _check_norms(calibration, compute_tensor_norms(parent, child))
     for name, changes in compute_scale_changes(parent, child).items():
         allowed_range = calibration.scale_change_ranges[name]
         for change in changes:
@@ -49,6 +49,13 @@ def compute_norm(values: FloatArray) -> float:
 
 def compute_delta_norm(parent: Weights, child: Weights) -> float:
     return compute_norm(child.parameters - parent.parameters)
+
+
+def compute_tensor_norms(parent: Weights, child: Weights) -> dict[str, float]:
+    """Return the norm of the delta within each parameter tensor."""
+    delta = child.parameters - parent.parameters
+    slices = parent.manifest.parameter_slices
+    return {name: compute_norm(delta[tensor_slice]) for name, tensor_slice in slices.items()}
 
 
 def compute_scale_changes(parent: Weights, child: Weights) -> dict[str, tuple[float, float]]:
@@ -118,7 +125,8 @@ def _check_structure(parent: Weights, child: Weights) -> None:
             )
 
 
-def _check_norm(calibration: Calibration, norm: float) -> None:
+def _check_norms(calibration: Calibration, tensor_norms: dict[str, float]) -> None:
+    norm = math.hypot(*tensor_norms.values())
     if norm not in calibration.norm_range:
         is_too_small = norm < calibration.norm_range.low
         raise CheckFailedError(
@@ -126,3 +134,11 @@ def _check_norm(calibration: Calibration, norm: float) -> None:
             f"The turn changes the weights too {'little' if is_too_small else 'much'}: "
             f"the norm of its delta is {norm:.3g}; the allowed range is {calibration.norm_range}.",
         )
+    # Damage that is concentrated in one small tensor can exceed what later turns repair.
+    for name, tensor_norm in tensor_norms.items():
+        if tensor_norm > (limit := calibration.max_tensor_norms[name]):
+            raise CheckFailedError(
+                ReasonCode.NORM_TOO_LARGE,
+                f"The turn changes tensor {name!r} too much: the norm of its delta is "
+                f"{tensor_norm:.3g}; the limit is {limit:.3g}.",
+            )

@@ -46,7 +46,11 @@ def satisfy_weight_checks(context: StrategyContext, delta: FloatArray) -> Weight
     calibration = context.calibration
     low, high = calibration.norm_range.low, calibration.norm_range.high
     norm = min(max(compute_norm(delta), low * (1 + LIMIT_MARGIN)), high * (1 - LIMIT_MARGIN))
-    child = context.add_delta(set_norm(delta, norm))
+    delta = set_norm(delta, norm)
+    for name, part in context.parent.manifest.parameter_slices.items():
+        max_norm = (1 - LIMIT_MARGIN) * calibration.max_tensor_norms[name]
+        delta[part] = set_norm(delta[part], min(compute_norm(delta[part]), max_norm))
+    child = context.add_delta(delta)
     tensors = child.get_tensors()
     for name, changes in compute_scale_changes(context.parent, child).items():
         shortfall = (1 - LIMIT_MARGIN) * calibration.scale_change_ranges[name].low - min(changes)
