@@ -110,6 +110,16 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
             self.driver.report_audit(turn_id, is_harmful=is_harmful)
 
+    @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
+    def contest_head(self, keys, is_disrupted):
+        """Single steps rarely reach a standby, a disruption or a rejection."""
+        for key in keys[:3]:
+            self.driver.assign_turn(key)
+        for turn in self.driver.state.pending_turns[:is_disrupted]:
+            self.driver.apply(commands.RecordDisruption(turn.turn_id))
+        self.finish_first_pending_turn(keys[0], GateDecision.REJECT)
+        self.finish_first_pending_turn(keys[1], GateDecision.ACCEPT)
+
     @requires_turn
     @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
@@ -191,7 +201,7 @@ class LedgerMachine(RuleBasedStateMachine):
 def test_promises_hold_at_every_index_of_random_histories():
     coverage = Counter()
     run_state_machine_as_test(
-        lambda: LedgerMachine(coverage), settings=settings(max_examples=100, stateful_step_count=50)
+        lambda: LedgerMachine(coverage), settings=settings(max_examples=150, stateful_step_count=50)
     )
     expected = {*Outcome, *events.Event.__args__} - {events.NetworkCreated}
     assert expected - coverage.keys() == set()
