@@ -74,3 +74,18 @@ async def test_replay_with_another_hash_is_an_error(mock, synchronizer):
 async def test_version_above_the_head_is_not_found(synchronizer):
     with pytest.raises(RequestError, match="Version 5 does not exist"):
         await synchronizer.get_weights(5)
+
+
+@pytest.mark.parametrize("new_version_count", [1, 2, 3])
+async def test_versions_lost_in_a_ledger_restore_are_forgotten(
+    mock, synchronizer, new_version_count
+):
+    """Training on the lost version 3 would forfeit a deposit."""
+    mock.append_turns(3)
+    await synchronizer.get_weights(3)
+    del mock.versions[1:], mock.weights[1:]
+    mock.append_restore(0)
+    mock.append_turns(new_version_count)
+    head = mock.versions[-1]
+    await synchronizer.discard_lost_versions(head.version, head.weights_hash)
+    await check_version(mock, synchronizer, head.version)

@@ -63,6 +63,24 @@ class WeightsSynchronizer:
         async with self._lock:
             return await self._download_segments(version, references)
 
+    async def discard_lost_versions(self, version: int, weights_hash: str) -> None:
+        """Forget what conflicts with a current version, since a restored ledger reuses numbers."""
+        if version in self._records:
+            is_consistent = self._records[version].weights_hash == weights_hash
+        elif self._records:
+            # One request verifies the newest known version, and fetches its successors.
+            newest = self._records[max(self._records)]
+            count = min(max(version - newest.version, 0) + 1, _MAX_REPLAY_LENGTH)
+            page = await self._client.get_versions(newest.version, count)
+            if is_consistent := newest in page:
+                self._records.update((record.version, record) for record in page)
+        else:
+            return
+        if not is_consistent:
+            async with self._lock:
+                self._records.clear()
+                self._cache.clear()
+
     async def _fetch_records(self, version: int) -> None:
         is_successor = version - 1 in self._records
         start = version if is_successor else max(0, version - _MAX_REPLAY_LENGTH + 1)

@@ -143,6 +143,7 @@ class Contributor:
         # A ledger that was restored from a backup issues the same turn ids again.
         self._submission_path.unlink(missing_ok=True)
         try:
+            await self.worker.discard_lost_versions(reply.head_version, reply.head_hash)
             await self.worker.prepare_turn(reply.head_version)
         except NetworkUnavailableError as error:
             _logger.warning("Cannot obtain version %d: %s", reply.head_version, error)

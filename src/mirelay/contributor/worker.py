@@ -70,6 +70,9 @@ class Worker:
         if self._trainer is not None:
             self._trainer.check_unused_examples(self._get_used_count(self._trainer))
 
+    async def discard_lost_versions(self, head_version: int, head_hash: str) -> None:
+        await self._synchronizer.discard_lost_versions(head_version, head_hash)
+
     async def prepare_turn(self, parent_version: int) -> list[Weights]:
         """Make a turn on `parent_version` ready to start, and return the recent versions."""
         await self.load_trainer()
