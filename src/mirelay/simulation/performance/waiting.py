@@ -9,6 +9,7 @@ of its position, leaves the queue, and keeps that interval. See journal/handoff-
 
 import asyncio
 import contextlib
+import gc
 import random
 import resource
 import sys
@@ -17,9 +18,9 @@ from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
 
-from mirelay.client.concurrency import run_concurrently, run_until_first_exit
+from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.api import Presence
 from mirelay.protocol.commands import JoinQueue, LeaveQueue, RedeemVoucher
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import T
@@ -29,27 +30,28 @@ from mirelay.simulation.performance.light_accounts import RECORD_INTERVAL_S, Lig
 from mirelay.simulation.performance.shaping import AccessLink
 from mirelay.simulation.recorder import ExchangeRecorder
 
-_CONCURRENCY = 128
+_REGISTERING_COUNT = 128
+# More handshakes at once delay replies past the hedge delay, which opens yet more connections.
+_CONNECTING_COUNT = 12
 _METERED_CLIENT_COUNT = 40
 _METERED_LINK = LinkProfile(downlink_bytes_s=1e9, uplink_bytes_s=1e9, round_trip_s=0.0)
 # The leader ranks the online tickets once a second, so the first polls get too low a position.
-_RANKING_PASS_COUNT = 3
-_RANKING_DELAY_S = 0.5
+_RANKING_DELAY_S = 1.0
 _SPARE_DESCRIPTOR_COUNT = 2048
 
 
 class _WaitingClient:
     def __init__(self, client: NetworkClient, key: SigningKey) -> None:
         self.poll_count = 0
+        self.is_interval_fixed = False
         self._client = client
         self._key = key
         self._interval_s = 0.0
+        self._poll_lock = asyncio.Lock()  # Sequence numbers must arrive in order.
 
     async def join_queue(self) -> None:
         await self._client.submit_request(self._key, JoinQueue())
-
-    async def learn_interval(self) -> None:
-        self._interval_s = (await self._send_poll()).poll_interval_ms / 1000
+        await self.send_poll()
 
     async def leave_queue(self) -> None:
         await self._client.submit_request(self._key, LeaveQueue())
@@ -58,32 +60,40 @@ class _WaitingClient:
         due_s = time.monotonic() + phase * self._interval_s
         while True:
             await asyncio.sleep(due_s - time.monotonic())
-            due_s = time.monotonic() + self._interval_s
-            await self._send_poll()
+            start_s = time.monotonic()
+            await self.send_poll()
+            due_s = start_s + self._interval_s
 
-    async def _send_poll(self) -> PresenceReply:
-        return await self._client.send_presence(self._key, self._create_presence)
+    async def send_poll(self) -> None:
+        async with self._poll_lock:
+            reply = await self._client.send_presence(self._key, self._create_presence)
+        if not self.is_interval_fixed:
+            self._interval_s = reply.poll_interval_ms / 1000
 
     def _create_presence(self) -> Presence:
         self.poll_count += 1
         return Presence(self._key.public_key[:32], self.poll_count)
 
 
-async def run_waiting_clients(accounts: LightAccounts) -> NoReturn:
+async def run_waiting_clients(accounts: LightAccounts) -> None:
     ledger_index = await _register_accounts(accounts)
-    async with contextlib.AsyncExitStack() as stack:
+    generator = random.Random(accounts.config.seed)
+    async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         clients, links = await _create_clients(accounts, stack)
-        await _apply_to_each(_WaitingClient.join_queue, clients)
-        for _ in range(_RANKING_PASS_COUNT):
-            await asyncio.sleep(_RANKING_DELAY_S)
-            await _apply_to_each(_WaitingClient.learn_interval, clients)
-        await _apply_to_each(_WaitingClient.leave_queue, clients)
+        gc.freeze()  # A collection that scans thousands of clients would delay all their polls.
+
+        async def start_client(client: _WaitingClient) -> None:
+            await client.join_queue()
+            tasks.create_task(client.poll_forever(generator.random()))
+
+        await _apply_to_each(start_client, clients, _CONNECTING_COUNT)
+        await asyncio.sleep(_RANKING_DELAY_S)
+        await _apply_to_each(_WaitingClient.send_poll, clients, _CONNECTING_COUNT)
+        for client in clients:
+            client.is_interval_fixed = True
+        await _apply_to_each(_WaitingClient.leave_queue, clients, _CONNECTING_COUNT)
         accounts.announce_readiness(ledger_index)
-        generator = random.Random(accounts.config.seed)
-        await run_until_first_exit(
-            _record_polls(accounts, clients, links),
-            *(client.poll_forever(generator.random()) for client in clients),
-        )
+        await _record_polls(accounts, clients, links)
 
 
 async def _register_accounts(accounts: LightAccounts) -> int:
@@ -97,7 +107,8 @@ async def _register_accounts(accounts: LightAccounts) -> int:
             request = RedeemVoucher(accounts.operator.issue_voucher(deposit + index))
             await client.submit_request(accounts.derive_key(index), request)
 
-        await _apply_to_each(register_account, range(accounts.config.settings.registered_count))
+        indices = range(accounts.config.settings.registered_count)
+        await _apply_to_each(register_account, indices, _REGISTERING_COUNT)
         return client.index
 
 
@@ -120,14 +131,16 @@ async def _create_clients(
     return clients, links
 
 
-async def _apply_to_each(function: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+async def _apply_to_each(
+    function: Callable[[T], Awaitable[None]], items: Iterable[T], concurrency: int
+) -> None:
     iterator = iter(items)
 
     async def consume_items() -> None:
         for item in iterator:
             await function(item)
 
-    await run_concurrently([consume_items() for _ in range(_CONCURRENCY)])
+    await run_concurrently([consume_items() for _ in range(concurrency)])
 
 
 async def _record_polls(
