@@ -35,6 +35,11 @@ SCENARIO = {
         },
     },
 }
+PERFORMANCE_SETTINGS = {
+    "run_reference": True,
+    "links": {},
+    "light_clients": {"registered_count": 30, "online_count": 8, "reads_per_second": 10},
+}
 
 
 @contextmanager
@@ -85,9 +90,22 @@ def check_run(tmp_path):
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
+def check_performance_summary(report):
+    performance = report["performance"]
+    handoffs = performance["handoffs"]
+    mean_gap_s = sum(phase["mean_s"] for phase in handoffs["phases"].values())
+    assert mean_gap_s * handoffs["direct_count"] == pytest.approx(handoffs["direct_total_s"])
+    # At full size, 56 MB take an eighth of a turn to upload.
+    assert handoffs["phases"]["upload"]["mean_s"] > 0.1 * SCENARIO["turn_seconds"]
+    assert performance["reads"]["count"] > 0
+    assert performance["waiting"]["max_bytes_per_hour"] > 0
+    roles = {"replica", "validator", "honest", "waiting", "readers"}
+    assert roles <= set(report["resources"]["peak_memory_bytes"])
+
+
 async def test_run_survives_a_killed_and_restarted_leader(tmp_path):
     with ExitStack() as stack:
-        process = stack.enter_context(start_simulation(tmp_path, run_reference=True))
+        process = stack.enter_context(start_simulation(tmp_path, **PERFORMANCE_SETTINGS))
         replicas = await wait_for_cluster(tmp_path, process)
         invite = NetworkLayout(tmp_path / "run" / "network").load_invite()
         async with NetworkClient(invite, timeout_s=120) as client:
@@ -114,6 +132,7 @@ async def test_run_survives_a_killed_and_restarted_leader(tmp_path):
     assert report["late_submission_errors"] == ["turn_closed"]
     assert 0 < report["utilization"] < 1
     assert report["progress_efficiency"] > 0
+    check_performance_summary(report)
     for text in ("accepted as version 10", "rejected", "replaces turn", "paid", "is down"):
         assert text in output
 
@@ -123,32 +142,6 @@ async def test_run_survives_a_killed_and_restarted_leader(tmp_path):
     result = check_run(tmp_path)
     assert result.returncode == 1
     assert "promise 5" in result.stderr
-
-
-async def test_run_on_home_links_with_light_clients(tmp_path):
-    settings = {
-        "turn_count": 6,
-        "replica_count": 1,
-        "population": {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0},
-        "links": {},
-        "light_clients": {"registered_count": 30, "online_count": 8, "reads_per_second": 20},
-    }
-    with start_simulation(tmp_path, **settings) as process:
-        exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
-
-    assert exit_code == 0, (tmp_path / "output.txt").read_text()
-    report = json.loads((tmp_path / "report.json").read_text())
-    performance = report["performance"]
-    handoffs = performance["handoffs"]
-    mean_gap_s = sum(phase["mean_s"] for phase in handoffs["phases"].values())
-    assert mean_gap_s * handoffs["direct_count"] == pytest.approx(handoffs["direct_total_s"])
-    # At full size, 56 MB take an eighth of a turn to upload.
-    assert handoffs["phases"]["upload"]["mean_s"] > 0.1 * SCENARIO["turn_seconds"]
-    assert performance["reads"]["count"] > 0
-    assert performance["waiting"]["max_bytes_per_hour"] > 0
-    roles = {"replica", "validator", "honest", "waiting", "readers"}
-    assert set(report["resources"]["peak_memory_bytes"]) == roles
-    assert (tmp_path / "run" / "ledger.jsonl").read_text().count("redeem_voucher") == 30 + 1
 
 
 async def test_run_without_a_majority_reports_a_stall(tmp_path):

@@ -67,7 +67,7 @@ def test_direct_handoff_is_divided_into_phases():
             "first_step": 0.4,
         }
     )
-    assert summary.max_upload_bytes == 500
+    assert (summary.max_upload_bytes, summary.honest_step_count) == (500, 30)
 
 
 def test_overlapping_phases_still_sum_to_the_gap():

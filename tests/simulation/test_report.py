@@ -48,7 +48,9 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
         ),
     )
 
-    report = create_report(Scenario(), result, History(trainings), [], ReferenceResult(7, 2, True))
+    report = create_report(
+        Scenario(), result, History(trainings), [], ReferenceResult(7, 2, True, 20)
+    )
 
     assert report.elapsed_s == 70
     assert report.utilization == pytest.approx(12 / 70)  # The restore discarded version 2.

@@ -21,6 +21,7 @@ class ReferenceResult(msgspec.Struct, frozen=True):
     elapsed_s: float
     turn_count: int
     has_reached_target: bool
+    step_count: int  # Of all turns. It shows whether the machine was as fast as during the run.
 
 
 async def run_reference_relay(
@@ -33,6 +34,7 @@ async def run_reference_relay(
     generator = np.random.default_rng(scenario.seed)
     orders = [generator.permutation(len(shard)) for shard in shards]
     versions, loss, elapsed_s = [network.model.weights], initial_loss, 0.0
+    total_step_count = 0
     for turn_count in itertools.count():
         if loss <= target_loss or turn_count == _MAX_TURN_FACTOR * scenario.turn_count:
             break
@@ -49,9 +51,10 @@ async def run_reference_relay(
         )
         orders[index] = np.roll(orders[index], -result.used_example_count)
         versions = [*versions, result.weights][-ANCHOR_LENGTH:]
+        total_step_count += result.step_count
         previous_loss = loss
         loss = await asyncio.to_thread(compute_anchor_loss, runner, network.test_data, versions)
         # The turn that crosses the target counts in part, by linear interpolation.
         share = (previous_loss - target_loss) / (previous_loss - loss) if loss < target_loss else 1
         elapsed_s += share * result.elapsed_s
-    return ReferenceResult(elapsed_s, turn_count, loss <= target_loss)
+    return ReferenceResult(elapsed_s, turn_count, loss <= target_loss, total_step_count)

@@ -14,8 +14,9 @@ from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
 from mirelay.simulation.performance.light_accounts import LightProcessConfig
 from mirelay.simulation.performance.settings import LightClientSettings
 
-# About half of what one core can send, so that the latencies are the replicas' and not its own.
-_READS_PER_PROCESS_SECOND = 700
+# A read costs its client up to 1.2 ms. This leaves half of a core idle, so that the latencies
+# are the replicas' and not the generator's.
+_READS_PER_PROCESS_SECOND = 400
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 60.0
 _MIN_ACCOUNTS_PER_SECOND = 50

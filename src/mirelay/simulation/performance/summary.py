@@ -42,6 +42,7 @@ class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
     """docs/performance.md defines each field."""
 
     handoffs: HandoffSummary
+    honest_step_count: int
     max_upload_bytes: int | None
     discarded_honest_share: float | None
     slowest_quarter_turn_ratio: float | None
@@ -57,6 +58,7 @@ def summarize_performance(
     honest_turns = [turn for turn in turns if turn.behavior == HONEST]
     return PerformanceSummary(
         handoffs=summarize_handoffs(turns, history),
+        honest_step_count=sum(item.step_count for item in history.select_records(TurnTrained)),
         max_upload_bytes=max(
             (record.upload_bytes for record in history.select_records(TurnSent)), default=None
         ),
