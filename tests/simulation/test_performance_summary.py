@@ -104,13 +104,15 @@ def test_light_clients_count_only_while_the_chain_runs():
         ReadsTimed(99, (9_000_000,)),
         ReadsTimed(105, (1000, 2000, 3000)),
         ReadsTimed(111, (9_000_000,)),
-        PollsCounted(99, 0, (0, 0)),
-        PollsCounted(101, 50, (5000, 5000)),
-        PollsCounted(109, 90, (5008, 5024)),
+        PollsCounted("a", 99, 0, (0, 0)),
+        PollsCounted("a", 101, 50, (5000, 5000)),
+        PollsCounted("a", 109, 90, (5008, 5024)),
+        PollsCounted("b", 102, 0, (0,)),
+        PollsCounted("b", 104, 2, (4,)),
     ]
     summary = summarize_performance(Scenario(), RunProgress({}), History(records), 100, 10)
     assert msgspec.structs.astuple(summary.reads) == pytest.approx((3, 0.3, 0.002, 0.00298, 0.003))
-    assert msgspec.structs.astuple(summary.waiting) == (5, 7200, 10_800)
+    assert msgspec.structs.astuple(summary.waiting) == (6, 7200, 10_800)
 
 
 def test_filter_keeps_every_read_that_could_be_a_violation():

@@ -135,8 +135,9 @@ class ReadsTimed(Record, frozen=True, tag="reads_timed"):
 
 
 class PollsCounted(Record, frozen=True, tag="polls_counted"):
-    """Running totals of the waiting light clients."""
+    """Running totals of the waiting light clients of one process."""
 
+    process_name: str
     time_s: float
     poll_count: int
     byte_counts: tuple[int, ...]  # Of each metered client.

@@ -15,21 +15,28 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_client_context
 from mirelay.protocol.types import Message
 from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.performance.barrier import FileBarrier
 from mirelay.simulation.performance.settings import LightClientSettings
-from mirelay.storage.files import write_file_atomically
 
 RECORD_INTERVAL_S = 0.5
+READY_STAGE = "ready"  # Every account is registered, and none has a ticket.
 
 
 class LightProcessConfig(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     name: str
+    index: int  # Among the processes of its kind.
     seed: int
-    settings: LightClientSettings  # `reads_per_second` is this process's share.
-    min_index: int  # A follower below this ledger index may lack some of the accounts.
+    settings: LightClientSettings
+    waiting_process_count: int
+    reader_process_count: int
     network_directory: str
     history_directory: str
-    ready_path: str  # Created when the load is steady, with the next process's `min_index`.
+    barrier_directory: str
+
+    def create_barrier(self, stage: str) -> FileBarrier:
+        """The participants are the processes of the waiting clients."""
+        return FileBarrier(Path(self.barrier_directory), stage, self.waiting_process_count)
 
 
 class LightAccounts:
@@ -57,6 +64,3 @@ class LightAccounts:
             observer=observer,
             timeout_s=math.inf,
         )
-
-    def announce_readiness(self, ledger_index: int) -> None:
-        write_file_atomically(Path(self.config.ready_path), str(ledger_index).encode())

@@ -5,25 +5,29 @@ import math
 import subprocess
 import sys
 from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.local_cluster import LocalCluster
 from mirelay.simulation.crashes import raise_if_crashed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
-from mirelay.simulation.performance.light_accounts import LightProcessConfig
+from mirelay.simulation.performance.light_accounts import READY_STAGE, LightProcessConfig
 from mirelay.simulation.performance.settings import LightClientSettings
 
 # A read costs its client up to 1.2 ms. This leaves half of a core idle, so that the latencies
 # are the replicas' and not the generator's.
 _READS_PER_PROCESS_SECOND = 400
-_POLL_INTERVAL_S = 0.1
+_WAITING_CLIENTS_PER_PROCESS = 500
+_MAX_WAITING_PROCESS_COUNT = 16  # Clients far from the front rarely poll.
+_POLL_INTERVAL_S = 0.25
 _START_TIMEOUT_S = 60.0
-_MIN_ACCOUNTS_PER_SECOND = 50
+_MIN_WRITES_PER_SECOND = 50
 
 
 class LightProcesses:
-    """One process for all waiting clients, and as many for readers as their rate needs."""
+    """Readers have their own processes, so that other clients' handshakes do not delay them."""
 
     def __init__(self, cluster: LocalCluster, directory: Path, seed: int) -> None:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}  # By name.
@@ -32,13 +36,30 @@ class LightProcesses:
         self._seed = seed
 
     async def start_processes(self, settings: LightClientSettings) -> None:
-        """Return when every account is registered and the load has started."""
-        min_index = await self._start_process("waiting", 0, settings, min_index=0)
-        reader_count = math.ceil(settings.reads_per_second / _READS_PER_PROCESS_SECOND)
-        for index in range(reader_count):
-            rate = settings.reads_per_second / reader_count
-            share = msgspec.structs.replace(settings, reads_per_second=rate)
-            await self._start_process("readers", index, share, min_index)
+        """Return when every account is registered and the online ones have their intervals."""
+        directory = self._directory / "light-clients"
+        directory.mkdir()
+        waiting_count = math.ceil(settings.online_count / _WAITING_CLIENTS_PER_PROCESS)
+        config = LightProcessConfig(
+            name="",
+            index=0,
+            seed=self._seed,
+            settings=settings,
+            waiting_process_count=min(max(waiting_count, 1), _MAX_WAITING_PROCESS_COUNT),
+            reader_process_count=math.ceil(settings.reads_per_second / _READS_PER_PROCESS_SECOND),
+            network_directory=str(self._cluster.layout.directory),
+            history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
+            barrier_directory=str(directory),
+        )
+        for index in range(config.waiting_process_count):
+            self._start_process("waiting", index, config)
+        for index in range(config.reader_process_count):
+            self._start_process("readers", index, config)
+        write_count = settings.registered_count + 2 * settings.online_count
+        await run_until_first_exit(
+            config.create_barrier(READY_STAGE).wait_for_participants(),
+            self._watch_start(_START_TIMEOUT_S + write_count / _MIN_WRITES_PER_SECOND),
+        )
 
     def check_processes(self) -> None:
         for name, process in self.processes.items():
@@ -49,34 +70,19 @@ class LightProcesses:
             process.kill()
             process.wait()
 
-    async def _start_process(
-        self, module: str, index: int, settings: LightClientSettings, min_index: int
-    ) -> int:
-        name = f"{module}-{index}"
-        config_path = self._directory / "light-clients" / f"{name}.json"
-        ready_path = config_path.with_suffix(".ready")
-        config = LightProcessConfig(
-            name=name,
-            seed=self._seed,
-            settings=settings,
-            min_index=min_index,
-            network_directory=str(self._cluster.layout.directory),
-            history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
-            ready_path=str(ready_path),
-        )
-        config_path.parent.mkdir(exist_ok=True)
+    def _start_process(self, module: str, index: int, template: LightProcessConfig) -> None:
+        config = msgspec.structs.replace(template, name=f"{module}-{index}", index=index)
+        config_path = Path(config.barrier_directory) / f"{config.name}.json"
         config_path.write_bytes(msgspec.json.encode(config))
         command = [sys.executable, "-m", f"{__package__}.{module}", str(config_path)]
-        log_path = self._get_log_path(name)
-        self.processes[name] = self._cluster.process_group.start_process(command, log_path)
-        account_count = settings.registered_count + settings.online_count
-        timeout_s = _START_TIMEOUT_S + account_count / _MIN_ACCOUNTS_PER_SECOND
+        log_path = self._get_log_path(config.name)
+        self.processes[config.name] = self._cluster.process_group.start_process(command, log_path)
+
+    async def _watch_start(self, timeout_s: float) -> NoReturn:
         for _ in range(math.ceil(timeout_s / _POLL_INTERVAL_S)):
-            if ready_path.exists():
-                return int(ready_path.read_bytes())
             self.check_processes()
             await asyncio.sleep(_POLL_INTERVAL_S)
-        raise TimeoutError(f"{name} was not ready after {timeout_s:.0f} s; see {log_path}.")
+        raise TimeoutError(f"The light clients were not ready after {timeout_s:.0f} s.")
 
     def _get_log_path(self, name: str) -> Path:
         return self._cluster.log_directory / f"{name}.log"

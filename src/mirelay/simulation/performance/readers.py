@@ -4,6 +4,7 @@ Usage: `python -m mirelay.simulation.performance.readers CONFIG`.
 """
 
 import asyncio
+import gc
 import random
 import sys
 import time
@@ -16,7 +17,11 @@ from mirelay.client.calls import Attempt, Observer
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
 from mirelay.simulation.history import ReadsTimed
-from mirelay.simulation.performance.light_accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.performance.light_accounts import (
+    READY_STAGE,
+    RECORD_INTERVAL_S,
+    LightAccounts,
+)
 from mirelay.simulation.recorder import ExchangeRecorder
 
 _READS_PER_CLIENT_SECOND = 10
@@ -63,19 +68,21 @@ class ReadLoad:
         self._head_version = 0
 
     async def run(self) -> NoReturn:
-        rate = self._config.settings.reads_per_second
+        rate = self._config.settings.reads_per_second / self._config.reader_process_count
         client_count = max(1, round(rate / _READS_PER_CLIENT_SECOND))
-        self._accounts.announce_readiness(self._config.min_index)
+        # A follower below this index may lack some of the accounts.
+        min_index = await self._config.create_barrier(READY_STAGE).wait_for_participants()
+        gc.freeze()
         await run_until_first_exit(
             self._record_latencies(),
-            *(self._run_client(index, rate / client_count) for index in range(client_count)),
+            *(self._run_client(i, rate / client_count, min_index) for i in range(client_count)),
         )
 
-    async def _run_client(self, index: int, rate: float) -> NoReturn:
+    async def _run_client(self, index: int, rate: float, min_index: int) -> NoReturn:
         recorder = ExchangeRecorder(self._accounts.history, f"{self._config.name}-{index}")
         reads = (self._read_account, self._read_version, self._read_head, NetworkClient.get_status)
         async with self._accounts.create_client(self._filter.wrap_observer(recorder)) as client:
-            await client.get_head(min_index=self._config.min_index)
+            await client.get_head(min_index=min_index)
             due_s = time.monotonic()
             while True:
                 due_s += self._generator.expovariate(rate)

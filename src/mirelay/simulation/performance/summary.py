@@ -1,6 +1,7 @@
 """The part of the report that explains its speed."""
 
 import math
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -114,12 +115,19 @@ def _summarize_reads(history: History, start_s: float, end_s: float) -> ReadSumm
 
 
 def _summarize_waiting(history: History, start_s: float, end_s: float) -> WaitingSummary | None:
-    records = [r for r in history.select_records(PollsCounted) if start_s <= r.time_s <= end_s]
-    if len(records) < 2:
+    records_by_process = defaultdict(list)
+    for record in history.select_records(PollsCounted):
+        if start_s <= record.time_s <= end_s:
+            records_by_process[record.process_name].append(record)
+    poll_rate, byte_rates = 0.0, []
+    for records in records_by_process.values():
+        first, last = records[0], records[-1]
+        if elapsed_s := last.time_s - first.time_s:
+            poll_rate += (last.poll_count - first.poll_count) / elapsed_s
+            byte_rates += [
+                (end - start) / elapsed_s * _SECONDS_PER_HOUR
+                for start, end in zip(first.byte_counts, last.byte_counts, strict=True)
+            ]
+    if not byte_rates:
         return None
-    first, last = records[0], records[-1]
-    elapsed_s = last.time_s - first.time_s
-    rates = np.subtract(last.byte_counts, first.byte_counts) / elapsed_s * _SECONDS_PER_HOUR
-    return WaitingSummary(
-        (last.poll_count - first.poll_count) / elapsed_s, float(rates.mean()), float(rates.max())
-    )
+    return WaitingSummary(poll_rate, sum(byte_rates) / len(byte_rates), max(byte_rates))

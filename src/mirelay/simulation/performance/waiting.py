@@ -26,17 +26,19 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import T
 from mirelay.simulation.history import PollsCounted
 from mirelay.simulation.performance.hardware import LinkProfile
-from mirelay.simulation.performance.light_accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.performance.light_accounts import (
+    READY_STAGE,
+    RECORD_INTERVAL_S,
+    LightAccounts,
+)
 from mirelay.simulation.performance.shaping import AccessLink
 from mirelay.simulation.recorder import ExchangeRecorder
 
-_REGISTERING_COUNT = 128
+_REGISTERING_COUNT = 64
 # More handshakes at once delay replies past the hedge delay, which opens yet more connections.
-_CONNECTING_COUNT = 12
+_CONNECTING_COUNT = 4
 _METERED_CLIENT_COUNT = 40
 _METERED_LINK = LinkProfile(downlink_bytes_s=1e9, uplink_bytes_s=1e9, round_trip_s=0.0)
-# The leader ranks the online tickets once a second, so the first polls get too low a position.
-_RANKING_DELAY_S = 1.0
 _SPARE_DESCRIPTOR_COUNT = 2048
 
 
@@ -47,11 +49,10 @@ class _WaitingClient:
         self._client = client
         self._key = key
         self._interval_s = 0.0
-        self._poll_lock = asyncio.Lock()  # Sequence numbers must arrive in order.
 
     async def join_queue(self) -> None:
         await self._client.submit_request(self._key, JoinQueue())
-        await self.send_poll()
+        await self._send_poll()
 
     async def leave_queue(self) -> None:
         await self._client.submit_request(self._key, LeaveQueue())
@@ -61,12 +62,11 @@ class _WaitingClient:
         while True:
             await asyncio.sleep(due_s - time.monotonic())
             start_s = time.monotonic()
-            await self.send_poll()
+            await self._send_poll()
             due_s = start_s + self._interval_s
 
-    async def send_poll(self) -> None:
-        async with self._poll_lock:
-            reply = await self._client.send_presence(self._key, self._create_presence)
+    async def _send_poll(self) -> None:
+        reply = await self._client.send_presence(self._key, self._create_presence)
         if not self.is_interval_fixed:
             self._interval_s = reply.poll_interval_ms / 1000
 
@@ -76,10 +76,15 @@ class _WaitingClient:
 
 
 async def run_waiting_clients(accounts: LightAccounts) -> None:
+    """Each process has the accounts whose index is its own modulo the number of processes."""
+    config = accounts.config
+    indices = range(config.index, config.settings.online_count, config.waiting_process_count)
+    _raise_descriptor_limit(len(indices))
     ledger_index = await _register_accounts(accounts)
-    generator = random.Random(accounts.config.seed)
+    await config.create_barrier("registered").arrive_and_wait(config.index)
+    generator = random.Random(f"{config.seed}/{config.name}")
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-        clients, links = await _create_clients(accounts, stack)
+        clients, links = await _create_clients(accounts, indices, stack)
         gc.freeze()  # A collection that scans thousands of clients would delay all their polls.
 
         async def start_client(client: _WaitingClient) -> None:
@@ -87,18 +92,18 @@ async def run_waiting_clients(accounts: LightAccounts) -> None:
             tasks.create_task(client.poll_forever(generator.random()))
 
         await _apply_to_each(start_client, clients, _CONNECTING_COUNT)
-        await asyncio.sleep(_RANKING_DELAY_S)
-        await _apply_to_each(_WaitingClient.send_poll, clients, _CONNECTING_COUNT)
         for client in clients:
             client.is_interval_fixed = True
+        await config.create_barrier("queued").arrive_and_wait(config.index)
         await _apply_to_each(_WaitingClient.leave_queue, clients, _CONNECTING_COUNT)
-        accounts.announce_readiness(ledger_index)
+        await config.create_barrier(READY_STAGE).arrive_and_wait(config.index, ledger_index)
         await _record_polls(accounts, clients, links)
 
 
 async def _register_accounts(accounts: LightAccounts) -> int:
     """Return a ledger index that includes every registration."""
-    recorder = ExchangeRecorder(accounts.history, "light-registration")
+    config = accounts.config
+    recorder = ExchangeRecorder(accounts.history, f"registration-{config.index}")
     async with accounts.create_client(recorder) as client:
         deposit = (await client.get_genesis()).parameters.deposit
 
@@ -107,19 +112,20 @@ async def _register_accounts(accounts: LightAccounts) -> int:
             request = RedeemVoucher(accounts.operator.issue_voucher(deposit + index))
             await client.submit_request(accounts.derive_key(index), request)
 
-        indices = range(accounts.config.settings.registered_count)
+        indices = range(
+            config.index, config.settings.registered_count, config.waiting_process_count
+        )
         await _apply_to_each(register_account, indices, _REGISTERING_COUNT)
         return client.index
 
 
 async def _create_clients(
-    accounts: LightAccounts, stack: contextlib.AsyncExitStack
+    accounts: LightAccounts, indices: range, stack: contextlib.AsyncExitStack
 ) -> tuple[list[_WaitingClient], list[AccessLink]]:
     """Return the clients in queue order, and the links that count the bytes of an even sample."""
-    online_count = accounts.config.settings.online_count
-    stride = max(1, online_count // _METERED_CLIENT_COUNT)
+    stride = max(1, accounts.config.settings.online_count // _METERED_CLIENT_COUNT)
     clients, links = [], []
-    for index in range(online_count):
+    for index in indices:
         urls = accounts.operator.invite.urls
         if index % stride == stride // 2:
             links.append(AccessLink(_METERED_LINK))
@@ -148,25 +154,24 @@ async def _record_polls(
 ) -> NoReturn:
     while True:
         await asyncio.sleep(RECORD_INTERVAL_S)
-        if clients:
-            poll_count = sum(client.poll_count for client in clients)
-            byte_counts = tuple(link.byte_count for link in links)
-            accounts.history.write_record(PollsCounted(time.monotonic(), poll_count, byte_counts))
+        poll_count = sum(client.poll_count for client in clients)
+        byte_counts = tuple(link.byte_count for link in links)
+        accounts.history.write_record(
+            PollsCounted(accounts.config.name, time.monotonic(), poll_count, byte_counts)
+        )
 
 
-def _raise_descriptor_limit(online_count: int) -> None:
+def _raise_descriptor_limit(client_count: int) -> None:
     """A client that has yet to find the leader connects to two replicas."""
-    required_count = 2 * online_count + _SPARE_DESCRIPTOR_COUNT
+    required_count = 2 * client_count + _SPARE_DESCRIPTOR_COUNT
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if required_count > hard_limit != resource.RLIM_INFINITY:
         sys.exit(
-            f"Error: online_count={online_count} needs {required_count} file descriptors, "
-            f"but the hard limit is {hard_limit}."
+            f"Error: {client_count} online clients in one process need {required_count} file "
+            f"descriptors, but the hard limit is {hard_limit}."
         )
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, required_count), hard_limit))
 
 
 if __name__ == "__main__":
-    light_accounts = LightAccounts.load(Path(sys.argv[1]))
-    _raise_descriptor_limit(light_accounts.config.settings.online_count)
-    asyncio.run(run_waiting_clients(light_accounts))
+    asyncio.run(run_waiting_clients(LightAccounts.load(Path(sys.argv[1]))))
