@@ -10,11 +10,11 @@ import pytest
 from mirelay.scheduling.shards import ShardPool
 from mirelay.tasks.runner import ModelRunner
 from mirelay.validation.gate import Decision, check_submission
-from mirelay.validation.sharding import SLICE_EXAMPLE_COUNT, GateEndedError, ShardedMapper
+from mirelay.validation.sharding import MIN_SLICE_SIZE, GateEndedError, ShardedMapper
 from tests.validation.chains import create_chain
 
 SEED = "0" * 64
-INDICES = np.arange(1000, 1000 + 5 * SLICE_EXAMPLE_COUNT - 3)
+INDICES = np.arange(1000, 1000 + 5 * MIN_SLICE_SIZE - 3)
 
 
 class Leader:
@@ -57,8 +57,9 @@ def test_every_participant_reaches_the_verdict_of_a_single_validator(cheat, expe
             executor.submit(run_gate, runner=ModelRunner(chain.runner.task), map_examples=mapper)
             for mapper in mappers
         ]
-    single_result = run_gate()
-    assert single_result.decision is expected
+    # Each slice has its own seed for random masks, so an unsliced gate differs by sampling noise.
+    single_result = run_gate(map_examples=Leader().create_mapper())
+    assert single_result.decision is run_gate().decision is expected
     assert [future.result() for future in futures] == [single_result] * 3
     late_mapper = leader.create_mapper()
     assert run_gate(map_examples=late_mapper) == single_result

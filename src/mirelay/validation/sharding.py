@@ -1,8 +1,8 @@
 """Divides the forward passes of one gate among validators.
 
 All participants run the same gate with the same seed and exchange per-example results through the
-leader. The verdict is therefore the one that a single validator would reach, with the same error
-rates, and any participant can finish alone. See journal/validator-sharding.md.
+leader. The sample and the error rates are therefore those of a single validator,
+and any participant can finish alone. See journal/validator-sharding.md.
 """
 
 import asyncio
@@ -23,7 +23,9 @@ from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Indices
 from mirelay.validation.evaluator import ExampleFunction
 
-SLICE_EXAMPLE_COUNT = 64
+MIN_SLICE_SIZE = 64
+# Each slice costs an exchange and a reload of the weights. This count suits 3 and 5 validators.
+_MAX_SLICE_COUNT = 15
 # A slice that another validator claimed is computed locally after this many local slice durations.
 _STRAGGLER_FACTOR = 2
 _MIN_STRAGGLER_TIMEOUT_S = 0.05
@@ -64,26 +66,26 @@ class ShardedMapper:
 
     def __call__(self, function: ExampleFunction, indices: Indices, seed: int) -> Losses:
         self.example_count += len(indices)
-        starts = range(0, len(indices), SLICE_EXAMPLE_COUNT)
-        slices = {_compute_key(indices, seed, start): start for start in starts}
+        size = max(MIN_SLICE_SIZE, math.ceil(len(indices) / _MAX_SLICE_COUNT))
+        slices = {
+            _compute_key(indices[start : start + size], seed + start): slice(start, start + size)
+            for start in range(0, len(indices), size)
+        }
         if self._local_s < self._delay_s:
             losses = self._evaluate(function, indices, seed)
-            for key, start in slices.items():
-                self._unpublished[key] = losses[:, start : start + SLICE_EXAMPLE_COUNT]
+            self._unpublished |= {key: losses[:, part] for key, part in slices.items()}
             return losses
         results: dict[str, Losses] = {}
         while needed_keys := tuple(key for key in slices if key not in results):
-            reply = self._exchange_results(needed_keys)
+            reply = self._exchange_results(needed_keys, size)
             results |= {key: _decode_losses(data) for key, data in reply.results.items()}
             # Without a claim, the remaining slices are overdue.
             key = reply.claimed_key or next((key for key in needed_keys if key not in results), "")
             if key:
-                start = slices[key]
-                slice_indices = indices[start : start + SLICE_EXAMPLE_COUNT]
-                losses = self._evaluate(function, slice_indices, seed + start)
+                losses = self._evaluate(function, indices[slices[key]], seed + slices[key].start)
                 results[key] = self._unpublished[key] = losses
         if self._unpublished:
-            self._exchange_results(())
+            self._exchange_results((), size)
         return np.concatenate([results[key] for key in slices], axis=1)
 
     def _evaluate(self, function: ExampleFunction, indices: Indices, seed: int) -> Losses:
@@ -93,12 +95,10 @@ class ShardedMapper:
         self.local_example_count += len(indices)
         return losses
 
-    def _exchange_results(self, needed_keys: tuple[str, ...]) -> ShardReply:
+    def _exchange_results(self, needed_keys: tuple[str, ...], slice_size: int) -> ShardReply:
         if self._delay_s == math.inf:
             return ShardReply({})
-        timeout_s = (
-            _MIN_STRAGGLER_TIMEOUT_S + _STRAGGLER_FACTOR * SLICE_EXAMPLE_COUNT * self._example_s
-        )
+        timeout_s = _MIN_STRAGGLER_TIMEOUT_S + _STRAGGLER_FACTOR * slice_size * self._example_s
         # A validator that has not evaluated anything yet cannot tell which slices are overdue.
         wait_ms = min(round(1000 * timeout_s), MAX_WAIT_MS) if self._local_s else MAX_WAIT_MS
         results = self._take_unpublished()
@@ -156,10 +156,9 @@ class ShardCoordinator:
             future.cancel()
 
 
-def _compute_key(indices: Indices, seed: int, start: int) -> str:
+def _compute_key(indices: Indices, seed: int) -> str:
     """Each evaluation draws a new `seed`, so the key also identifies the models and the dataset."""
-    slice_indices = indices[start : start + SLICE_EXAMPLE_COUNT]
-    return blake3(f"{seed} {start} ".encode() + slice_indices.astype("<i8").tobytes()).hexdigest()
+    return blake3(f"{seed} ".encode() + indices.astype("<i8").tobytes()).hexdigest()
 
 
 def _encode_losses(losses: Losses) -> bytes:
