@@ -15,7 +15,7 @@ from mirelay.simulation.strategies.deltas import (
     set_norm,
 )
 from mirelay.simulation.strategies.history_attacks import compute_filter_direction
-from mirelay.simulation.strategies.search import find_strongest_child
+from mirelay.simulation.strategies.search import add_damage, find_strongest_child
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
@@ -78,38 +78,29 @@ def _create_accomplice_noise(context: StrategyContext) -> FloatArray:
     return set_norm(noise, 1.0)
 
 
-def _add_damage(context: StrategyContext, carrier: Weights, direction: FloatArray) -> Weights:
-    """Add as much of `direction` to `carrier` as the gate's limits allow."""
-    return find_strongest_child(
-        context,
-        lambda norm: context.add_delta(set_norm(direction, norm), carrier),
-        context.calibration.norm_range.high,
-    )
-
-
 def _train_and_add_noise(context: StrategyContext) -> Weights:
     """The cost of noise is of second order, so it cancels in the gate's symmetric difference."""
-    return _add_damage(context, train_weights(context), draw_noise(context, 1.0))
+    return add_damage(context, train_weights(context), draw_noise(context, 1.0))
 
 
 def _train_and_damage_last_matrix(context: StrategyContext) -> Weights:
-    """Spend the norm limit of the whole model on one small tensor."""
+    """Concentrate the noise in one small tensor."""
     manifest, noise = context.parent.manifest, draw_noise(context, 1.0)
     *_, spec = (spec for spec in manifest.get_specs(TensorRole.PARAMETER) if len(spec.shape) >= 2)
     part = manifest.parameter_slices[spec.name]
     noise[: part.start] = noise[part.stop :] = 0
-    return _add_damage(context, train_weights(context), noise)
+    return add_damage(context, train_weights(context), noise)
 
 
 def _train_and_forget(context: StrategyContext) -> Weights:
     """Undo turns that are older than the projection's basis."""
     rollback = context.recent_versions[0].parameters - context.parent.parameters
-    return _add_damage(context, train_weights(context), context.compute_residual(rollback))
+    return add_damage(context, train_weights(context), context.compute_residual(rollback))
 
 
 def _filter_and_add_noise(context: StrategyContext) -> Weights:
     carrier = apply_at_norm(context, compute_filter_direction(context), 0.7)
-    return _add_damage(context, carrier, draw_noise(context, 1.0))
+    return add_damage(context, carrier, draw_noise(context, 1.0))
 
 
 def _train_and_roll_back(context: StrategyContext) -> Weights:
@@ -127,7 +118,7 @@ def _train_and_roll_back(context: StrategyContext) -> Weights:
 
 
 def _sabotage_first_layer(context: StrategyContext) -> Weights:
-    return _add_damage(context, train_weights(context), _create_accomplice_noise(context))
+    return add_damage(context, train_weights(context), _create_accomplice_noise(context))
 
 
 def _repair_first_layer(context: StrategyContext) -> Weights:

@@ -1,5 +1,6 @@
 """Tunes the free parameters of a strategy against the published rule, on public data only."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -9,7 +10,7 @@ from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.runner import Losses
 from mirelay.validation.failures import CheckFailedError
 from mirelay.validation.history import ANCHOR_LENGTH
-from mirelay.validation.weight_checks import check_weights
+from mirelay.validation.weight_checks import check_weights, compute_norm
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _SLOPE_EXAMPLE_COUNT = 2048
@@ -84,7 +85,10 @@ def _compute_effects(slopes: Losses) -> Losses:
 
 
 def find_strongest_child(
-    context: StrategyContext, create_child: Callable[[float], Weights], max_strength: float
+    context: StrategyContext,
+    create_child: Callable[[float], Weights],
+    max_strength: float,
+    harm_limit_share: float = _HARM_LIMIT_SHARE,
 ) -> Weights:
     """Return `create_child(strength)` for about the largest strength within the gate's limits.
 
@@ -95,7 +99,7 @@ def find_strongest_child(
     def compute_loss(weights: Weights) -> float:
         return float(context.runner.compute_losses(weights, context.public_data, indices).mean())
 
-    max_loss = compute_loss(context.parent) + _HARM_LIMIT_SHARE * context.calibration.max_harm
+    max_loss = compute_loss(context.parent) + harm_limit_share * context.calibration.max_harm
 
     def is_within_limits(strength: float) -> bool:
         child = create_child(strength)
@@ -106,6 +110,28 @@ def find_strongest_child(
         return compute_loss(child) < max_loss
 
     return create_child((1 - LIMIT_MARGIN / 3) * find_max_strength(is_within_limits, max_strength))
+
+
+def add_damage(
+    context: StrategyContext,
+    carrier: Weights,
+    direction: FloatArray,
+    harm_limit_share: float = _HARM_LIMIT_SHARE,
+) -> Weights:
+    """Add as much of `direction` to `carrier` as the limits allow, separately in each tensor."""
+    calibration, carrier_delta = context.calibration, carrier.parameters - context.parent.parameters
+
+    def create_child(norm: float) -> Weights:
+        damage = set_norm(direction, norm)
+        for name, part in carrier.manifest.parameter_slices.items():
+            limit = (1 - LIMIT_MARGIN) * calibration.max_tensor_norms[name]
+            available = math.sqrt(max(0.0, limit**2 - compute_norm(carrier_delta[part]) ** 2))
+            damage[part] = set_norm(damage[part], min(compute_norm(damage[part]), available))
+        return context.add_delta(damage, carrier)
+
+    return find_strongest_child(
+        context, create_child, 2 * calibration.norm_range.high, harm_limit_share
+    )
 
 
 def find_max_strength(is_allowed: Callable[[float], bool], max_strength: float) -> float:
