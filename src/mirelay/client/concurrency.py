@@ -26,7 +26,10 @@ async def run_concurrently(coroutines: Iterable[Coroutine[Any, Any, None]]) -> N
     """Return when all have ended, or raise the first error after cancelling the others."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
     try:
-        await asyncio.gather(*tasks)
+        # A cancelled `gather` would cancel the tasks too, and the second cancellation below would
+        # then interrupt their cleanup.
+        for next_task in asyncio.as_completed(tasks):
+            await next_task
     finally:
         for task in tasks:
             task.cancel()

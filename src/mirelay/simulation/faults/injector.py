@@ -61,11 +61,10 @@ class FaultInjector:
                 yield entries, time_s
 
     def describe_active_faults(self) -> str:
-        nodes = [n for n in self._testbed.nodes if n.active_kinds or not n.is_recovered]
-        return "; ".join(
-            f"{node.name} has faults {sorted(map(str, node.active_kinds))} and status {node.status}"
-            for node in nodes
-        )
+        nodes = self._testbed.nodes
+        faults = [f"{kind} of {node.name}" for node in nodes for kind in sorted(node.active_kinds)]
+        names = [node.name for node in nodes if not node.is_recovered]
+        return f"Active faults: {faults}. Nodes that have not recovered: {names}."
 
     async def run(self) -> None:
         """Start at the first assignment, and return when the network has healed."""
