@@ -86,6 +86,21 @@ async def test_unfetchable_blobs_starve_neither_new_entries_nor_later_repairs(ho
     assert "no peer supplies" in host.repair.fetch_error
 
 
+async def test_fetch_leaves_a_silent_leader_as_soon_as_another_is_elected(host, monkeypatch):
+    monkeypatch.setattr(repair_module, "_FETCH_TIMEOUT", aiohttp.ClientTimeout())
+    connections = []
+    silent_server = await asyncio.start_server(lambda _, w: connections.append(w), "127.0.0.1", 0)
+    async with silent_server:
+        silent_peer = Peer(f"http://127.0.0.1:{silent_server.sockets[0].getsockname()[1]}")
+        host.peers = PeerDirectory(0, [Peer(""), host.peers.get_peer(1), silent_peer])
+        host.node.leader_id = 2
+        host.held_blobs = [blob := host.add_peer_blob(b"data")]
+        await host.run_until(lambda: connections)
+        host.node.leader_id = 1
+        await host.run_until(lambda: host.inventory.is_stored(blob))
+        connections[0].close()
+
+
 async def test_full_disk_is_reported_and_the_blob_arrives_once_space_returns(host, monkeypatch):
     def fail_write(*arguments):
         raise OSError(errno.ENOSPC, "No space left on device")

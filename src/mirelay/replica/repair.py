@@ -19,6 +19,7 @@ from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffse
 _FETCH_CONCURRENCY = 4  # For each of the two queues.
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=3)
 _FETCH_RETRY_DELAY_S = 0.2
+_LEADER_CHECK_INTERVAL_S = 0.05
 _SCRUB_INTERVAL_S = 5.0
 _SCRUB_IDLE_FACTOR = 20  # The scrubber uses at most a twentieth of the disk's time.
 _MAX_SCRUB_IDLE_S = 60.0  # A process that was paused must not idle for 20 times the pause.
@@ -87,7 +88,7 @@ class BlobRepair:
 
     async def _repair_blob(self, blob: BlobReference) -> None:
         try:
-            if await self._fetch_blob(blob):
+            if await self._fetch_across_elections(blob):
                 self._runtime.record_stored_blob(blob)
                 if not self._core.has_needed_blobs:
                     self.fetch_error = None
@@ -100,6 +101,22 @@ class BlobRepair:
             _logger.warning("Repair is delayed: %s", message)
         self.fetch_error = message
         await asyncio.sleep(_FETCH_RETRY_DELAY_S)
+
+    async def _fetch_across_elections(self, blob: BlobReference) -> bool:
+        """Resume the fetch at each new leader, whose first commit may wait for this blob.
+
+        The former leader may be paused, and a download from it would last until its timeout.
+        """
+        while True:
+            fetch = asyncio.create_task(self._fetch_blob(blob))
+            leader_id = self._core.node.leader_id
+            try:
+                while self._core.node.leader_id in (leader_id, None):
+                    await asyncio.wait([fetch], timeout=_LEADER_CHECK_INTERVAL_S)
+                    if fetch.done():
+                        return fetch.result()
+            finally:
+                fetch.cancel()
 
     async def _fetch_blob(self, blob: BlobReference) -> bool:
         """Return False if no peer supplies `blob`. A failure of the local disk raises OSError."""
