@@ -1,6 +1,7 @@
 """Promise 3: an outage costs an honest contributor nothing, unless her own machine failed."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 from mirelay.simulation.checker.exchanges import select_requests
@@ -26,6 +27,10 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
     faults, exchanges = history.select_records(FaultInjected), history.select_records(Exchange)
     intervals = [(f.start_s, f.end_s) for f in faults if len(f.account_ids) < len(f.node_names)]
     intervals += [(outage.start_s, outage.end_s) for outage in history.select_records(Outage)]
+    polls = defaultdict(list)
+    for exchange in exchanges:
+        if exchange.path == "/v1/presence":
+            polls[exchange.client_id].append(exchange)
     writes = [
         (ledger.applied_indices[request_id], min(attempt.sent_s for attempt in attempts))
         for request_id, attempts in select_requests(history).items()
@@ -49,7 +54,7 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
                 default=math.inf,
             )
             is_holder_faulted = any(
-                fault.start_s < end_s and start_s < _find_recovery_s(fault, name, exchanges)
+                fault.start_s < end_s and start_s < _find_recovery_s(fault, polls[name])
                 for fault in faults
                 for name, faulted_id in fault.account_ids.items()
                 if faulted_id == account_id
@@ -61,14 +66,6 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
                 )
 
 
-def _find_recovery_s(fault: FaultInjected, name: str, exchanges: list[Exchange]) -> float:
+def _find_recovery_s(fault: FaultInjected, polls: list[Exchange]) -> float:
     """A restarted contributor loads her trainer first, so her fault lasts until she polls."""
-    return min(
-        (
-            exchange.received_s
-            for exchange in exchanges
-            if (exchange.client_id, exchange.path) == (name, "/v1/presence")
-            and exchange.sent_s > fault.end_s
-        ),
-        default=math.inf,
-    )
+    return min((poll.received_s for poll in polls if poll.sent_s > fault.end_s), default=math.inf)
