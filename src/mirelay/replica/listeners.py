@@ -59,6 +59,15 @@ class _HttpProtocol(web.RequestHandler):
         # closed connections would accumulate until one long garbage collection.
         self.get_connection: Callable[[], Connection | None] = lambda: None
 
+    async def shutdown(self, timeout: float | None = None) -> None:
+        """Cancel the handler at once. Its client retries at another replica.
+
+        aiohttp logs an `InvalidStateError` for a handler that ends just as `timeout` does.
+        """
+        if self._task_handler is not None:
+            self._task_handler.cancel()
+        await super().shutdown(timeout)
+
     def handle_error(
         self,
         request: web.BaseRequest,
