@@ -167,3 +167,9 @@ def test_unknown_format_is_refused(tmp_path):
     (tmp_path / "format").write_bytes(b"mirelay blob store 2\n")
     with pytest.raises(ValueError, match="format marker"):
         BlobStore(tmp_path)
+
+
+def test_damaged_format_marker_does_not_prevent_a_start(tmp_path):
+    blob_hash = BlobStore(tmp_path).put(b"content")
+    (tmp_path / "format").write_bytes(b"mirelay blob stnre 1\n")
+    assert BlobStore(tmp_path).read(blob_hash) == b"content"

@@ -2,6 +2,7 @@
 
 import io
 import os
+import re
 import shutil
 import tempfile
 import threading
@@ -234,7 +235,9 @@ def _hash_file(path: Path) -> str:
 
 
 def _check_format_marker(path: Path) -> None:
-    if not path.exists():
+    """Replace a damaged marker, which is safe because every blob is verified by its hash."""
+    marker = path.read_bytes() if path.exists() else b""
+    if not re.fullmatch(rb"mirelay blob store \d+\n", marker):
         write_file_atomically(path, FORMAT_MARKER)
-    elif (marker := path.read_bytes()) != FORMAT_MARKER:
+    elif marker != FORMAT_MARKER:
         raise ValueError(f"{path} has format marker {marker[:80]!r}, expected {FORMAT_MARKER!r}")
