@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from mirelay.validation.evaluator import Evaluator, create_estimate
+from mirelay.validation.failures import CheckFailedError
 from tests.validation.chains import create_chain
 
 
@@ -52,3 +53,13 @@ def test_estimate_interpolates_the_best_logit_scale():
     common = np.tile((log_scales - 0.3) ** 2, (4, 1))
     estimate = create_estimate(np.stack([common + log_scales, common - log_scales]))
     assert estimate.mean == pytest.approx(0.6)
+
+
+def test_finite_weights_with_a_non_finite_loss_fail_conclusively():
+    chain, (parent, _) = create_model_pair("autoencoder")
+    overflowing = parent.copy()
+    overflowing.buffers["1.running_mean"][...] = 3e38
+    evaluator = Evaluator(chain.runner, chain.random_generator)
+    with pytest.raises(CheckFailedError, match="loss is not finite") as caught:
+        evaluator.compute_estimate((parent, overflowing), chain.context.secret_data, 256)
+    assert caught.value.is_conclusive

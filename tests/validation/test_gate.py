@@ -217,8 +217,14 @@ def test_challenged_audit_finds_harm_to_one_class():
     assert audit_turn(*arguments, is_challenged=True).is_harmful
 
 
-@pytest.mark.parametrize("task_kind", LATE_VERSIONS)
-@pytest.mark.parametrize(("strategy_name", "is_harmful"), [("no-op", False), ("sign-flip", True)])
+@pytest.mark.parametrize(
+    ("task_kind", "strategy_name", "is_harmful"),
+    [
+        *((task_kind, "no-op", False) for task_kind in LATE_VERSIONS),
+        *((task_kind, "sign-flip", True) for task_kind in LATE_VERSIONS),
+        ("classifier", "noise", False),
+    ],
+)
 def test_audit_overturns_only_harmful_turns(task_kind, strategy_name, is_harmful):
     chain = create_chain(task_kind, 0)
     child = chain.create_cheat(strategy_name)
