@@ -21,7 +21,7 @@ from mirelay.consensus.log import (
     take_prefix,
 )
 from mirelay.consensus.log_format import LogTail
-from mirelay.consensus.messages import Entry
+from mirelay.consensus.messages import MAX_BATCH_ENTRIES, MAX_PAYLOAD_BYTES, Entry
 from mirelay.storage.files import create_directory, fsync_directory, fsync_file
 
 _logger = logging.getLogger(__name__)
@@ -165,6 +165,22 @@ def read_log(path: Path) -> Iterator[tuple[HardState, Iterator[Entry]]]:
         _check_tail(log_format.read_tail(connection, tail.index), tail)
         with closing(log_format.read_entries(connection, 1, tail.index + 1)) as entries:
             yield hard_state, entries
+
+
+def verify_log_batch(path: Path, start_index: int) -> int | None:
+    """Verify some entries of a log in use, and return the next index, or None at the end.
+
+    A new connection has no cached pages, and a short transaction does not delay checkpoints.
+    """
+    if not path.is_file():
+        raise LogCorruptionError(f"log {path} was deleted")
+    with _read_snapshot(path) as connection:
+        _, tail = log_format.read_state(connection)
+        if start_index > tail.index:
+            return None
+        with closing(log_format.read_entries(connection, start_index, tail.index + 1)) as entries:
+            batch = take_prefix(itertools.islice(entries, MAX_BATCH_ENTRIES), MAX_PAYLOAD_BYTES)
+        return start_index + len(batch)
 
 
 def list_damaged_logs(path: Path) -> list[Path]:

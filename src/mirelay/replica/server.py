@@ -27,6 +27,7 @@ from mirelay.replica.listeners import (
     serve_internal_port,
     serve_public_port,
 )
+from mirelay.replica.log_scrubber import scrub_log
 from mirelay.replica.metrics import create_metrics_route
 from mirelay.replica.middleware import ProtocolMiddleware
 from mirelay.replica.quotas import Quotas
@@ -81,7 +82,7 @@ async def run_replica(
         await stack.enter_async_context(
             serve_internal_port(internal_app, config.host, config.internal_port, internal_context)
         )
-        await _run_until_failure(runtime, repair, files, connections)
+        await _run_until_failure(runtime, repair, files, connections, directory)
 
 
 def _create_core(
@@ -130,13 +131,18 @@ def _create_applications(
 
 
 async def _run_until_failure(
-    runtime: ReplicaRuntime, repair: BlobRepair, files: ServedFiles, connections: ConnectionTable
+    runtime: ReplicaRuntime,
+    repair: BlobRepair,
+    files: ServedFiles,
+    connections: ConnectionTable,
+    directory: DataDirectory,
 ) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(runtime.run())
             tasks.create_task(runtime.transport.run())
             tasks.create_task(repair.run())
+            tasks.create_task(scrub_log(directory.log_path))
             tasks.create_task(files.keep_recent_snapshot())
             tasks.create_task(connections.close_expired_connections())
     except ExceptionGroup as group:

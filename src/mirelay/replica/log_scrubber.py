@@ -1,0 +1,35 @@
+"""Reads the log in rotation, since a replica otherwise reads an applied entry only at its start.
+
+Unnoticed damage would accumulate on all replicas, and a restart would then lose committed entries.
+"""
+
+import asyncio
+import logging
+import time
+from pathlib import Path
+from typing import NoReturn
+
+from mirelay.consensus.log_store import verify_log_batch
+
+_PASS_INTERVAL_S = 5.0
+_IDLE_FACTOR = 50  # Decoding holds the interpreter lock, which the event loop needs.
+
+_logger = logging.getLogger(__name__)
+
+
+async def scrub_log(path: Path) -> NoReturn:
+    """Raise `LogCorruptionError`, which stops the replica. Its next start recovers from peers."""
+    while True:
+        await asyncio.sleep(_PASS_INTERVAL_S)
+        try:
+            await _scrub_all_entries(path)
+        except OSError as error:
+            _logger.warning("Cannot scrub the log: %s", error)
+
+
+async def _scrub_all_entries(path: Path) -> None:
+    index: int | None = 1
+    while index is not None:
+        started_s = time.monotonic()
+        index = await asyncio.to_thread(verify_log_batch, path, index)
+        await asyncio.sleep(min(_IDLE_FACTOR * (time.monotonic() - started_s), _PASS_INTERVAL_S))

@@ -1,0 +1,45 @@
+import asyncio
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from mirelay.consensus.errors import LogCorruptionError
+from mirelay.consensus.log import HardState, LogWrite
+from mirelay.consensus.log_store import SqliteLogStore, verify_log_batch
+from mirelay.consensus.messages import MAX_BATCH_ENTRIES, Entry
+from mirelay.replica import log_scrubber
+
+ENTRY_COUNT = 2 * MAX_BATCH_ENTRIES + 1
+
+
+@pytest.fixture
+def log_path(tmp_path, monkeypatch):
+    """The store stays open, as in a running replica."""
+    monkeypatch.setattr(log_scrubber, "_PASS_INTERVAL_S", 0)
+    path = tmp_path / "log.sqlite"
+    with closing(SqliteLogStore(path)) as store:
+        entries = tuple(Entry(index, 1, b"payload") for index in range(1, ENTRY_COUNT + 1))
+        store.write(LogWrite(HardState(term=1), entries))
+        yield path
+
+
+def test_intact_log_is_verified_in_bounded_batches(log_path):
+    indexes = [1]
+    while (index := verify_log_batch(log_path, indexes[-1])) is not None:
+        indexes.append(index)
+    assert indexes == [1, MAX_BATCH_ENTRIES + 1, ENTRY_COUNT, ENTRY_COUNT + 1]
+
+
+@pytest.mark.parametrize("index", [1, MAX_BATCH_ENTRIES + 1, ENTRY_COUNT])
+async def test_damaged_entry_is_found_without_a_read_by_consensus(log_path, index):
+    with closing(sqlite3.connect(log_path)) as connection, connection:
+        connection.execute("UPDATE entries SET data = ? WHERE id = ?", (b"damaged", index))
+    with pytest.raises(LogCorruptionError, match=f"entry {index} "):
+        await asyncio.wait_for(log_scrubber.scrub_log(log_path), 60)
+
+
+async def test_deleted_log_is_found(log_path):
+    log_path.unlink()
+    with pytest.raises(LogCorruptionError, match="was deleted"):
+        await asyncio.wait_for(log_scrubber.scrub_log(log_path), 60)
