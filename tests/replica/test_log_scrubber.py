@@ -1,6 +1,8 @@
 import asyncio
+import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -43,3 +45,15 @@ async def test_deleted_log_is_found(log_path):
     log_path.unlink()
     with pytest.raises(LogCorruptionError, match="was deleted"):
         await asyncio.wait_for(log_scrubber.scrub_log(log_path), 60)
+
+
+async def test_pass_leaves_no_entry_that_depends_on_the_write_ahead_log(log_path, tmp_path):
+    """After a crash, SQLite drops everything behind a damaged frame, even one that no read uses."""
+    await log_scrubber.run_scrub_pass(log_path)
+    copy_path = tmp_path / "copy.sqlite"
+    shutil.copy(log_path, copy_path)
+    frames = Path(f"{log_path}-wal").read_bytes()
+    Path(f"{copy_path}-wal").write_bytes(frames[:100] + bytes(byte ^ 1 for byte in frames[100:]))
+    with closing(SqliteLogStore(copy_path)) as store:
+        assert store.get_last_index() == ENTRY_COUNT
+    assert not frames

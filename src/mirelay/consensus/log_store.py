@@ -183,6 +183,17 @@ def verify_log_batch(path: Path, start_index: int) -> int | None:
         return start_index + len(batch)
 
 
+def checkpoint_log(path: Path) -> None:
+    """Empty the write-ahead log, whose frames SQLite verifies only after a crash."""
+    with _read_snapshot(path) as connection:
+        connection.execute("COMMIT")
+        connection.execute("PRAGMA busy_timeout = 0")
+        _, frame_count, copied_count = connection.execute("PRAGMA wal_checkpoint").fetchone()
+        # Unlike the passive checkpoint, this one blocks the writer, so it must have little to copy.
+        if frame_count == copied_count > 0:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+
 def list_damaged_logs(path: Path) -> list[Path]:
     """Return the files that salvages of the log `path` have set aside."""
     return sorted(path.parent.glob(f"{glob.escape(path.name)}.damaged-*"))

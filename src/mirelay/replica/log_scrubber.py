@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 from typing import NoReturn
 
-from mirelay.consensus.log_store import verify_log_batch
+from mirelay.consensus.log_store import checkpoint_log, verify_log_batch
 
 _PASS_INTERVAL_S = 5.0
 _IDLE_FACTOR = 50  # Decoding holds the interpreter lock, which the event loop needs.
@@ -22,14 +22,15 @@ async def scrub_log(path: Path) -> NoReturn:
     while True:
         await asyncio.sleep(_PASS_INTERVAL_S)
         try:
-            await _scrub_all_entries(path)
+            await run_scrub_pass(path)
         except OSError as error:
             _logger.warning("Cannot scrub the log: %s", error)
 
 
-async def _scrub_all_entries(path: Path) -> None:
+async def run_scrub_pass(path: Path) -> None:
     index: int | None = 1
     while index is not None:
         started_s = time.monotonic()
         index = await asyncio.to_thread(verify_log_batch, path, index)
         await asyncio.sleep(min(_IDLE_FACTOR * (time.monotonic() - started_s), _PASS_INTERVAL_S))
+    await asyncio.to_thread(checkpoint_log, path)
