@@ -9,6 +9,8 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.consensus.log_format import open_connection, read_state
+from mirelay.consensus.log_store import checkpoint_log
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol import events
 from mirelay.protocol.network import Role
@@ -107,10 +109,15 @@ async def test_single_replica_resumes_after_a_loss_only_on_request(start_network
     (config_path.parent / WRITE_COUNTER_FILE).unlink()
     cluster.kill_node(Role.REPLICA, 0)
     cluster.start_node(Role.REPLICA, 0)
-    await network.pay_turn(await network.add_contributor())
-    last_index = (await back_up_leader(network, backup_directory))["last_index"]
-    await network.validator.go_offline()
-    cluster.kill_node(Role.REPLICA, 0)
+    checkpoint_log(directory.log_path)
+    # An open read transaction keeps the scrubber from emptying the write-ahead log.
+    with closing(open_connection(directory.log_path, mode="ro")) as reader:
+        reader.execute("BEGIN")
+        read_state(reader)
+        await network.pay_turn(await network.add_contributor())
+        last_index = (await back_up_leader(network, backup_directory))["last_index"]
+        await network.validator.go_offline()
+        cluster.kill_node(Role.REPLICA, 0)
 
     # SQLite takes a damaged frame for a torn write, and drops all later transactions.
     flip_bit(directory.log_path.with_name("log.sqlite-wal"))

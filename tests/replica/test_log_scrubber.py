@@ -47,9 +47,9 @@ async def test_deleted_log_is_found(log_path):
         await asyncio.wait_for(log_scrubber.scrub_log(log_path), 60)
 
 
-async def test_pass_leaves_no_entry_that_depends_on_the_write_ahead_log(log_path, tmp_path):
+def test_pass_leaves_no_entry_that_depends_on_the_write_ahead_log(log_path, tmp_path):
     """After a crash, SQLite drops everything behind a damaged frame, even one that no read uses."""
-    await log_scrubber.run_scrub_pass(log_path)
+    asyncio.run(log_scrubber.run_scrub_pass(log_path))
     copy_path = tmp_path / "copy.sqlite"
     shutil.copy(log_path, copy_path)
     frames = Path(f"{log_path}-wal").read_bytes()
