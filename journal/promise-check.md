@@ -24,7 +24,8 @@ two accounts compete for each voucher. The record is compared with the final led
 then downloaded from every replica and loaded in PyTorch, and `ledger verify` gets 11 changed files.
 
 The first run injected 26 faults and recorded 8,839 heads and 4,022 write attempts. It found only
-finding 5 and the missing dashboard. The others came from reading the code, and each was reproduced.
+finding 5 and the missing dashboard. The others came from reading the code. Findings 1 to 6 were
+reproduced before their fixes.
 
 ## Findings
 
