@@ -106,7 +106,7 @@ class _Run:
         self._operator = Operator.load(network.layout.directory)
         self._links = ContributorLinks(scenario, network.runner.manifest.parameter_count)
         self._population = Population(scenario, cluster, directory, history, testbed, self._links)
-        self._light = LightProcesses(cluster, directory, scenario.seed)
+        self._light = LightProcesses(cluster, directory, scenario)
         self._resources = ResourceMonitor(self._list_processes)
         self._progress = RunProgress(self._population.behaviors)
         self._injector: FaultInjector | None = None

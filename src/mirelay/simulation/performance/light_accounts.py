@@ -20,6 +20,7 @@ from mirelay.simulation.performance.settings import LightClientSettings
 
 RECORD_INTERVAL_S = 0.5
 READY_STAGE = "ready"  # Every account is registered, and none has a ticket.
+READING_STAGE = "reading"  # Every reader is connected. All other stages are the waiting clients'.
 
 
 class LightProcessConfig(Message, frozen=True, kw_only=True):
@@ -27,6 +28,7 @@ class LightProcessConfig(Message, frozen=True, kw_only=True):
     name: str
     index: int  # Among the processes of its kind.
     seed: int
+    turn_seconds: float
     settings: LightClientSettings
     waiting_process_count: int
     reader_process_count: int
@@ -35,8 +37,9 @@ class LightProcessConfig(Message, frozen=True, kw_only=True):
     barrier_directory: str
 
     def create_barrier(self, stage: str) -> FileBarrier:
-        """The participants are the processes of the waiting clients."""
-        return FileBarrier(Path(self.barrier_directory), stage, self.waiting_process_count)
+        is_reading = stage == READING_STAGE
+        count = self.reader_process_count if is_reading else self.waiting_process_count
+        return FileBarrier(Path(self.barrier_directory), stage, count)
 
 
 class LightAccounts:

@@ -13,12 +13,17 @@ from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.local_cluster import LocalCluster
 from mirelay.simulation.crashes import raise_if_crashed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
-from mirelay.simulation.performance.light_accounts import READY_STAGE, LightProcessConfig
+from mirelay.simulation.performance.light_accounts import (
+    READING_STAGE,
+    READY_STAGE,
+    LightProcessConfig,
+)
 from mirelay.simulation.performance.settings import LightClientSettings
+from mirelay.simulation.scenario import Scenario
 
-# A read costs its client up to 1.2 ms. This leaves half of a core idle, so that the latencies
+# A read costs its client up to 1.2 ms. This leaves most of a core idle, so that the latencies
 # are the replicas' and not the generator's.
-_READS_PER_PROCESS_SECOND = 400
+_READS_PER_PROCESS_SECOND = 250
 _WAITING_CLIENTS_PER_PROCESS = 500
 _MAX_WAITING_PROCESS_COUNT = 16  # Clients far from the front rarely poll.
 _POLL_INTERVAL_S = 0.25
@@ -29,21 +34,22 @@ _MIN_WRITES_PER_SECOND = 50
 class LightProcesses:
     """Readers have their own processes, so that other clients' handshakes do not delay them."""
 
-    def __init__(self, cluster: LocalCluster, directory: Path, seed: int) -> None:
+    def __init__(self, cluster: LocalCluster, directory: Path, scenario: Scenario) -> None:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}  # By name.
         self._cluster = cluster
         self._directory = directory
-        self._seed = seed
+        self._scenario = scenario
 
     async def start_processes(self, settings: LightClientSettings) -> None:
-        """Return when every account is registered and the online ones have their intervals."""
+        """Return when every account is registered and the load has started."""
         directory = self._directory / "light-clients"
         directory.mkdir()
         waiting_count = math.ceil(settings.online_count / _WAITING_CLIENTS_PER_PROCESS)
         config = LightProcessConfig(
             name="",
             index=0,
-            seed=self._seed,
+            seed=self._scenario.seed,
+            turn_seconds=self._scenario.turn_seconds,
             settings=settings,
             waiting_process_count=min(max(waiting_count, 1), _MAX_WAITING_PROCESS_COUNT),
             reader_process_count=math.ceil(settings.reads_per_second / _READS_PER_PROCESS_SECOND),
@@ -56,8 +62,9 @@ class LightProcesses:
         for index in range(config.reader_process_count):
             self._start_process("readers", index, config)
         write_count = settings.registered_count + 2 * settings.online_count
+        last_stage = READING_STAGE if config.reader_process_count else READY_STAGE
         await run_until_first_exit(
-            config.create_barrier(READY_STAGE).wait_for_participants(),
+            config.create_barrier(last_stage).wait_for_participants(),
             self._watch_start(_START_TIMEOUT_S + write_count / _MIN_WRITES_PER_SECOND),
         )
 

@@ -4,6 +4,7 @@ Usage: `python -m mirelay.simulation.performance.readers CONFIG`.
 """
 
 import asyncio
+import contextlib
 import gc
 import random
 import sys
@@ -18,6 +19,7 @@ from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
 from mirelay.simulation.history import ReadsTimed
 from mirelay.simulation.performance.light_accounts import (
+    READING_STAGE,
     READY_STAGE,
     RECORD_INTERVAL_S,
     LightAccounts,
@@ -68,28 +70,40 @@ class ReadLoad:
         self._head_version = 0
 
     async def run(self) -> NoReturn:
-        rate = self._config.settings.reads_per_second / self._config.reader_process_count
+        config = self._config
+        rate = config.settings.reads_per_second / config.reader_process_count
         client_count = max(1, round(rate / _READS_PER_CLIENT_SECOND))
         # A follower below this index may lack some of the accounts.
-        min_index = await self._config.create_barrier(READY_STAGE).wait_for_participants()
-        gc.freeze()
-        await run_until_first_exit(
-            self._record_latencies(),
-            *(self._run_client(i, rate / client_count, min_index) for i in range(client_count)),
-        )
+        min_index = await config.create_barrier(READY_STAGE).wait_for_participants()
+        async with contextlib.AsyncExitStack() as stack:
+            clients = [await self._connect_client(i, min_index, stack) for i in range(client_count)]
+            gc.freeze()
+            await config.create_barrier(READING_STAGE).arrive_and_wait(config.index)
+            await run_until_first_exit(
+                self._record_latencies(),
+                *(self._send_reads(client, rate / client_count) for client in clients),
+            )
 
-    async def _run_client(self, index: int, rate: float, min_index: int) -> NoReturn:
+    async def _connect_client(
+        self, index: int, min_index: int, stack: contextlib.AsyncExitStack
+    ) -> NetworkClient:
+        """Reads rotate over the replicas, so this opens one connection to each, in sequence."""
         recorder = ExchangeRecorder(self._accounts.history, f"{self._config.name}-{index}")
-        reads = (self._read_account, self._read_version, self._read_head, NetworkClient.get_status)
-        async with self._accounts.create_client(self._filter.wrap_observer(recorder)) as client:
+        client = self._accounts.create_client(self._filter.wrap_observer(recorder))
+        await stack.enter_async_context(client)
+        for _ in range(client.replica_count):
             await client.get_head(min_index=min_index)
-            due_s = time.monotonic()
-            while True:
-                due_s += self._generator.expovariate(rate)
-                await asyncio.sleep(due_s - time.monotonic())
-                [read] = self._generator.choices(reads, weights=(5, 2, 2, 1))
-                await read(client)
-                self._latencies_us.append(round((time.monotonic() - due_s) * 1e6))
+        return client
+
+    async def _send_reads(self, client: NetworkClient, rate: float) -> NoReturn:
+        reads = (self._read_account, self._read_version, self._read_head, NetworkClient.get_status)
+        due_s = time.monotonic()
+        while True:
+            due_s += self._generator.expovariate(rate)
+            await asyncio.sleep(due_s - time.monotonic())
+            [read] = self._generator.choices(reads, weights=(5, 2, 2, 1))
+            await read(client)
+            self._latencies_us.append(round((time.monotonic() - due_s) * 1e6))
 
     async def _read_account(self, client: NetworkClient) -> object:
         index = self._draw_rank(self._config.settings.registered_count)

@@ -28,6 +28,8 @@ class LightClientSettings(Message, frozen=True, kw_only=True):
     registered_count: Annotated[int, Meta(ge=1, le=1_000_000)]
     online_count: Annotated[int, Meta(ge=0, le=100_000)] = 0
     reads_per_second: Annotated[float, Meta(ge=0, le=20_000)] = 0.0
+    # Poll intervals grow with the turn. This stretches them to those of the target workload.
+    use_target_intervals: bool = False
 
     def __post_init__(self) -> None:
         if self.online_count > self.registered_count:

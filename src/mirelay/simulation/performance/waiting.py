@@ -25,7 +25,7 @@ from mirelay.protocol.commands import JoinQueue, LeaveQueue, RedeemVoucher
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import T
 from mirelay.simulation.history import PollsCounted
-from mirelay.simulation.performance.hardware import LinkProfile
+from mirelay.simulation.performance.hardware import TARGET_TURN_S, LinkProfile
 from mirelay.simulation.performance.light_accounts import (
     READY_STAGE,
     RECORD_INTERVAL_S,
@@ -34,18 +34,19 @@ from mirelay.simulation.performance.light_accounts import (
 from mirelay.simulation.performance.shaping import AccessLink
 from mirelay.simulation.recorder import ExchangeRecorder
 
-_REGISTERING_COUNT = 64
+_REGISTERING_COUNT = 32
 # More handshakes at once delay replies past the hedge delay, which opens yet more connections.
 _CONNECTING_COUNT = 4
 _METERED_CLIENT_COUNT = 40
 _METERED_LINK = LinkProfile(downlink_bytes_s=1e9, uplink_bytes_s=1e9, round_trip_s=0.0)
+_MAX_INTERVAL_S = 300.0  # The scheduler's limit, at any turn duration.
 _SPARE_DESCRIPTOR_COUNT = 2048
 
 
 class _WaitingClient:
     def __init__(self, client: NetworkClient, key: SigningKey) -> None:
         self.poll_count = 0
-        self.is_interval_fixed = False
+        self._is_interval_fixed = False
         self._client = client
         self._key = key
         self._interval_s = 0.0
@@ -53,6 +54,10 @@ class _WaitingClient:
     async def join_queue(self) -> None:
         await self._client.submit_request(self._key, JoinQueue())
         await self._send_poll()
+
+    def fix_interval(self, factor: float) -> None:
+        self._interval_s = min(factor * self._interval_s, _MAX_INTERVAL_S)
+        self._is_interval_fixed = True
 
     async def leave_queue(self) -> None:
         await self._client.submit_request(self._key, LeaveQueue())
@@ -67,7 +72,7 @@ class _WaitingClient:
 
     async def _send_poll(self) -> None:
         reply = await self._client.send_presence(self._key, self._create_presence)
-        if not self.is_interval_fixed:
+        if not self._is_interval_fixed:
             self._interval_s = reply.poll_interval_ms / 1000
 
     def _create_presence(self) -> Presence:
@@ -86,16 +91,22 @@ async def run_waiting_clients(accounts: LightAccounts) -> None:
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         clients, links = await _create_clients(accounts, indices, stack)
         gc.freeze()  # A collection that scans thousands of clients would delay all their polls.
+        queued_polls = []
 
         async def start_client(client: _WaitingClient) -> None:
             await client.join_queue()
-            tasks.create_task(client.poll_forever(generator.random()))
+            queued_polls.append(tasks.create_task(client.poll_forever(generator.random())))
 
         await _apply_to_each(start_client, clients, _CONNECTING_COUNT)
-        for client in clients:
-            client.is_interval_fixed = True
         await config.create_barrier("queued").arrive_and_wait(config.index)
+        factor = TARGET_TURN_S / config.turn_seconds if config.settings.use_target_intervals else 1
+        for task in queued_polls:
+            task.cancel()
+        for client in clients:
+            client.fix_interval(factor)
         await _apply_to_each(_WaitingClient.leave_queue, clients, _CONNECTING_COUNT)
+        for client in clients:
+            tasks.create_task(client.poll_forever(generator.random()))
         await config.create_barrier(READY_STAGE).arrive_and_wait(config.index, ledger_index)
         await _record_polls(accounts, clients, links)
 
