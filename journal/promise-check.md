@@ -47,6 +47,11 @@ Wrong guesses: a segment listed 16 times does not crash a validator, garbage col
 blob between the append filter and the log without lowering the acknowledgment limit, and a challenge
 award cannot make sponsored credits withdrawable.
 
+In one run, a paused replica died without a message. The checker had been started from a shell that
+exited during the pause, and the kernel sends SIGHUP to a stopped process whose group becomes orphaned.
+Two `sleep` processes reproduced that, and 12 repetitions of the fault did not. The checker's processes
+now have their own sessions.
+
 ## Were tests weakened?
 
 The review covered the assertions, tests, seeds and limits that any commit removed from `tests/`. No
@@ -69,6 +74,8 @@ transaction. Its assertions are unchanged.
   prefix wins without an error. Consensus cannot tell that from disaster recovery.
 - Four accounts that hold calls, and are ready only during other turns, cost 3 to 7% of the versions in
   the simulation of finding 3 and pay at most a few fees.
+- A replica once logged an `AttributeError` from asyncio, which closed one socket
+  twice. It kept running, and the checker ignores that traceback.
 - `GET /` has no dashboard yet.
 
 ## Not checked
