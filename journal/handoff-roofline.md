@@ -34,7 +34,7 @@ So neither a faster handoff nor a standby reaches 92% alone. With the standby, t
 
 ## Where the time goes today
 
-The less loaded of two runs of `scenarios/home-links.toml`: 166.6 s, of which 103.6 s trained. The
+The first of three runs of `scenarios/home-links.toml`: 166.6 s, of which 103.6 s trained. The
 delta is 606 kB, and the scaled link carries 1.22 MB/s up and 6.12 MB/s down.
 
 | Phase | Measured, ms | Roofline, ms | What the difference is |
@@ -78,8 +78,8 @@ With heavy-tailed links, the longest upload took 2.35 s, which is 106 s at full 
 assignment rose from 35 to 141 ms, probably by the scheduler's wait for a slower contributor who was
 called earlier. The slowest quarter got 0.77 of its share, where 0.5 is required.
 
-Little lies between utilization and progress efficiency. In the one run that recorded both, Mirelay
-needed 1,504 steps and the ideal relay 1,422, and the ideal relay's turns had more steps each.
+Little lies between utilization and progress efficiency. In the two runs that recorded both, Mirelay
+needed 1,504 and 1,771 steps, and the ideal relay 1,422 and 1,773. The codec's loss is not visible.
 
 ## The instrument
 
@@ -89,7 +89,7 @@ contributor's connections share, followed by a delay line. A 20 ms buffer absorb
 
 **Distributions.** Eight random draws often miss the tail, so contributors get evenly spaced quantiles.
 
-**Progress efficiency is noisy on a shared machine.** Two runs of one scenario gave 0.71 and 0.42,
+**Progress efficiency is noisy on a shared machine.** Runs of one scenario gave 0.71, 0.42 and 0.57,
 and the first exceeds its own utilization, probably because the load rose to 45 for the ideal relay. Giving
 the ideal relay the run's measured step times would remove the noise, but would also hide any design
 that slows training down, as streaming may. The report gives both step counts instead.
