@@ -1,5 +1,7 @@
 """Opens a challenge and follows it to its verdict. This needs neither torch nor the device lock."""
 
+import contextlib
+
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import events
@@ -32,13 +34,12 @@ async def challenge_turn(
     )
     while (closed := _find_verdict(entry, challenge.challenge_id)) is None:
         try:
-            await client.get_head(min_index=entry.index + 1)
+            entry = await _wait_for_entry(client, entry.index + 1)
         except NetworkUnavailableError as error:
             raise NetworkUnavailableError(
                 f"Challenge {challenge.challenge_id} is open and will be settled without this "
                 f"process, which cannot obtain the verdict: {error}"
             ) from error
-        (entry,) = await client.get_ledger(entry.index + 1, 1)
     award = (await client.get_genesis()).parameters.challenge_award
     net_credits = {True: award, False: -challenge.bond, None: 0}[closed.is_upheld]
     return ChallengeResult(
@@ -49,6 +50,14 @@ async def challenge_turn(
         challenge.bond,
         net_credits,
     )
+
+
+async def _wait_for_entry(client: NetworkClient, index: int) -> LedgerEntry:
+    # A long poll also times out on an idle ledger, so only the plain read reports an outage.
+    while not (entries := await client.get_ledger(index, 1)):
+        with contextlib.suppress(NetworkUnavailableError):
+            await client.get_head(min_index=index)
+    return entries[0]
 
 
 def _find_verdict(entry: LedgerEntry, challenge_id: int) -> events.ChallengeClosed | None:
