@@ -4,8 +4,10 @@ One honest contributor relays the model. All processes run on this machine, with
 """
 
 import asyncio
+import os
 import re
 import statistics
+import sys
 import tempfile
 import tomllib
 from pathlib import Path
@@ -13,6 +15,7 @@ from pathlib import Path
 import click
 import tomli_w
 
+from mirelay.cli.common import configure_logging, run_command
 from mirelay.contributor.account import join_network
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import StateDirectory
@@ -23,17 +26,20 @@ from mirelay.operator.initialization import write_network
 from mirelay.operator.local_cluster import LocalCluster, reserve_replicas
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ValidatorConfig, load_config
 from mirelay.tasks.registry import load_task
+from mirelay.validation import slope
+from mirelay.validation.validator import run_validator
 
 TASK = "synthetic-images"
 # Validator count, and whether every gate is sharded from its start.
-CONFIGURATIONS = ((1, False), (3, False), (3, True), (5, True))
+CONFIGURATIONS = ((1, False), (3, True), (5, True))
 GATE_LOG_PATTERN = re.compile(r"Job gate-\d+ took [\d.]+ s and ([\d.]+) CPU s")
 NEVER_MS = 10**9
 
 
-def create_specification(directory, replicas, options, validator_count):
-    task, paths = load_task(TASK, options), {}
+def create_specification(directory, replicas, validator_count):
+    task, paths = load_task(TASK, {}), {}
     for seed, (name, count) in enumerate(
         {"training": 10**6, "secret": 10**6, "public": 2048, "private": 10**6}.items(), start=5000
     ):
@@ -42,7 +48,6 @@ def create_specification(directory, replicas, options, validator_count):
     return NetworkSpecification(
         name="sharding",
         task=TASK,
-        task_options=options,
         training_data=paths["training"],
         secret_data=paths["secret"],
         public_data=paths["public"],
@@ -74,10 +79,10 @@ async def relay_model(cluster, directory, turn_count):
     return [(turn.accepted_ms - turn.submission.time_ms) / 1000 for turn in turns if turn.version]
 
 
-def measure_configuration(model, options, validator_count, is_sharded, turn_count):
+def measure_configuration(model, example_count, validator_count, is_sharded, turn_count):
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
         directory = Path(name)
-        specification = create_specification(directory, replicas, options, validator_count)
+        specification = create_specification(directory, replicas, validator_count)
         layout = write_network(specification, model, directory / "network")
         for index in range(validator_count):
             path = layout.get_config_path(Role.VALIDATOR, index)
@@ -85,9 +90,12 @@ def measure_configuration(model, options, validator_count, is_sharded, turn_coun
                 "shard_delay_ms": 0 if is_sharded else NEVER_MS
             }
             path.write_text(tomli_w.dumps(config))
-        with LocalCluster(layout) as cluster:
-            for role in Role:
-                cluster.start_nodes(role)
+        arguments = ("sharding", "validator", str(example_count))
+        python_path = os.pathsep.join([str(Path(__file__).parent), *sys.path])
+        with LocalCluster(layout, validator_arguments=arguments) as cluster:
+            cluster.start_nodes(Role.REPLICA)
+            for index in range(validator_count):
+                cluster.start_node(Role.VALIDATOR, index, environment={"PYTHONPATH": python_path})
             latencies_s = asyncio.run(relay_model(cluster, directory, turn_count))
             logs = [
                 cluster.get_log_path(Role.VALIDATOR, i).read_text() for i in range(validator_count)
@@ -96,23 +104,38 @@ def measure_configuration(model, options, validator_count, is_sharded, turn_coun
     return statistics.median(latencies_s), statistics.mean(latencies_s), max(latencies_s), cpu_s
 
 
-@click.command()
-@click.option("--channel-count", default=48, help="Larger values make forward passes dominate.")
-@click.option("--turn-count", default=12)
+@click.group()
+def main():
+    pass
+
+
+@main.command("validator", hidden=True)
+@click.argument("example_count", type=int)
+@click.argument("config_path", type=click.Path(path_type=Path))
+def run_patched_validator(example_count, config_path):
+    slope._INITIAL_EXAMPLE_COUNT = example_count
+    configure_logging()
+    run_command(run_validator(load_config(config_path, ValidatorConfig)))
+
+
+@main.command("measure")
+@click.option(
+    "--example-count",
+    default=128,
+    help="Examples in the first look of each slope test. 4096 stands in for a late, long gate.",
+)
+@click.option("--turn-count", default=5)
 @click.option("--repeat-count", default=3)
-def main(channel_count, turn_count, repeat_count):
-    options = {"channel_count": channel_count}
-    if channel_count > 48:
-        options["hidden_size"] = 256
+def measure_gates(example_count, turn_count, repeat_count):
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
-        model = calibrate_model(create_specification(Path(name), replicas, options, 1))
+        model = calibrate_model(create_specification(Path(name), replicas, 1))
     click.echo("| Validators | Sharded | Latency p50 | Mean | Maximum | Gate CPU per turn |")
     click.echo("|---|---|---|---|---|---|")
     for _ in range(repeat_count):
-        for validator_count, is_sharded in CONFIGURATIONS:
-            values = measure_configuration(model, options, validator_count, is_sharded, turn_count)
+        for count, is_sharded in CONFIGURATIONS:
+            values = measure_configuration(model, example_count, count, is_sharded, turn_count)
             cells = " | ".join(f"{value:.2f} s" for value in values)
-            click.echo(f"| {validator_count} | {'yes' if is_sharded else 'no'} | {cells} |")
+            click.echo(f"| {count} | {'yes' if is_sharded else 'no'} | {cells} |")
 
 
 if __name__ == "__main__":
