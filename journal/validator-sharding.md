@@ -28,7 +28,7 @@ docs/challenges.md has the final figures.
 
 **Slices of 64 examples were too small.** Each one reloads both models and costs an exchange. For a gate
 of 2.8 s and 2.5 CPU s, 3 validators took 2.3 s and 4.7 CPU s, and 5 took 2.0 s and 5.6 CPU s (one run
-each). Dividing each chunk into at most 15 slices was the only change between those and the final
+each). Dividing each chunk into at most 15 slices was the only change to the evaluation between those and the final
 figures.
 
 **Short gates get slower.** Every participant decodes the segments and projects the delta, and a first
