@@ -63,6 +63,8 @@ def test_disrupted_turn_cannot_expire_for_a_fee(driver):
 
 
 def test_inconclusive_turns_lose_money_and_get_no_priority_but_keep_most_of_the_deposit(driver):
+    assert submit_inconclusive_turn(driver, driver.add_account())[3] == 100
+    complete_paid_turn(driver, HOLDER)
     settlements = [submit_inconclusive_turn(driver, HOLDER) for _ in range(3)]
     assert settlements == [(Outcome.ABANDONED, 0, DEPOSIT - fee, fee) for fee in (10, 100, 100)]
     assert not driver.state.tickets

@@ -40,8 +40,8 @@ def withdraw_turn(driver):
         (
             lambda d: report_gate(d, GateDecision.INCONCLUSIVE),
             "abandoned",
-            "Gate finding. The reduced fee",
-            (0, 390, 10),
+            "Gate finding. The fee is the price",
+            (0, 300, 100),
         ),
         (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
         (

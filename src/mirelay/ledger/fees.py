@@ -71,6 +71,9 @@ def _find_discount_obstacle(state: LedgerState, turn: Turn) -> str | None:
             return None
         if settlement.outcome not in (Outcome.VOIDED, Outcome.SUPERSEDED):
             return f"the account's previous turn {turn_id} was {settlement.outcome}"
+    if turn.submission is not None:
+        # Otherwise new accounts could try a doubtful cheat for the reduced fee.
+        return "the account has no accepted turn"
     discounted_count = sum(
         settlement.outcome is Outcome.ABANDONED
         and settlement.forfeited <= state.parameters.withdrawal_fee
