@@ -19,6 +19,7 @@ from mirelay.protocol.tls import NodeIdentity
 CONSENSUS_PATH = "/internal/consensus"
 _URL_HEADER = "Mirelay-Internal-Url"
 _PING_INTERVAL_S = 2.0
+_RECEIVE_TIMEOUT_S = 5 * _PING_INTERVAL_S
 _CONNECT_TIMEOUT_S = 2.0
 _RECONNECT_DELAY_S = 0.1
 _MAX_OUTBOX_LENGTH = 64  # Raft tolerates loss, so a slow peer loses the oldest messages.
@@ -100,12 +101,16 @@ class PeerTransport:
         # A replica with an empty disk and an old configuration learns of a replacement this way.
         if url := request.headers.get(_URL_HEADER):
             self._peers.update_peer(identity.index, Peer(url, identity.generation))
+        # Only the sender pings. Any data resets aiohttp's heartbeat, so pings from this side would
+        # keep a connection alive whose frames nobody reads. A pong comes only from the read loop.
         socket = web.WebSocketResponse(
-            heartbeat=_PING_INTERVAL_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
+            receive_timeout=_RECEIVE_TIMEOUT_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
         )
         try:
             await socket.prepare(request)
             await self._receive_frames(socket, identity)
+        except TimeoutError:
+            await socket.close()
         except ConnectionError:
             # The handshake's reply and each pong are writes, which fail once the peer has left.
             return web.Response()
