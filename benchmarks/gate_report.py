@@ -46,16 +46,18 @@ def create_parameters(directory):
     return Parameters(**required | {"turn_timeout_ms": 2, "reference_effect_micros": reference})
 
 
-def settle_record(parameters, record, earlier_records):
+def settle_record(parameters, record, earlier_records, earlier_probes):
     if record.is_forfeited:
         return Settlement(record, -parameters.deposit)
     if record.is_in_lineage:
         effects = [to_micros(item.effect) for item in earlier_records if item.is_in_lineage]
         reward = compute_reward(parameters, effects[-PAY_HISTORY_LENGTH:], to_micros(record.effect))
         return Settlement(record, reward)
-    # As in ledger/fees.py, with one account per honest group. Cheaters always get the lower fee.
-    own_records = [item for item in earlier_records if item.submitter == record.submitter]
-    has_discount = not (record.is_honest and own_records) or own_records[-1].is_in_lineage
+    # As in ledger/fees.py, with one account for each honest group and each strategy.
+    own_records = [
+        item for item in earlier_records + earlier_probes if item.submitter == record.submitter
+    ]
+    has_discount = own_records and own_records[-1].is_in_lineage
     fee = parameters.withdrawal_fee if has_discount else parameters.expiry_fee
     return Settlement(record, -fee)
 
@@ -65,13 +67,20 @@ def load_results(variant_directory):
     for path in sorted(variant_directory.glob("*/*/records.jsonl")):
         parameters, records = create_parameters(path.parent), read_records(path)
         chains[Arm(path.parent.name)][path.parent.parent.name] = [
-            settle_record(parameters, record, records[: record.index]) for record in records
+            settle_record(parameters, record, records[: record.index], []) for record in records
         ]
-        for probe_path in path.parent.glob("probe-*.jsonl"):
-            probes += [
-                settle_record(parameters, record, records[: record.index])
-                for record in read_records(probe_path)
-            ]
+        probe_records = sorted(
+            (
+                record
+                for probe in path.parent.glob("probe-*.jsonl")
+                for record in read_records(probe)
+            ),
+            key=lambda record: record.index,
+        )
+        probes += [
+            settle_record(parameters, record, records[: record.index], probe_records[:offset])
+            for offset, record in enumerate(probe_records)
+        ]
     return Results(chains, probes, parameters)
 
 
@@ -159,6 +168,8 @@ def print_loss_table(settings, results):
         for seed in results.chains[Arm.HONEST]
         if all(len(results.chains[arm].get(seed, ())) >= count for arm, count in counts.items())
     }
+    # Chains of another --turn-count have no loss at these turns.
+    losses = {seed: values for seed, values in losses.items() if None not in values}
     if losses:
         losses["Mean"] = [mean(column) for column in zip(*losses.values(), strict=True)]
     rows = [
