@@ -25,7 +25,7 @@ from mirelay.simulation.faults.settings import Trigger
 from mirelay.simulation.faults.summary import find_process_failures
 from mirelay.simulation.faults.testbed import SHARED_SOURCE, Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
-from mirelay.simulation.load import BackgroundLoad
+from mirelay.simulation.load_process import LoadConfig, run_load_process
 from mirelay.simulation.monitor import monitor_replica
 from mirelay.simulation.narration import Narrator
 from mirelay.simulation.observation import observe_replica
@@ -203,13 +203,18 @@ class _Run:
         yield self._resources.run()
         yield testbed.supervise_nodes() if testbed else self._monitor_replicas()
         if self._scenario.load.is_enabled:
-            yield BackgroundLoad(
-                self._scenario,
+            config = LoadConfig(
+                self._scenario.load,
+                self._scenario.seed,
                 testbed.create_invite(SHARED_SOURCE) if testbed else self._cluster.invite,
-                self._operator,
-                self._history,
+                str(self._cluster.layout.directory),
+            )
+            yield run_load_process(
+                config,
+                self._cluster,
+                self._directory,
                 lambda: testbed and testbed.triggers.fire_trigger(Trigger.ACKNOWLEDGMENT),
-            ).run()
+            )
 
     async def _monitor_replicas(self) -> None:
         async with NetworkClient(self._cluster.invite) as client:

@@ -17,7 +17,7 @@ from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder
-from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.scenario import LoadSettings
 
 LOAD_CLIENT_PREFIX = "load-"
 _CLIENT_COUNT = 4
@@ -35,18 +35,19 @@ class BackgroundLoad:
 
     def __init__(
         self,
-        scenario: Scenario,
+        settings: LoadSettings,
+        seed: int,
         invite: Invite,
         operator: Operator,
         history: HistoryWriter,
         on_receipt: Callable[[], object],
     ) -> None:
-        self._settings = scenario.load
+        self._settings = settings
         self._invite = invite
         self._operator = operator
         self._history = history
         self._on_receipt = on_receipt
-        self._generator = random.Random(f"{scenario.seed}/load")
+        self._generator = random.Random(f"{seed}/load")
         self._keys = [SigningKey.generate()]
         self._messages: list[SignedMessage] = []
 
