@@ -40,7 +40,8 @@ The checkers import neither the ledger nor the scheduler. Three of them need a t
     python -m tests.deterministic.simulator --seed-count 100000 --jobs 10
 
 At commit b174ad9, on 10 cores of a shared AMD EPYC machine: **0 of 100,000 seeds failed**, in 590 s.
-Seeds below 8,000 had been used to find the bugs below.
+Seeds below 8,000 had been used to find the bugs below. The same seeds were run again at commit 73fc01a,
+after the fee rules and the fixes of the promise check, and again none failed. The counts are of the first run.
 
 | Covered | Count |
 |---|---|

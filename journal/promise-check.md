@@ -2,8 +2,8 @@
 
 ## Problem
 
-The authors' tests share the authors' assumptions. This check was made by an engineer who wrote none of
-the code, against the promises of the design and of the manual. [docs/promises.md](../docs/promises.md)
+Tests that are written with the code share its assumptions. This check was made independently of both,
+against the promises of the design and of the manual. [docs/promises.md](../docs/promises.md)
 lists them: the five numbered ones, the verifiable hash chain, idempotent requests, identical downloads,
 private data, and the outside names of commands, files and routes.
 
