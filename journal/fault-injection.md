@@ -66,16 +66,51 @@ Each mutant removes one line, and ran on three replicas.
 | No fsync of a blob before its rename | Power loss of all replicas at an acceptance | The first fault stalled the run, with blobs that no replica could repair. |
 | No voiding after a period without polls | Three client partitions of 4 s during an upload | Three violations of `check_outage_costs` |
 
+## No leader for 105 s
+
+In the second run of `faults.toml`, no leader was elected for 105 s although no fault was active.
+Replicas 0, 2, 3 and 4 were RECOVERING after a power loss, so the election needed all five. Replica 1
+had been paused across the power loss, and again, with replica 4, while the others started. All five
+answered status requests, none lacked a blob, and no pre-vote succeeded.
+
+The first guess was one peer connection that stayed open without delivering, because 105 s is the sum
+of TCP's first nine retransmission timeouts. Five bare `PeerTransport` processes went through that
+sequence 1,883 times with random timing, three quarters of them behind the proxies. All 20
+connections always delivered within 0.9 s.
+
+The full harness stalled at the first attempt. The difference was the background load, which ran in
+the event loop that also carried the proxies:
+
+1. An outage fills the load's 128 pending calls, which retry and probe. A pause makes them time out,
+   and a timeout discards the client's connections, so the retries need TLS handshakes.
+2. The loop saturates. The median time of an immediate refusal rose from under 0.1 s to about 4 s.
+   That is the client's timeout, so the overload sustains itself after the faults have ended.
+3. Consensus messages pass through the same loop. Round trips of pre-votes reached 1.2 s, and a round
+   lasts 0.7 to 1.4 s. A connection has 2 s to open, and one replica received nothing for 40 s. The
+   replicas' own loops kept ticking about 45 times a second.
+
+With the sequence repeated every 20 s at a load average of 50, there was no leader for 76 s. The table
+has the time from the start of the last replica to a leader, with the sequence repeated every 40 s.
+The two runs of a row were simultaneous, at a load average of 20 to 37. Both had pings from the sender
+only, so that change is no cure.
+
+| Cores of a run | Load in the harness's loop (s) | Load in its own process (s) |
+|---|---|---|
+| Any | 12.4, 4.0, 6.3, 3.7 | 0.4, 1.2, 1.4, 0.6 |
+| Any | 4.5, 6.3, 3.8, 2.5 | 0.1, 1.4, 1.0, 1.0 |
+| 2 | 13.4, 5.0, 6.5, 4.8 | 2.7, 0.4, 1.4, 1.7 |
+| 1 | 16.6, 9.4, 4.3, 14.5 | 1.7, 2.4, 1.6, 2.9 |
+
+The load now has its own process, with the same rates and limits. Discarding a client's connections
+only once for simultaneous timeouts was tried instead, and did not help: 5.0, 13.1 and 4.8 s, and once
+no leader before the next sequence.
+
 ## Open
 
-- In the second run of `faults.toml`, no leader was elected for 105 s although no fault was active.
-  Replicas 0, 2, 3 and 4 were RECOVERING after a power loss, so the election needed all five.
-  Replica 1 was ACTIVE with a shorter log. It had been paused across the power loss, and again, with
-  replica 4, while the others started. All five answered status requests, none lacked a blob, and
-  the term stayed at 178, so no pre-vote succeeded. Replica 3, with the longest log, finally won.
-  105 s is also the sum of TCP's first nine retransmission timeouts, so the first suspect is one
-  peer connection that was opened to a paused process. It may be in the transport or in the proxy.
-  It has not been reproduced.
+- The original 105 s without a leader is attributed to the harness's saturated loop by inference. That
+  run's history was not kept, and no single reproduced stall was as long. The sequence and the symptoms
+  match, and a validator's log shows a timeout through the proxy of a running replica. The runs under
+  "Runs" predate the load's own process, so their delays may include this effect.
 - A leader that its peers reach but validators do not stays leader, because only the public port
   forwards. Turns are then voided at the gate's timeout. That costs chain time and no credits.
 - The leader cannot tell a holder's own network failure from one that cuts only her off from the
