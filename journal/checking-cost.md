@@ -66,3 +66,10 @@ random masks or BatchNorm.
 - **A cache of hard examples** could skip the first pass too. Validators of a sharded gate must draw
   the same examples, so the cache would have to be replicated, and a fixed pool could be learned.
 - **bfloat16** rounds weights by about as much as the slope's step.
+
+## Result
+
+On fresh seeds the share was 15.3% with 90 steps and 19.7% with 64, so the target is missed. The
+first seed alone would have suggested a pass partway through (14.4% after 159 turns): turns 101 to
+200 cost half as much again as turns 1 to 100. The bottleneck is the slope at the anchor, followed by
+a fixed cost of about 5 ms in each of some 20 model calls, for loading and repacking the weights.

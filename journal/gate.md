@@ -8,7 +8,9 @@ ratio makes cheating easy to price: a strategy loses money if it is rejected a q
 it is accepted. The gate does not have to be nearly perfect against cheats, only against honest
 forfeits.
 
-All numbers here are from tuning seeds. The figures on fresh seeds are in docs/validation.md.
+Numbers here are from tuning seeds unless stated. The figures on fresh seeds are in
+docs/validation.md. Those chains were restarted once, after four minutes and before any result was
+read, to add the norm limit per tensor.
 
 ## What the design prototypes showed
 
@@ -163,3 +165,7 @@ better anchors are better models, by 2% to 9% of the loss, so an export could us
 - Honest Dirichlet 0.1 turns of the tiny token variant sometimes point uphill at the anchor, and 12
   of 1,900 honest turns there were forfeited. The self-check cannot see it, because a contributor
   has neither the anchor nor enough public examples.
+- With 20% cheaters on fresh seeds, the image task ended 2.6% above its honest chain, against a
+  target of 2%. The tiny variants had met it during tuning (-0.5% and +1.3%); the full image task was
+  never tuned with cheaters, because one chain takes 40 minutes. Accepted rollback and noise inside
+  real training are the probable cause, but no chain was run without them.
