@@ -118,3 +118,9 @@ no leader before the next sequence.
 - The long scenario found the forwarding bug within two minutes, and about 1,000 short overlapping
   faults on the same code did not. Frequent leader changes void most expired turns, and so hide
   mistakes in who pays. Both kinds of schedule are needed.
+
+## Repeat on an idle machine
+
+The first runs shared 32 cores with other work, at load averages of 12 to 55. Leader loss then had a p95 of
+1.72 s for kills, 2.08 s for pauses and 2.06 s for partitions, with a maximum of 3.44 s. The documented
+figures are from a repeat at commit 73fc01a on an idle 8-core machine.
