@@ -123,4 +123,7 @@ no leader before the next sequence.
 
 The first runs shared 32 cores with other work, at load averages of 12 to 55. Leader loss then had a p95 of
 1.72 s for kills, 2.08 s for pauses and 2.06 s for partitions, with a maximum of 3.44 s. The documented
-figures are from a repeat at commit 73fc01a on an idle 8-core machine.
+figures are from a repeat at commit 73fc01a on an idle 8-core machine. So are those of `faults.toml`, whose
+longest time without an accepted turn fell from 142 s to 36 s. Both repeats still had the load in the harness's
+process. One attempt with the separate process failed at its start, because that machine's ephemeral ports
+overlapped the replicas' range.
