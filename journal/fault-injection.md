@@ -127,3 +127,8 @@ figures are from a repeat at commit 73fc01a on an idle 8-core machine. So are th
 longest time without an accepted turn fell from 142 s to 36 s. Both repeats still had the load in the harness's
 process. One attempt with the separate process failed at its start, because that machine's ephemeral ports
 overlapped the replicas' range.
+
+## Found by repeating the test suite
+
+A request that was still queued when a full disk stopped its replica read the closed entry cache, and logged
+a traceback (1 of 9 runs of the suite). A replica now refuses requests from the moment its runtime ends.

@@ -55,6 +55,13 @@ class ReplicaRuntime:
         self._role = ""
 
     async def run(self) -> None:
+        try:
+            await self._advance_forever()
+        finally:
+            # Requests that are still queued must not read state that is stale or being closed.
+            self.core.is_serving = False
+
+    async def _advance_forever(self) -> None:
         # A thread of its own, so that blob writes and hashing never delay the log.
         with ThreadPoolExecutor(1, "log") as log_thread:
             while True:
