@@ -22,9 +22,13 @@ async def network(tmp_path):
 
 async def test_noise_is_rejected_and_training_is_paid(network, tmp_path):
     cheater = await network.add_contributor()
+    # A real validator draws unseeded examples, so only a check of the weights has a certain
+    # verdict. tests/validation covers noise within the norm limit, with seeds.
+    cheater.noise_scale = 1.0
     turn = await cheater.start_turn()
     await cheater.submit_turn(turn)
-    assert (await network.wait_for_settlement(turn.turn_id)).outcome is Outcome.REJECTED
+    settlement = await network.wait_for_settlement(turn.turn_id)
+    assert (settlement.outcome, settlement.reason_code) == (Outcome.REJECTED, "norm_too_large")
 
     data_path, directory = tmp_path / "shard.json", tmp_path / "contributor"
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)

@@ -64,6 +64,8 @@ class _Poller:
 class ScriptedContributor(_Poller):
     """Submits a random delta through the real codec."""
 
+    noise_scale = 0.01
+
     def __init__(self, client, cache_directory):
         super().__init__()
         self.client = client
@@ -105,7 +107,9 @@ class ScriptedContributor(_Poller):
         parent = await self._synchronizer.get_weights(turn.parent_version)
         trained = parent.copy()
         generator = np.random.default_rng(turn.turn_id)
-        trained.parameters += 0.01 * generator.standard_normal(len(trained.parameters), np.float32)
+        trained.parameters += self.noise_scale * generator.standard_normal(
+            len(trained.parameters), np.float32
+        )
         bits = (await self.client.get_genesis()).parameters.bits_per_parameter
         segments, child = encode_turn(parent, turn.parent_hash, turn.turn_id, trained, bits)
         return segments, child.compute_hash()
