@@ -131,4 +131,4 @@ overlapped the replicas' range.
 ## Found by repeating the test suite
 
 A request that was still queued when a full disk stopped its replica read the closed entry cache, and logged
-a traceback (1 of 9 runs of the suite). A replica now refuses requests from the moment its runtime ends.
+a traceback. A replica now refuses requests from the moment its runtime ends.
