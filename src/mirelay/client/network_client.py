@@ -131,10 +131,6 @@ class NetworkClient:
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._ask_replica(REPLICA_STATUS_CALL, replica_id)
 
-    async def get_metrics(self, replica_id: int) -> str:
-        call = Call("GET", "/metrics", lambda response: response.body.decode(), is_local=True)
-        return await self._ask_replica(call, replica_id)
-
     async def get_network(self) -> NetworkDescription:
         """Return the verified description, and adopt the URLs of replaced replicas."""
 

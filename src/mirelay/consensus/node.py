@@ -25,8 +25,7 @@ from mirelay.consensus.messages import (
     VoteRequest,
 )
 from mirelay.consensus.state import NodeState
-
-REPLICA_COUNTS = (1, 3, 5)
+from mirelay.protocol.network import REPLICA_COUNTS
 
 
 @dataclass(frozen=True, slots=True)
