@@ -93,7 +93,7 @@ error without a file name, but a flipped high bit in each byte of `invite.json` 
 
 | Left alone | Why |
 |---|---|
-| The modules for connections and overload are still at the top of `replica`, and `wait_for_turn` there means a slot of the event loop. `client/failover.py` is one dense class. | They were being tuned during the review. They should become one package. |
+| The modules for connections and overload are still at the top of `replica`, and `wait_for_turn` there means a slot of the event loop. `client/failover.py` is one dense class. | They were being tuned during the review. They have since become `replica/serving/`, and the method `wait_for_dispatch`. |
 | The blob store hashes files in its own loop. | `hashlib.file_digest` reads a quarter as much at a time, and this hash is in the handoff's gap. It was not measured. |
 | Each transfer calls `wait_for_allowance` and `charge_allowance` itself. | An upload is charged before its chunk, a download after it, and a stream's chunk is no sample of the rate. |
 | Four classes wake their waiters with an event that they replace or clear. | Each takes two lines, and the stream route must take its event before it reads. |

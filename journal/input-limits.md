@@ -29,14 +29,14 @@ clients. Nothing can be refused for its address alone.
 | Refuse connections when the table is full | Not built. Idle sockets would lock everyone out. Eviction gives a newcomer the time that the flood needs to cycle the whole table. |
 | A second process for TLS | Not built. It would isolate consensus fully, at the cost of another hop and process. |
 
-Rates and concurrency use two small keyed counters in `replica/quotas.py`.
+Rates and concurrency use two small keyed counters in `replica/serving/quotas.py`.
 
 ## What the libraries really do
 
 - asyncio allocates a 256 KiB read buffer for each TLS connection at `accept`, which explains the
   4.8 GiB. With 16 KiB, a connection takes about 70 KiB. There is no option for it, and no callback
   before the handshake ends, so `Connection` extends `SSLProtocol`. That class is not documented; the
-  tests in `tests/replica/test_connections.py` will show it if a Python release changes it.
+  tests in `tests/replica/serving/test_connections.py` will show it if a Python release changes it.
 - asyncio's `backlog` is also the number of sockets accepted in one iteration.
 - aiohttp allows 128 headers of 8 KiB, keeps idle connections for an hour, logs a traceback for each
   HTTP syntax error, and answers `Expect` before the middleware.

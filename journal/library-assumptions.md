@@ -52,7 +52,7 @@ those sources.
 - aiohttp ignores `HTTPS_PROXY` by default. Trusting the environment would also send loopback networks
   through the proxy, so the manual states the limit.
 - Two processes that write one photo index can still meet the WAL-reset bug. A corrupt index is rebuilt.
-- `replica/connections.py` extends asyncio's private `SSLProtocol`, and `replica/listeners.py` aiohttp's
+- `replica/serving/connections.py` extends asyncio's private `SSLProtocol`, and `replica/serving/listeners.py` aiohttp's
   `RequestHandler`. Only `tests/replica` shows whether a new release still fits.
 - Color profiles are ignored, so a Display P3 photo is read as sRGB.
 

@@ -18,22 +18,22 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
-from mirelay.replica.connections import ConnectionTable
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.log_scrubber import scrub_log
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_counter
-from mirelay.replica.listeners import (
+from mirelay.replica.routes.applications import create_applications
+from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
+from mirelay.replica.serving.connections import ConnectionTable
+from mirelay.replica.serving.listeners import (
     raise_file_descriptor_limit,
     serve_internal_port,
     serve_public_port,
 )
-from mirelay.replica.poll_batches import PollBatcher
-from mirelay.replica.quotas import Quotas
-from mirelay.replica.routes.applications import create_applications
-from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
+from mirelay.replica.serving.poll_batches import PollBatcher
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import lock_directory
 from mirelay.storage.snapshots import SnapshotCache

@@ -15,8 +15,8 @@ from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 from mirelay.replica.blobs.repair import BlobRepair
-from mirelay.replica.quotas import Quotas
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
 from mirelay.storage.snapshots import SnapshotCache
 from mirelay.weights.model_weights import Weights

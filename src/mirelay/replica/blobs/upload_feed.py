@@ -11,8 +11,8 @@ from aiohttp import web
 
 from mirelay.protocol.api import MAX_REQUEST_BYTES, MAX_WAIT_MS
 from mirelay.protocol.types import BlobReference, decode_json
-from mirelay.replica.http import create_json_response, read_body, wait_for_scheduler
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
 
 UPLOADS_PATH = "/internal/uploads"
 

@@ -7,8 +7,6 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
-from mirelay.replica.poll_batches import PollBatcher
-from mirelay.replica.quotas import Quotas
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
@@ -21,6 +19,8 @@ from mirelay.replica.routes.streams import StreamApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.poll_batches import PollBatcher
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
 

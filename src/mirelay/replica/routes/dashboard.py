@@ -15,8 +15,8 @@ from mirelay.ledger.overview import create_ledger_overview
 from mirelay.protocol.api import ReplicaStatus, SchedulerStatus
 from mirelay.protocol.overview import LedgerOverview, Overview
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.http import create_json_response
 from mirelay.replica.routes.status import StatusApi
+from mirelay.replica.serving.http import create_json_response
 
 _SURVEY_INTERVAL_S = 0.5
 _PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)

@@ -7,8 +7,8 @@ from aiohttp import web
 
 from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.replica.http import CONNECTION, parse_integer, wait_until
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import CONNECTION, parse_integer, wait_until
 
 _TIMEOUT_MS = api.MAX_WAIT_MS + 1500  # Below the client's silence timeout.
 _FORWARDED_HEADERS = (api.MIN_INDEX_HEADER, api.UPLOAD_HEADER)

@@ -21,9 +21,9 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
 from mirelay.replica.blobs.upload_feed import UPLOADS_PATH, answer_upload_poll
-from mirelay.replica.http import create_json_response, read_body, wait_until
-from mirelay.replica.poll_batches import POLLS_PATH, answer_poll_batch
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import create_json_response, read_body, wait_until
+from mirelay.replica.serving.poll_batches import POLLS_PATH, answer_poll_batch
 
 JOBS_PATH = "/internal/jobs"
 

@@ -8,10 +8,15 @@ from aiohttp.typedefs import Handler
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.downloads import Download, create_json_download
-from mirelay.replica.http import CONNECTION, create_error_response, parse_integer, wait_until
-from mirelay.replica.quotas import ConcurrencyLimit, Quotas
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.downloads import Download, create_json_download
+from mirelay.replica.serving.http import (
+    CONNECTION,
+    create_error_response,
+    parse_integer,
+    wait_until,
+)
+from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas
 
 MAX_BUFFERED_RESPONSE_BYTES = 32 * 1024
 INVALID_REQUEST_DELAY_S = 1.0
@@ -64,7 +69,7 @@ class ProtocolMiddleware:
         with _acquire_client_quota(request, self._quotas.long_polls):
             await wait_until(self._runtime, lambda: core.applied_index >= min_index)
         if connection := request.get(CONNECTION):
-            await connection.wait_for_turn()  # One entry wakes all long polls at once.
+            await connection.wait_for_dispatch()  # One entry wakes all long polls at once.
         if core.applied_index < min_index:
             raise RequestError(
                 ErrorCode.REPLICA_BEHIND,

@@ -3,8 +3,8 @@
 from aiohttp import web
 
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadStatus
-from mirelay.replica.http import CONNECTION, create_json_response, read_body
-from mirelay.replica.quotas import Quotas
+from mirelay.replica.serving.http import CONNECTION, create_json_response, read_body
+from mirelay.replica.serving.quotas import Quotas
 
 _BYTES_PER_MIB = 1024 * 1024
 _ALL_ADDRESSES_KEY = "This replica"

@@ -13,9 +13,9 @@ from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
-from mirelay.replica.downloads import Download, create_file_download
-from mirelay.replica.http import CONNECTION, create_json_response, parse_integer
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.downloads import Download, create_file_download
+from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
 
@@ -87,7 +87,7 @@ class ReadApi:
 
     async def get_entries(self, request: web.Request) -> web.Response:
         if connection := request.get(CONNECTION):
-            await connection.wait_for_download_turn()  # Verifying a page takes milliseconds.
+            await connection.wait_for_download_dispatch()  # Verifying a page takes milliseconds.
         self._core.get_ledger()
         page = self._runtime.snapshots.read_entries(*_parse_page(request, first_index=1))
         return web.Response(body=page, content_type="application/json")

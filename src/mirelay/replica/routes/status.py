@@ -15,8 +15,8 @@ from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.http import create_json_response, read_body
 from mirelay.replica.routes.internal import JOBS_PATH, get_validator_identity
+from mirelay.replica.serving.http import create_json_response, read_body
 
 _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
 _PROBLEMS_PATH = "/internal/problems"

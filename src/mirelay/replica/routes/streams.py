@@ -9,10 +9,10 @@ from mirelay.protocol import api
 from mirelay.protocol.cipher import apply_keystream
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import HASH_PATTERN
-from mirelay.replica.http import grant_priority, parse_integer
-from mirelay.replica.quotas import Quotas
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import grant_priority, parse_integer
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.scheduling.leases import get_partial_name
 from mirelay.scheduling.streams import TurnStream
 from mirelay.storage.blobs import BlobStore

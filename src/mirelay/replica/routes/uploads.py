@@ -12,15 +12,15 @@ from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose
 from mirelay.protocol.types import BlobReference, decode_json
-from mirelay.replica.http import (
+from mirelay.replica.routes.forwarding import Forwarder
+from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import (
     create_json_response,
     grant_priority,
     parse_integer,
     read_body,
 )
-from mirelay.replica.quotas import Quotas
-from mirelay.replica.routes.forwarding import Forwarder
-from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.scheduling.leases import get_partial_name
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 

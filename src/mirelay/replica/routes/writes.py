@@ -13,8 +13,10 @@ from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.protocol.types import decode_json
-from mirelay.replica.connections import Connection
-from mirelay.replica.http import (
+from mirelay.replica.routes.forwarding import Forwarder
+from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.connections import Connection
+from mirelay.replica.serving.http import (
     CONNECTION,
     create_error_response,
     create_json_response,
@@ -22,16 +24,14 @@ from mirelay.replica.http import (
     read_body,
     wait_for_scheduler,
 )
-from mirelay.replica.poll_batches import (
+from mirelay.replica.serving.poll_batches import (
     PollBatcher,
     PollResult,
     RefusedPoll,
     VerifiedPoll,
     answer_poll,
 )
-from mirelay.replica.quotas import Quotas
-from mirelay.replica.routes.forwarding import Forwarder
-from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.quotas import Quotas
 from mirelay.scheduling.scheduler import Scheduler
 
 # Clients reuse a connection for this long. Idle ones lengthen every full garbage collection.

@@ -3,7 +3,7 @@
 import resource
 from asyncio.sslproto import SSLProtocol
 
-from mirelay.replica.listeners import get_max_file_descriptor_limit
+from mirelay.replica.serving.listeners import get_max_file_descriptor_limit
 
 
 def prepare_for_many_connections() -> None:

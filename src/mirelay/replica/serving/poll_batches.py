@@ -17,8 +17,8 @@ from aiohttp import web
 from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.types import Message, decode_json
-from mirelay.replica.http import create_json_response, read_body
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.http import create_json_response, read_body
 
 POLLS_PATH = "/internal/polls"
 MAX_BATCH_LENGTH = 128

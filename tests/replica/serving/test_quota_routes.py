@@ -11,7 +11,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica import server
-from mirelay.replica.quotas import ConcurrencyLimit, Quotas, RateLimit
+from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
 from tests.replica.raw_http import format_request, format_signed
 from tests.support.waiting import wait_until
 

@@ -4,10 +4,10 @@ import types
 import pytest
 
 from mirelay.protocol.errors import RequestError
-from mirelay.replica import quotas
-from mirelay.replica.connections import get_source
-from mirelay.replica.fair_queue import FairQueue
-from mirelay.replica.quotas import ConcurrencyLimit, RateLimit
+from mirelay.replica.serving import quotas
+from mirelay.replica.serving.connections import get_source
+from mirelay.replica.serving.fair_queue import FairQueue
+from mirelay.replica.serving.quotas import ConcurrencyLimit, RateLimit
 
 
 @pytest.fixture

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.replica import downloads, traffic
-from mirelay.replica.downloads import BLOCK_BYTES
+from mirelay.replica.serving import downloads, traffic
+from mirelay.replica.serving.downloads import BLOCK_BYTES
 
 
 async def test_range_is_complete_when_only_parts_of_it_are_cached(tmp_path, monkeypatch):

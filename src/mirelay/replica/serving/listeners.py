@@ -13,9 +13,9 @@ from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.replica.admission import Admission
-from mirelay.replica.connections import MAX_READ_DELAY_S, Connection, ConnectionTable
-from mirelay.replica.http import CONNECTION, create_error_response
+from mirelay.replica.serving.admission import Admission
+from mirelay.replica.serving.connections import MAX_READ_DELAY_S, Connection, ConnectionTable
+from mirelay.replica.serving.http import CONNECTION, create_error_response
 
 # With twice as many, a full garbage collection or a reset of all connections takes as long as an
 # election timeout (journal/input-limits.md).
@@ -149,7 +149,7 @@ async def _handle_public_request(
     if is_chunked := hdrs.TRANSFER_ENCODING in request.headers:
         protocol.close()  # Stops the parser, for which one-byte chunks are expensive.
     with connection.suspend_timeout():
-        await connection.wait_for_turn()
+        await connection.wait_for_dispatch()
         if is_chunked:
             message = "Send Content-Length; Transfer-Encoding is not supported."
             response = create_error_response(RequestError(ErrorCode.LENGTH_REQUIRED, message))

@@ -13,8 +13,8 @@ from functools import partial
 from typing import cast
 
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.fair_queue import FairQueue
-from mirelay.replica.traffic import DownloadPacer, TrafficQueues, find_claimed_class
+from mirelay.replica.serving.fair_queue import FairQueue
+from mirelay.replica.serving.traffic import DownloadPacer, TrafficQueues, find_claimed_class
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
@@ -95,22 +95,22 @@ class Connection(SSLProtocol):
     def delay_next_request(self, delay_s: float) -> None:
         self._next_request_time = time.monotonic() + delay_s
 
-    async def wait_for_turn(self) -> None:
+    async def wait_for_dispatch(self) -> None:
         if (delay_s := self._next_request_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_s)
-        await self._select_queue().wait_for_turn(self.quota_key)
+        await self._select_queue().wait_for_dispatch(self.quota_key)
 
-    async def wait_for_download_turn(self) -> None:
-        await self._table.queues.downloads.wait_for_turn(self.quota_key)
+    async def wait_for_download_dispatch(self) -> None:
+        await self._table.queues.downloads.wait_for_dispatch(self.quota_key)
 
-    async def wait_for_block_turn(self, size_bytes: int) -> None:
+    async def wait_for_block_dispatch(self, size_bytes: int) -> None:
         """Wait until a block of a download may be encrypted and sent."""
         if self.is_bystander:
             await self._table.pacer.delay_bystander_block(size_bytes)
-            await self.wait_for_download_turn()
+            await self.wait_for_download_dispatch()
         else:
             self._table.pacer.record_turn_download()
-            await self.wait_for_turn()
+            await self.wait_for_dispatch()
 
     @contextmanager
     def suspend_timeout(self) -> Iterator[None]:

@@ -8,7 +8,7 @@ from mirelay.protocol import api
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.poll_batches import POLLS_PATH
+from mirelay.replica.serving.poll_batches import POLLS_PATH
 from tests.replica.raw_http import Endpoint, add_header, format_signed
 
 

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import MAX_INTEGER
-from mirelay.replica.connections import Connection
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.connections import Connection
 
 # A 1 MiB chunk arrives within this time at 0.3 Mbit/s.
 BODY_TIMEOUT_S = 30

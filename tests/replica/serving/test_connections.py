@@ -14,8 +14,16 @@ from aiohttp import web
 
 from mirelay.protocol import tls, tls_contexts
 from mirelay.protocol.errors import RequestError
-from mirelay.replica import admission, connections, downloads, fair_queue, http, listeners, traffic
-from mirelay.replica.listeners import serve_public_port
+from mirelay.replica.serving import (
+    admission,
+    connections,
+    downloads,
+    fair_queue,
+    http,
+    listeners,
+    traffic,
+)
+from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
 from tests.replica.raw_http import Endpoint, format_request
 
@@ -203,7 +211,7 @@ async def test_download_of_turn_traffic_paces_only_the_bystanders(server, monkey
 def test_process_raises_its_file_descriptor_limit_and_keeps_a_reserve():
     hard_limit = min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 4096)
     program = (
-        "from resource import *; from mirelay.replica import listeners;"
+        "from resource import *; from mirelay.replica.serving import listeners;"
         f"setrlimit(RLIMIT_NOFILE, (256, {hard_limit}));"
         "print(listeners.raise_file_descriptor_limit(), getrlimit(RLIMIT_NOFILE)[0])"
     )

@@ -15,7 +15,7 @@ from mirelay.protocol import api, commands, events
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
 from mirelay.protocol.types import BlobReference
-from mirelay.replica.listeners import MAX_HEADER_BYTES, MAX_HEADER_COUNT
+from mirelay.replica.serving.listeners import MAX_HEADER_BYTES, MAX_HEADER_COUNT
 from tests.fuzz.mutation import iterate_generators, mutate_bytes
 from tests.replica.raw_http import add_header, format_request, format_signed, format_upload
 from tests.support.networks import list_events

@@ -9,7 +9,7 @@ MIN_BACKLOG_LENGTH = 64
 
 
 class FairQueue:
-    """Runs a small batch of callbacks per loop iteration, taking one from each key in turn.
+    """Runs a small batch of callbacks per loop iteration, taking one from each key, round-robin.
 
     asyncio serves every ready socket in each iteration. Without this queue, a consensus heartbeat
     would wait for one request of every open connection (journal/input-limits.md).
@@ -36,7 +36,7 @@ class FairQueue:
         self.length += 1
         self._schedule_batch()
 
-    async def wait_for_turn(self, key: str) -> None:
+    async def wait_for_dispatch(self, key: str) -> None:
         event = asyncio.Event()
         self.enqueue(key, event.set)
         await event.wait()

@@ -13,9 +13,9 @@ from collections.abc import Callable
 from functools import partial
 
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.connections import Connection, get_source
-from mirelay.replica.fair_queue import FairQueue
-from mirelay.replica.traffic import find_claimed_class
+from mirelay.replica.serving.connections import Connection, get_source
+from mirelay.replica.serving.fair_queue import FairQueue
+from mirelay.replica.serving.traffic import find_claimed_class
 
 # Of each class. An address that already has a socket waiting may use only half.
 MAX_WAITING_COUNT = 512
@@ -28,7 +28,7 @@ _ACCEPT_RETRY_S = 0.1
 
 
 class Admission:
-    """Each loop iteration admits one socket of each class, taking addresses in turn."""
+    """Each loop iteration admits one socket of each class, round-robin over addresses."""
 
     def __init__(
         self, create_connection: Callable[[], Connection], on_shed: Callable[[], None]

@@ -11,7 +11,7 @@ from pathlib import Path
 from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.replica.http import CONNECTION
+from mirelay.replica.serving.http import CONNECTION
 
 BLOCK_BYTES = 128 * 1024
 BLOCK_TIMEOUT_S = 30.0
@@ -37,7 +37,7 @@ class Download(web.StreamResponse):
                 await self.prepare(request)
                 while block and request.method != hdrs.METH_HEAD:
                     if connection := request.get(CONNECTION):
-                        await connection.wait_for_block_turn(len(block))
+                        await connection.wait_for_block_dispatch(len(block))
                     else:
                         await asyncio.sleep(0)  # Neither a cached read nor a write has to yield.
                     async with asyncio.timeout(BLOCK_TIMEOUT_S):

@@ -5,7 +5,7 @@ import math
 import time
 
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.fair_queue import FairQueue
+from mirelay.replica.serving.fair_queue import FairQueue
 
 # While turn traffic downloads, all bystanders together leave it 600 Mbit/s of a 1 Gbit/s link.
 BYSTANDER_BYTES_PER_S = 50_000_000

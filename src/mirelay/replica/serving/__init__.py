@@ -1,0 +1,1 @@
+"""What all routes share: connections, their admission and limits, and HTTP helpers."""
