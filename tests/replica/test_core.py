@@ -108,6 +108,21 @@ def test_submission_commits_only_after_a_majority_stores_its_segment(network):
     assert outcomes[0].refusal is None
 
 
+def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(network):
+    """After a restart from a state without the name, the blob would be collected as garbage."""
+    machine = network.followers[0]
+    machine.write_delay_ms = 10_000
+    process, core = machine.process, machine.process.core
+    core.record_stored_blob(SEGMENT, process.now_ms)
+    machine.blob_sizes[SEGMENT.hash] = SEGMENT.size_bytes
+    network.commit_request(OPERATOR_KEY, commands.FundPool(1))
+    first_write = network.run_until(lambda: process.outstanding_write)
+    network.commit_request(HOLDER, SUBMISSION)
+    network.run_until(lambda: core.get_ledger().state.turns[1].submission)
+    assert process.outstanding_write is first_write
+    assert SEGMENT in [item.blob for item in core.get_applied_state().named_blobs]
+
+
 @pytest.mark.parametrize("segment", [create_blob("absent"), create_blob("segment", 99)])
 def test_submission_of_an_absent_segment_is_refused(network, segment):
     with pytest.raises(RequestError, match="segment_missing"):

@@ -27,7 +27,12 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
-from mirelay.replica.log_entries import decode_proposal, get_named_blobs, iterate_operations
+from mirelay.replica.log_entries import (
+    decode_operation,
+    decode_proposal,
+    get_named_blobs,
+    iterate_operations,
+)
 from mirelay.replica.proposer import Proposer, RequestOutcome
 
 # Bounds the time of one `advance`, so that a long replay does not delay consensus messages.
@@ -106,13 +111,11 @@ class ReplicaCore:
 
     def get_applied_state(self) -> AppliedState:
         """The result shares its collections with this core, so it is valid until `advance`."""
-        ledger, blobs = self._ledger, self._applied_blobs
-        if ledger is None:
+        if (ledger := self._ledger) is None:
             raise LedgerInvariantError("No entry has been applied.")
-        for item in self.inventory.list_names_after(blobs[-1].first_index if blobs else 0):
-            if item.first_index <= self.applied_index:
-                blobs.append(item)
-        return AppliedState(ledger.state, ledger.last_entry, self._applied_term, blobs)
+        return AppliedState(
+            ledger.state, ledger.last_entry, self._applied_term, self._applied_blobs
+        )
 
     def get_proposer(self) -> Proposer:
         self.get_ledger()
@@ -218,6 +221,7 @@ class ReplicaCore:
         for entry in node.get_entries(self.applied_index + 1, stop_index):
             applied.append(self._apply_entry(entry))
             self._applied_term = entry.term
+            self._record_applied_blobs(applied[-1])
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:
                 break
@@ -231,6 +235,12 @@ class ReplicaCore:
         ledger = Ledger(get_genesis(proposal.commands if proposal else ()))
         self._set_ledger(ledger)
         return ledger.genesis_entry
+
+    def _record_applied_blobs(self, entry: LedgerEntry) -> None:
+        """The inventory cannot supply these: it learns an entry only when its write starts."""
+        for command in entry.commands:
+            for blob in get_named_blobs(decode_operation(command)):
+                self._applied_blobs.append(NamedBlob(entry.index, blob))
 
     def _has_caught_up(self) -> bool:
         """Whether the ledger has every entry that an earlier process of this replica served."""

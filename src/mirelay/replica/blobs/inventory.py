@@ -1,7 +1,6 @@
 """Which blobs the log names, and which of them are on this disk."""
 
 import heapq
-import itertools
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -68,11 +67,6 @@ class BlobInventory:
 
     def is_missing(self, blob_hash: str) -> bool:
         return blob_hash in self._missing
-
-    def list_names_after(self, index: int) -> list[NamedBlob]:
-        """Return the blobs that no entry through `index` names, in log order."""
-        newest_first = reversed(self._named.values())
-        return list(itertools.takewhile(lambda item: item.first_index > index, newest_first))[::-1]
 
     def add_names(self, index: int, blobs: Iterable[BlobReference]) -> None:
         for blob in blobs:

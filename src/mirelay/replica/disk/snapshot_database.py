@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from mirelay.consensus.log_files import is_environment_error
 
-SNAPSHOT_FORMAT_VERSION = 1
+SNAPSHOT_FORMAT_VERSION = 2
 DIGEST_BYTES = 8
 
 PageId = tuple[int, int]  # The number of the collection, and that of the page within it.
