@@ -6,15 +6,15 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.simulation.faults.actions import wait_until
+from mirelay.simulation.faults.actions.injection import wait_until
 from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.settings import Trigger
-from mirelay.simulation.faults.triggers import TriggerBoard
+from mirelay.simulation.faults.triggers import TriggerDetector
 
 
 @pytest.fixture
 async def echo():
-    received, triggers = bytearray(), TriggerBoard()
+    received, triggers = bytearray(), TriggerDetector()
 
     async def serve_client(reader, writer):
         with contextlib.closing(writer):

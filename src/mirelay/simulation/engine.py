@@ -31,7 +31,7 @@ from mirelay.simulation.light_clients.processes import LightProcesses
 from mirelay.simulation.load.background_process import LoadConfig, run_load_process
 from mirelay.simulation.machines.directories import write_machine_directories
 from mirelay.simulation.machines.plan import MACHINES_DIRECTORY_NAME, get_share
-from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBoard
+from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
@@ -267,16 +267,16 @@ class _Run:
         """Export the ledger, and observe each live replica that no machine observes."""
         scenario, operator, invite = self._scenario, self._operator, self._cluster.invite
         async with NetworkClient(invite) as client:
-            board = StageBoard(client, HARNESS_NAME, lambda _: operator.issue_voucher(1))
+            barrier = StageBarrier(client, HARNESS_NAME, lambda _: operator.issue_voucher(1))
             if scenario.machines:
-                await board.announce_stage(Stage.SETTLED)
-                await self._wait_for_machines(board, Stage.CLIENTS_STOPPED)
+                await barrier.announce_stage(Stage.SETTLED)
+                await self._wait_for_machines(barrier, Stage.CLIENTS_STOPPED)
             # A write is a barrier: the export then includes every entry that any client has seen.
             receipt = await operator.set_paused(True)
             await client.get_head(min_index=receipt.ledger_index)
             head = await export_ledger(client, self._directory / LEDGER_FILE_NAME)
             if scenario.machines:
-                await board.announce_stage(Stage.EXPORTED)
+                await barrier.announce_stage(Stage.EXPORTED)
             if self._injector is not None:
                 self._injector.stop_minority()
             observations = await asyncio.gather(
@@ -289,10 +289,10 @@ class _Run:
             for observation in filter(None, observations):
                 self._history.write_record(observation)
             if scenario.machines:
-                await board.announce_stage(Stage.OBSERVED)
+                await barrier.announce_stage(Stage.OBSERVED)
 
-    async def _wait_for_machines(self, board: StageBoard, stage: Stage) -> None:
-        if missing_names := await board.wait_for_machines(
+    async def _wait_for_machines(self, barrier: StageBarrier, stage: Stage) -> None:
+        if missing_names := await barrier.wait_for_machines(
             self._scenario.machines, stage, _STOP_TIMEOUT_S
         ):
             self._narrator.print_line(f"Continuing without {', '.join(missing_names)}.", "red")

@@ -10,7 +10,8 @@ from collections.abc import Callable
 from mirelay.client.concurrency import run_concurrently
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
-from mirelay.simulation.faults.actions import Injection, run_action, wait_until
+from mirelay.simulation.faults.actions.injection import Injection, wait_until
+from mirelay.simulation.faults.actions.registry import run_action
 from mirelay.simulation.faults.leader_feed import follow_leader
 from mirelay.simulation.faults.nodes import Node
 from mirelay.simulation.faults.schedule import draw_faults, is_within_fault_model, select_nodes

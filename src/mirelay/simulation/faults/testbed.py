@@ -25,7 +25,7 @@ from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.nodes import Node, Process
 from mirelay.simulation.faults.settings import NodeRole
-from mirelay.simulation.faults.triggers import TriggerBoard
+from mirelay.simulation.faults.triggers import TriggerDetector
 from mirelay.simulation.history import HistoryWriter, MajorityOutage, ProcessExit
 from mirelay.simulation.recorder import get_observer_context
 
@@ -46,7 +46,7 @@ class Testbed:
             raise ConfigError(f"A scenario with faults needs Linux, and this is {sys.platform}.")
         self.nodes: list[Node] = []
         self.links: dict[tuple[str, str], Link] = {}  # By source and destination.
-        self.triggers = TriggerBoard()
+        self.triggers = TriggerDetector()
         self.direct_invite = cluster.invite
         self._cluster = cluster
         self._honest_count = honest_count

@@ -18,7 +18,7 @@ _TRIGGERS_BY_EVENT: dict[type, Trigger] = {
 }
 
 
-class TriggerBoard:
+class TriggerDetector:
     def __init__(self) -> None:
         self._waiters: dict[Trigger, list[asyncio.Future[None]]] = defaultdict(list)
         self._window_ends_ms: list[int] = []

@@ -27,7 +27,7 @@ from mirelay.simulation.history import (
 )
 from mirelay.simulation.light_clients.processes import LightProcesses
 from mirelay.simulation.machines.plan import RESULTS_DIRECTORY_NAME, MachinePlan, save_clock_offset
-from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBoard
+from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.performance.resources import ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
@@ -88,19 +88,19 @@ class _Machine:
             NetworkClient(invite, timeout_s=math.inf) as client,
             contextlib.aclosing(self._links),
         ):
-            board = StageBoard(client, plan.name, plan.stage_vouchers.__getitem__)
+            barrier = StageBarrier(client, plan.name, plan.stage_vouchers.__getitem__)
             await self._start_processes()
             await run_until_first_exit(
-                board.wait_for_stage(HARNESS_NAME, Stage.SETTLED),
+                barrier.wait_for_stage(HARNESS_NAME, Stage.SETTLED),
                 monitor.run(),
                 self._record_exits(),
                 self._release_vanishing_holders(client),
             )
             self._stop_clients()
-            await board.announce_stage(Stage.CLIENTS_STOPPED)
+            await barrier.announce_stage(Stage.CLIENTS_STOPPED)
             if not (replica_ids := plan.list_node_indices(Role.REPLICA)):
                 return
-            await board.wait_for_stage(HARNESS_NAME, Stage.EXPORTED)
+            await barrier.wait_for_stage(HARNESS_NAME, Stage.EXPORTED)
             for index in replica_ids:
                 if record := await observe_replica(invite, index, client.index, self._directory):
                     self._history.write_record(record)
@@ -159,6 +159,6 @@ class _Machine:
             async with NetworkClient(
                 self._cluster.invite, timeout_s=_FINAL_REQUEST_TIMEOUT_S
             ) as client:
-                board = StageBoard(client, plan.name, plan.stage_vouchers.__getitem__)
-                await board.announce_stage(Stage.OBSERVED)
-                await board.wait_for_machines(names, Stage.OBSERVED, _OBSERVATION_TIMEOUT_S)
+                barrier = StageBarrier(client, plan.name, plan.stage_vouchers.__getitem__)
+                await barrier.announce_stage(Stage.OBSERVED)
+                await barrier.wait_for_machines(names, Stage.OBSERVED, _OBSERVATION_TIMEOUT_S)

@@ -28,7 +28,7 @@ class Stage(enum.StrEnum):
     OBSERVED = "observed"  # Of either: it no longer needs the replicas.
 
 
-class StageBoard:
+class StageBarrier:
     def __init__(
         self, client: NetworkClient, name: str, get_voucher: Callable[[Stage], SignedMessage]
     ) -> None:
