@@ -27,6 +27,13 @@ async def test_range_is_complete_when_only_parts_of_it_are_cached(tmp_path, monk
     assert b"".join(blocks) == content[5:-7]
 
 
+async def test_file_is_read_by_a_python_that_was_built_without_preadv2(tmp_path, monkeypatch):
+    """conda-forge's Linux builds lack the flag."""
+    (path := tmp_path / "blob").write_bytes(b"content")
+    monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
+    assert [block async for block in downloads._read_blocks(path, 1, 7)] == [b"ontent"]
+
+
 async def test_bystanders_are_paced_during_a_turn_download_and_more_during_a_crowd(monkeypatch):
     clock = SimpleNamespace(time_s=0.0, delay_s=0.0)
 

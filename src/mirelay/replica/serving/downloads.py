@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import sys
 from collections.abc import AsyncGenerator
 from io import FileIO
 from pathlib import Path
@@ -101,7 +100,7 @@ async def _read_blocks(path: Path, start: int, stop: int) -> AsyncGenerator[byte
 
 async def _read_block(file: FileIO, offset: int, size_bytes: int) -> bytes:
     """A thread would double the cost of a cached block, so only a read that may block uses one."""
-    if sys.platform == "linux":
+    if hasattr(os, "RWF_NOWAIT"):  # Absent on macOS, and in Pythons built for an old glibc.
         buffer = bytearray(size_bytes)
         # The block is not cached, or the file system does not support the flag.
         with contextlib.suppress(OSError):
