@@ -11,8 +11,9 @@ from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.contributor_text import format_turn
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.progress import ActivityDisplay
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.concurrency import run_until_first_exit
-from mirelay.client.network_client import DEFAULT_TIMEOUT_S, NetworkClient
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.loop import Contributor

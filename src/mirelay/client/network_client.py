@@ -1,31 +1,21 @@
 """The typed client of the HTTP API in docs/protocol.md."""
 
-import asyncio
 import contextlib
-import math
 import re
-import ssl
 from collections.abc import Callable
-from typing import Self
 
 import msgspec
 
-from mirelay.client.calls import Call, Observer, Response, create_json_decoder
+from mirelay.client.base_client import BaseClient
+from mirelay.client.calls import Call, Response, create_json_decoder
 from mirelay.client.concurrency import run_until_first_exit
-from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.failover import (
     REPLICA_STATUS_CALL,
     SILENCE_TIMEOUT_S,
-    CallExecution,
 )
 from mirelay.client.lenient_status import LenientStatus
-from mirelay.client.link import Link
-from mirelay.client.membership import Membership
-from mirelay.client.replica_selector import ReplicaSelector
-from mirelay.client.retry_policy import RetryPolicy
-from mirelay.client.transport import AttemptError, Transport
-from mirelay.client.verification import verify_genesis, verify_head
+from mirelay.client.verification import verify_head
 from mirelay.protocol.api import (
     MAX_PAGE_SIZE,
     MAX_REQUEST_BYTES,
@@ -35,7 +25,6 @@ from mirelay.protocol.api import (
     Head,
     Job,
     JobPoll,
-    NetworkDescription,
     NetworkStatus,
     Presence,
     PresenceReply,
@@ -49,16 +38,13 @@ from mirelay.protocol.api import (
 from mirelay.protocol.commands import Request
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Genesis, Parameters
+from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
-from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T
 
-DEFAULT_TIMEOUT_S = 30.0
-_MEMBER_REFRESH_INTERVAL_S = 2.0
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: msgspec.json.Decoder[Job | None] = msgspec.json.Decoder(Job | None)
 _SHARD_DECODER: msgspec.json.Decoder[ShardReply | None] = msgspec.json.Decoder(ShardReply | None)
@@ -70,68 +56,8 @@ class ByteRange(msgspec.Struct, frozen=True):
     replica_id: int
 
 
-class NetworkClient:
-    """Talks to all replicas of one network. Create it in a coroutine, with `async with`.
-
-    Every method retries across replicas. It raises `RequestError` for a final refusal, and
-    `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
-    No result is older than an earlier result, or than `min_index`. To extend that across restarts,
-    store the argument of `on_index_advanced` and pass it as `min_index`. Likewise, store the
-    argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas. With `is_internal`,
-    `invite.urls` are the mutual TLS ports and `ssl_context` holds the client certificate.
-    """
-
-    def __init__(
-        self,
-        invite: Invite,
-        *,
-        min_index: int = 0,
-        on_index_advanced: Callable[[int], None] | None = None,
-        on_urls_changed: Callable[[tuple[str, ...]], None] = lambda urls: None,
-        ssl_context: ssl.SSLContext | None = None,
-        observer: Observer | None = None,
-        timeout_s: float = DEFAULT_TIMEOUT_S,
-        is_internal: bool = False,
-    ) -> None:
-        if not invite.urls:
-            raise ValueError("The invite has no replica URLs.")
-        self.network_id = invite.network_id
-        self.replica_count = len(invite.urls)
-        self.link = Link()
-        self._timeout_s = timeout_s
-        self._membership = Membership(invite.urls, is_internal, on_urls_changed)
-        self._genesis: Genesis | None = None
-        self._parameters: dict[int, Parameters] = {}  # By revision.
-        self._selector = ReplicaSelector(self.replica_count)
-        self.retry_policy = RetryPolicy(is_internal)
-        self._transport = Transport(
-            invite.urls,
-            ConnectionPool(invite.ca_pem, ssl_context),
-            self.retry_policy,
-            min_index,
-            on_index_advanced,
-            observer,
-            self._check_replacement_count,
-        )
-
-    async def __aenter__(self) -> Self:
-        self._refresh_task = asyncio.create_task(self._refresh_members())
-        return self
-
-    async def __aexit__(self, *exception_info: object) -> None:
-        self._refresh_task.cancel()
-        await asyncio.wait([self._refresh_task])
-        await self._transport.connections.close()
-
-    @property
-    def index(self) -> int:
-        """The highest ledger index that any response reflected."""
-        return self._transport.index
-
-    @property
-    def urls(self) -> tuple[str, ...]:
-        """The URLs of the invite, updated with the replacements that this client has seen."""
-        return tuple(self._transport.urls)
+class NetworkClient(BaseClient):
+    """One method for each route. `BaseClient` describes the retries, errors and arguments."""
 
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._call_replica(REPLICA_STATUS_CALL, replica_id)
@@ -139,23 +65,6 @@ class NetworkClient:
     async def get_scheduler_status(self, leader_id: int) -> SchedulerStatus:
         call = Call("GET", "/v1/scheduler", create_json_decoder(SchedulerStatus), is_local=True)
         return await self._call_replica(call, leader_id)
-
-    async def get_network(self) -> NetworkDescription:
-        """Return the verified description, and adopt the URLs of replaced replicas."""
-
-        def decode(response: Response) -> NetworkDescription:
-            description = msgspec.json.decode(response.body, type=NetworkDescription)
-            self._genesis = verify_genesis(description.genesis_entry, self.network_id)
-            return description
-
-        description = await self._execute(Call("GET", "/v1/network", decode))
-        self._membership.adopt_members(description.members, self._transport.urls)
-        return description
-
-    async def get_genesis(self) -> Genesis:
-        while self._genesis is None or not self._membership.members:
-            await self.get_network()
-        return self._genesis
 
     async def get_status(self) -> NetworkStatus:
         return await self._read("/v1/status", NetworkStatus)
@@ -388,37 +297,3 @@ class NetworkClient:
     async def _read(self, path: str, response_type: type[T], *, is_immutable: bool = False) -> T:
         decode = create_json_decoder(response_type)
         return await self._execute(Call("GET", path, decode, is_immutable=is_immutable))
-
-    async def _call_replica(self, call: Call[T], replica_id: int) -> T:
-        """Make one attempt, for routes that describe the replica and not the ledger."""
-        timeout_s = min(SILENCE_TIMEOUT_S, self._timeout_s)
-        try:
-            return await self._transport.send_attempt(call, replica_id, timeout_s)
-        except AttemptError as error:
-            url = self._transport.urls[replica_id]
-            raise NetworkUnavailableError(f"Replica {replica_id} at {url}: {error}") from error
-
-    async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
-        execution = CallExecution(self._transport, self._selector, call)
-        return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
-
-    async def _repeat_on_new_connections(self, call: Call[T], delay_s: float) -> T:
-        await asyncio.sleep(delay_s)
-        await self._transport.connections.discard_connections()
-        return await self._execute(call, math.inf)
-
-    def _check_replacement_count(self, replacement_count: int) -> None:
-        self._membership.announced_replacement_count = replacement_count
-        if self._membership.is_outdated:
-            self._selector.failure_event.set()  # The replaced replica has failed, or will.
-
-    async def _refresh_members(self) -> None:
-        """A replica that fails may have been replaced by one with another URL and key."""
-        while True:
-            await self._selector.failure_event.wait()
-            # Without hedging, only a replica's announcement justifies another request.
-            if self.retry_policy.is_hedging_allowed or self._membership.is_outdated:
-                with contextlib.suppress(NetworkUnavailableError, RequestError):
-                    await self.get_network()
-            self._selector.failure_event.clear()
-            await asyncio.sleep(_MEMBER_REFRESH_INTERVAL_S)

@@ -13,9 +13,10 @@ from typing import Literal, TypeVar
 import msgspec
 import platformdirs
 
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.calls import Observer
 from mirelay.client.learned_urls import LearnedUrls
-from mirelay.client.network_client import DEFAULT_TIMEOUT_S, NetworkClient
+from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Identifier, Message, Natural, Positive

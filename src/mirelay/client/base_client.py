@@ -1,0 +1,149 @@
+"""The state that all calls of one client share: connections, ledger index and members."""
+
+import asyncio
+import contextlib
+import math
+import ssl
+from collections.abc import Callable
+from typing import Self
+
+import msgspec
+
+from mirelay.client.calls import Call, Observer, Response
+from mirelay.client.connection_pool import ConnectionPool
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.failover import (
+    SILENCE_TIMEOUT_S,
+    CallExecution,
+)
+from mirelay.client.link import Link
+from mirelay.client.membership import Membership
+from mirelay.client.replica_selector import ReplicaSelector
+from mirelay.client.retry_policy import RetryPolicy
+from mirelay.client.transport import AttemptError, Transport
+from mirelay.client.verification import verify_genesis
+from mirelay.protocol.api import (
+    NetworkDescription,
+)
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Genesis, Parameters
+from mirelay.protocol.tokens import Invite
+from mirelay.protocol.types import T
+
+DEFAULT_TIMEOUT_S = 30.0
+_MEMBER_REFRESH_INTERVAL_S = 2.0
+
+
+class BaseClient:
+    """Talks to all replicas of one network. Create it in a coroutine, with `async with`.
+
+    Every method retries across replicas. It raises `RequestError` for a final refusal, and
+    `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
+    No result is older than an earlier result, or than `min_index`. To extend that across restarts,
+    store the argument of `on_index_advanced` and pass it as `min_index`. Likewise, store the
+    argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas. With `is_internal`,
+    `invite.urls` are the mutual TLS ports and `ssl_context` holds the client certificate.
+    """
+
+    def __init__(
+        self,
+        invite: Invite,
+        *,
+        min_index: int = 0,
+        on_index_advanced: Callable[[int], None] | None = None,
+        on_urls_changed: Callable[[tuple[str, ...]], None] = lambda urls: None,
+        ssl_context: ssl.SSLContext | None = None,
+        observer: Observer | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        is_internal: bool = False,
+    ) -> None:
+        if not invite.urls:
+            raise ValueError("The invite has no replica URLs.")
+        self.network_id = invite.network_id
+        self.replica_count = len(invite.urls)
+        self.link = Link()
+        self._timeout_s = timeout_s
+        self._membership = Membership(invite.urls, is_internal, on_urls_changed)
+        self._genesis: Genesis | None = None
+        self._parameters: dict[int, Parameters] = {}  # By revision.
+        self._selector = ReplicaSelector(self.replica_count)
+        self.retry_policy = RetryPolicy(is_internal)
+        self._transport = Transport(
+            invite.urls,
+            ConnectionPool(invite.ca_pem, ssl_context),
+            self.retry_policy,
+            min_index,
+            on_index_advanced,
+            observer,
+            self._check_replacement_count,
+        )
+
+    async def __aenter__(self) -> Self:
+        self._refresh_task = asyncio.create_task(self._refresh_members())
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self._refresh_task.cancel()
+        await asyncio.wait([self._refresh_task])
+        await self._transport.connections.close()
+
+    @property
+    def index(self) -> int:
+        """The highest ledger index that any response reflected."""
+        return self._transport.index
+
+    @property
+    def urls(self) -> tuple[str, ...]:
+        """The URLs of the invite, updated with the replacements that this client has seen."""
+        return tuple(self._transport.urls)
+
+    async def get_network(self) -> NetworkDescription:
+        """Return the verified description, and adopt the URLs of replaced replicas."""
+
+        def decode(response: Response) -> NetworkDescription:
+            description = msgspec.json.decode(response.body, type=NetworkDescription)
+            self._genesis = verify_genesis(description.genesis_entry, self.network_id)
+            return description
+
+        description = await self._execute(Call("GET", "/v1/network", decode))
+        self._membership.adopt_members(description.members, self._transport.urls)
+        return description
+
+    async def get_genesis(self) -> Genesis:
+        while self._genesis is None or not self._membership.members:
+            await self.get_network()
+        return self._genesis
+
+    async def _call_replica(self, call: Call[T], replica_id: int) -> T:
+        """Make one attempt, for routes that describe the replica and not the ledger."""
+        timeout_s = min(SILENCE_TIMEOUT_S, self._timeout_s)
+        try:
+            return await self._transport.send_attempt(call, replica_id, timeout_s)
+        except AttemptError as error:
+            url = self._transport.urls[replica_id]
+            raise NetworkUnavailableError(f"Replica {replica_id} at {url}: {error}") from error
+
+    async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
+        execution = CallExecution(self._transport, self._selector, call)
+        return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
+
+    async def _repeat_on_new_connections(self, call: Call[T], delay_s: float) -> T:
+        await asyncio.sleep(delay_s)
+        await self._transport.connections.discard_connections()
+        return await self._execute(call, math.inf)
+
+    def _check_replacement_count(self, replacement_count: int) -> None:
+        self._membership.announced_replacement_count = replacement_count
+        if self._membership.is_outdated:
+            self._selector.failure_event.set()  # The replaced replica has failed, or will.
+
+    async def _refresh_members(self) -> None:
+        """A replica that fails may have been replaced by one with another URL and key."""
+        while True:
+            await self._selector.failure_event.wait()
+            # Without hedging, only a replica's announcement justifies another request.
+            if self.retry_policy.is_hedging_allowed or self._membership.is_outdated:
+                with contextlib.suppress(NetworkUnavailableError, RequestError):
+                    await self.get_network()
+            self._selector.failure_event.clear()
+            await asyncio.sleep(_MEMBER_REFRESH_INTERVAL_S)
