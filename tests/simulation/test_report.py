@@ -60,6 +60,20 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     assert report.behaviors["scaled"].net_credits == 70
 
 
+def test_fixed_reference_steps_count_at_the_speed_of_the_surviving_turns():
+    progress = RunProgress({"honest": "honest"})
+    trainings = [play_turn(progress, "honest", start_s, Outcome.PAID) for start_s in (100, 110)]
+    scores = [VersionScored(version, 6.0 - version) for version in range(3)]
+    # 16 steps reach the final loss, and a step of the surviving turns took 0.6 s.
+    reference = [ReferenceTurn(1000, 8, loss) for loss in (5.0, 4.0, 3.0)]
+    description = RunDescription(Scenario(reference_step_count=8), 1, 10)
+    history = History([*trainings, *scores, *reference])
+
+    report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
+
+    assert report.progress_efficiency == pytest.approx(16 * 0.6 / 20)
+
+
 def test_overlapping_intervals_count_once():
     intervals = [TurnTrained(1, *bounds, 1) for bounds in ((5, 9), (0, 6), (1, 2), (20, 21))]
     assert compute_union_s(intervals) == 10

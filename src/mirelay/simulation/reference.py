@@ -50,7 +50,9 @@ class ReferenceRelay:
     ) -> None:
         """Train on the shards in rotation until the anchor's test loss is `target_loss`."""
         scenario, runner = self.scenario, self.runner
-        example_count = runner.count_required_examples(self.step_count)
+        step_count = scenario.reference_step_count or self.step_count
+        time_limit_s = math.inf if scenario.reference_step_count else scenario.turn_seconds
+        example_count = runner.count_required_examples(step_count)
         generator = np.random.default_rng(scenario.seed)
         orders = [generator.permutation(len(shard)) for shard in self.shards]
         versions = [weights]
@@ -61,8 +63,8 @@ class ReferenceRelay:
                 versions[-1],
                 self.shards[index],
                 orders[index][:example_count],
-                step_count=self.step_count,
-                time_limit_s=scenario.turn_seconds,
+                step_count=step_count,
+                time_limit_s=time_limit_s,
                 seed=int(generator.integers(1 << 62)),
                 on_step=CpuThrottle(draw_cpu_speed(scenario, index)).delay_step,
             )
@@ -75,13 +77,15 @@ class ReferenceRelay:
 
 
 def summarize_reference(
-    history: History, initial_loss: float, target_loss: float
+    history: History, initial_loss: float, target_loss: float, step_duration_s: float | None = None
 ) -> ReferenceResult | None:
+    """With `step_duration_s`, a turn's duration follows from its steps instead of its clock."""
     if not (turns := history.select_records(ReferenceTurn)):
         return None
     curve = [LossPoint(0, 0.0, initial_loss)]
     for turn in turns:
-        curve.append(LossPoint(len(curve), curve[-1].elapsed_s + turn.duration_s, turn.test_loss))
+        duration_s = turn.step_count * step_duration_s if step_duration_s else turn.duration_s
+        curve.append(LossPoint(len(curve), curve[-1].elapsed_s + duration_s, turn.test_loss))
     last = next((point for point in curve if point.test_loss <= target_loss), curve[-1])
     return ReferenceResult(
         elapsed_s=find_time_to_loss(curve, target_loss),

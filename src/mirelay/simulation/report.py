@@ -123,7 +123,6 @@ def create_report(
 ) -> Report:
     scenario, turns = description.scenario, list(progress.turns.values())
     losses = {item.version: item.test_loss for item in history.select_records(VersionScored)}
-    reference = summarize_reference(history, losses[0], losses[progress.head_version])
     resources = summarize_resources(history)
     start_s = turns[0].assigned_s
     elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
@@ -133,6 +132,9 @@ def create_report(
     intervals = {version: trainings[t.assignment.turn_id] for version, t in accepted.items()}
     gaps_s = [b.start_s - a.end_s for a, b in itertools.pairwise(intervals.values())]
     surviving = [intervals[version] for version in progress.lineage if version in intervals]
+    step_duration_s = _compute_step_duration_s(surviving) if scenario.reference_step_count else None
+    final_loss = losses[progress.head_version]
+    reference = summarize_reference(history, losses[0], final_loss, step_duration_s)
     behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
     cheaters = [
@@ -148,7 +150,7 @@ def create_report(
         handoff_gap_max_s=max(gaps_s, default=None),
         accepted_turn_count=progress.accepted_count,
         initial_test_loss=losses[0],
-        final_test_loss=losses[progress.head_version],
+        final_test_loss=final_loss,
         honest_submission_count=honest.submission_count,
         honest_forfeiture_count=sum(
             honest.outcomes.get(outcome, 0) for outcome in Outcome if outcome.is_forfeiture
@@ -187,6 +189,11 @@ def compute_union_s(intervals: Sequence[TurnTrained]) -> float:
         total_s += max(0.0, interval.end_s - max(interval.start_s, covered_s))
         covered_s = max(covered_s, interval.end_s)
     return total_s
+
+
+def _compute_step_duration_s(intervals: Sequence[TurnTrained]) -> float | None:
+    step_count = sum(interval.step_count for interval in intervals)
+    return compute_union_s(intervals) / step_count if step_count else None
 
 
 def _list_missed_behaviors(progress: RunProgress) -> list[str]:

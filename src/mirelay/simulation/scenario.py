@@ -129,6 +129,8 @@ class Scenario(Message, frozen=True, kw_only=True):
     time_limit_seconds: _Seconds | None = None  # Ends the run before `turn_count` is reached.
     stall_timeout_seconds: _Seconds | None = None
     run_reference: bool = False
+    # Set it if the ideal relay's machine is faster or slower than the contributors' machines.
+    reference_step_count: Positive | None = None
     task: TaskSettings = msgspec.field(default_factory=TaskSettings)
     data: DataSettings = msgspec.field(default_factory=DataSettings)
     population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)

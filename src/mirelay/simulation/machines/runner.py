@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import os
 import shutil
 import subprocess
 import sys
@@ -114,10 +115,12 @@ class _Machine:
             self._light.start_processes(self._plan.light_key_seed, self._plan.name)
         await self._population.start_actors(self._plan.accounts)
         if REFERENCE_SHARE in self._plan.shares:
+            # With a fixed step count, more threads only make it reach the final loss in time.
+            core_count = os.cpu_count() if self._scenario.reference_step_count else None
             self._reference_processes[REFERENCE_SHARE] = self._cluster.process_group.start_process(
                 [sys.executable, "-m", f"{__package__}.reference_process", str(self._directory)],
                 self._cluster.log_directory / f"{REFERENCE_SHARE}.log",
-                create_thread_environment(self._scenario.thread_count),
+                create_thread_environment(core_count or self._scenario.thread_count),
             )
 
     def _stop_clients(self) -> None:
