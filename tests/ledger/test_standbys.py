@@ -208,3 +208,15 @@ def test_false_commitment_loses_money_in_expectation(standby_fee, deposit):
     parameters = create_genesis(deposit=deposit).parameters
     probability = parameters.compute_spot_check_probability(standby_fee)
     assert (1 - probability) * standby_fee < probability * parameters.missed_spot_check_fee
+
+
+@pytest.mark.parametrize("name", ["turn_timeout_ms", "gate_timeout_ms"])
+def test_committed_standby_outlasts_a_holder_with_longer_timeouts(name):
+    driver = LedgerDriver.create_funded(standby_policy=StandbyPolicy.ALWAYS, **{name: 600_000})
+    holder_turn = driver.state.turns[driver.start_turn(HOLDER)]
+    terms = driver.state.parameters
+    driver.send(OPERATOR, commands.ChangeParameters(1, replace(terms, **{name: 2000}), ""))
+    turn_id = driver.start_turn(STANDBY)
+    assert driver.state.turns[turn_id].parameters_revision == 1
+    driver.commit_result(STANDBY, turn_id)
+    assert driver.state.turns[turn_id].deadline_ms > holder_turn.deadline_ms + terms.gate_timeout_ms

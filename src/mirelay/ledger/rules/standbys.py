@@ -18,8 +18,13 @@ def commit_result(state: LedgerState, turn: Turn, weights_hash: str) -> list[Eve
         )
     deadline_ms = turn.deadline_ms
     if turn.role is TurnRole.STANDBY:
-        # She now waits for the holder, whose deadline is earlier, and then for the gate.
-        deadline_ms += state.get_terms(turn).gate_timeout_ms + state.get_terms(turn).slack_ms
+        # She now waits for the holder and the holder's gate, whose terms may differ from hers.
+        holder_turn = state.pending_turns[0]
+        deadline_ms = (
+            max(deadline_ms, holder_turn.deadline_ms)
+            + state.get_terms(holder_turn).gate_timeout_ms
+            + state.get_terms(turn).slack_ms
+        )
     return [events.ResultCommitted(turn.turn_id, weights_hash, deadline_ms)]
 
 
