@@ -32,7 +32,7 @@ def disable_acknowledgment_limit():
 
 
 def count_time_without_quorum():
-    def advance_clock(self, quorum_contact_ms, *, can_commit):
+    def advance_clock(self, quorum_contact_ms, **conditions):
         self.time_ms += max(quorum_contact_ms - self._contact_ms, 0)
         self._contact_ms = max(quorum_contact_ms, self._contact_ms)
 

@@ -10,7 +10,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import UploadDeclaration
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import Role, StandbyPolicy
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica import append_filter
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -121,6 +121,35 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
     network.run_until(lambda: core.get_ledger().state.turns[1].submission)
     assert process.outstanding_write is first_write
     assert SEGMENT in [item.blob for item in core.get_applied_state().named_blobs]
+
+
+@pytest.mark.parametrize("is_submission", [True, False])
+def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, is_submission):
+    """A holder chooses how much she uploads just before her submission."""
+    standby = compute_hash("standby")
+    voucher = create_message(OPERATOR_KEY, commands.Voucher(1000))
+    network.commit_request(standby, commands.RedeemVoucher(voucher))
+    network.commit_request(standby, commands.JoinQueue())
+    state = network.leader.process.core.get_ledger().state
+    terms = replace(state.parameters, standby_policy=StandbyPolicy.ALWAYS)
+    network.commit_request(OPERATOR_KEY, commands.ChangeParameters(1, terms, ""))
+    network.propose_commands(commands.AssignTurn(standby, 0))
+    network.run_until(network.has_converged)
+
+    def withhold_entries(self, request, last_index):
+        return replace(request, entries=())
+
+    with (
+        patch.object(network, "download_blob", return_value=False)
+        if is_submission
+        else patch.object(append_filter.AppendFilter, "truncate_request", withhold_entries)
+    ):
+        request = SUBMISSION if is_submission else commands.CommitResult(1, SEGMENT.hash)
+        outcomes = network.post_request(HOLDER, request)
+        network.run_for(5000)
+        assert not outcomes
+    network.run_until(lambda: outcomes and network.has_converged())
+    assert state.turns[2].is_disrupted is not is_submission
 
 
 @pytest.mark.parametrize("segment", [create_blob("absent"), create_blob("segment", 99)])

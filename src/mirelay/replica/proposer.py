@@ -49,6 +49,7 @@ class Proposer:
         self._queue: dict[str, SignedMessage] = {}
         self._proposed_ids: list[str] = []
         self._progress_ms: int | None = None
+        self._is_replicating = False  # Whether the last proposal names segments.
 
     @property
     def unresolved_ids(self) -> list[str]:
@@ -73,11 +74,16 @@ class Proposer:
         if is_idle or self._progress_ms is None:
             self._progress_ms = now_ms
         can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
-        self._clock.advance(self._node.quorum_contact_ms, can_commit=can_commit)
+        self._clock.advance(
+            self._node.quorum_contact_ms, can_commit=can_commit, is_replicating=self._is_replicating
+        )
         if not is_idle:
             return []
         batch, refusals = self._take_batch()
         self._proposed_ids = list(batch)
+        self._is_replicating = any(
+            get_named_blobs(decode_operation(message)) for message in batch.values()
+        )
         commands: tuple[Command, ...] = (
             # First, because a disruption lowers the fee of a withdrawal in the batch.
             *self.scheduler.leases.find_disrupted_turns(),

@@ -18,14 +18,21 @@ class LedgerClock:
         self.disrupted_ms = time_ms
         self._contact_ms = quorum_contact_ms
 
-    def advance(self, quorum_contact_ms: int, *, can_commit: bool) -> None:
+    def advance(
+        self, quorum_contact_ms: int, *, can_commit: bool, is_replicating: bool = False
+    ) -> None:
+        """`is_replicating` says that the uncommitted proposal names segments.
+
+        Waiting for them stops the clock, but is no disruption: heartbeats still arrive, and the
+        submitter could cause it at will (journal/stalling.md).
+        """
         elapsed_ms = quorum_contact_ms - self._contact_ms
         if elapsed_ms <= 0:
             return
         self._contact_ms = quorum_contact_ms
-        if not can_commit or elapsed_ms > DISRUPTION_MS:
+        if elapsed_ms > DISRUPTION_MS or not (can_commit or is_replicating):
             self.record_disruption()
-        else:
+        elif can_commit:
             self.time_ms += min(elapsed_ms, MAX_STEP_MS)
 
     def record_disruption(self) -> None:

@@ -26,6 +26,8 @@ from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffse
 
 _SLOW_DISK_S = 0.5
 _HUNG_DISK_S = 10.0
+# A holder chooses the size of a segment, so the time to hash and sync it is no fault of the disk.
+_MIN_DISK_BYTES_PER_S = 20_000_000
 _DECLARATION_DECODER = msgspec.json.Decoder(api.UploadDeclaration)
 
 
@@ -80,10 +82,11 @@ class UploadApi:
             return segment.size_bytes
         name = get_partial_name(declaration.turn_id, segment.hash)
         try:
-            with self._watch_disk():
+            with self._watch_disk(len(chunk)):
                 received_bytes = await asyncio.to_thread(self._append_chunk, name, offset, chunk)
-                if received_bytes < segment.size_bytes:
-                    return received_bytes
+            if received_bytes < segment.size_bytes:
+                return received_bytes
+            with self._watch_disk(segment.size_bytes):
                 blob = await asyncio.to_thread(self._commit_blob, segment.hash, name)
         except BlobHashMismatchError as error:
             raise RequestError(ErrorCode.HASH_MISMATCH, f"Upload discarded: {error}.") from error
@@ -102,12 +105,13 @@ class UploadApi:
         return segment.size_bytes
 
     @contextmanager
-    def _watch_disk(self) -> Iterator[None]:
+    def _watch_disk(self, size_bytes: int) -> Iterator[None]:
         """Report a disk that is slow or hangs, since it raises no error."""
         loop = asyncio.get_running_loop()
+        transfer_s = size_bytes / _MIN_DISK_BYTES_PER_S
         timers = [
-            loop.call_later(_SLOW_DISK_S, self._core.record_slow_upload),
-            loop.call_later(_HUNG_DISK_S, self._core.record_failed_upload),
+            loop.call_later(transfer_s + _SLOW_DISK_S, self._core.record_slow_upload),
+            loop.call_later(transfer_s + _HUNG_DISK_S, self._core.record_failed_upload),
         ]
         try:
             yield
