@@ -3,8 +3,10 @@
 import pytest
 
 from mirelay.protocol import commands
+from mirelay.protocol.api import DRAW_SIZE
 from mirelay.protocol.network import StandbyPolicy
 from mirelay.protocol.records import TurnRole
+from mirelay.scheduling import presence
 from tests.scheduling.harness import Harness
 
 
@@ -84,3 +86,56 @@ def test_priority_cannot_be_saved_for_later(later_turn_count, has_priority):
         harness.accept_turn(harness.assign_turn(honest))
     harness.poll_presence(cheater)
     assert (cheater in harness.scheduler.calls) == has_priority
+
+
+def abandon_calls(harness, group_ids, ready_ids=()):
+    """Every device of the group is available until it is called."""
+    harness.presence_fields = {
+        account_id: {"is_available": account_id not in harness.scheduler.calls}
+        for account_id in group_ids
+    }
+    harness.run_for(100, ready_ids, group_ids)
+
+
+def test_group_that_goes_offline_when_called_cannot_fill_the_draw():
+    harness = create_harness(DRAW_SIZE + 129, call_count=64)
+    *group_ids, honest = harness.accounts
+    tickets = dict(harness.state.tickets.items())
+    for _ in range(40):
+        abandon_calls(harness, group_ids, [honest])
+        if harness.state.turns:
+            break
+    assert harness.state.find_unfinished_turn(honest) is not None
+    for account_id in group_ids:
+        assert harness.state.tickets[account_id] == tickets[account_id]
+        assert harness.state.balances.get_amount(account_id) == 10_000
+
+
+def test_deferral_starts_at_the_second_abandoned_call_and_doubles(monkeypatch):
+    monkeypatch.setattr(presence, "_DEFERRAL_TURN_COUNT", 2)
+    harness = create_harness(2, max_audit_backlog=20)
+    senior, junior = harness.accounts
+    for expected_turn_count in (0, 2, 4):
+        for _ in range(2):
+            abandon_calls(harness, [senior])
+        turn_count = 0
+        while harness.scheduler.presence.find_rank_number(senior) != 1:
+            harness.accept_turn(harness.assign_turn(junior))
+            harness.apply_request(junior, commands.JoinQueue(nonce=str(harness.state.index)))
+            harness.advance_clock(900)  # Her last poll is now too old for an assignment.
+            turn_count += 1
+        assert turn_count == expected_turn_count
+
+
+def test_deferred_ticket_is_called_in_a_short_queue_and_a_turn_ends_its_deferral():
+    harness = create_harness(2)
+    senior, junior = harness.accounts
+    for _ in range(4):
+        abandon_calls(harness, [senior])
+    harness.poll_presence(junior, has_head=False)
+    assert harness.poll_presence(senior).position == 1
+    harness.presence_fields.clear()
+    turn = harness.assign_turn(senior)
+    harness.run_for(2000)
+    assert harness.get_outcome(turn) == ("voided", 0)
+    assert harness.scheduler.presence.find_rank_number(senior) == 1

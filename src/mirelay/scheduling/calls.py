@@ -63,6 +63,7 @@ class CallList:
         A device that holds the weights `offered_hash` is as ready as one that holds the head.
         """
         for account_id in self._holder_ids:
+            self._presence.clear_deferral(account_id)
             # If her turn was superseded or voided, the next one must not go out before she polls.
             self.call_priority_ticket(account_id, time_ms, ready_ms=time_ms)
         self._holder_ids = [turn.account_id for turn in self._state.unfinished_turns]
@@ -71,8 +72,11 @@ class CallList:
         for account_id, call in list(self._calls.items()):
             is_online = self._presence.find_online_device(account_id, time_ms) is not None
             weights_hash = self._find_weights_hash(account_id, time_ms)
-            if account_id not in self._state.tickets or not is_online:
+            if account_id not in self._state.tickets:
                 del self._calls[account_id]
+            elif not is_online:
+                del self._calls[account_id]
+                self._presence.record_abandoned_call(account_id)
             elif len(call.skipped_versions) >= _MAX_SKIPPED_COUNT:
                 del self._calls[account_id]
                 commands.append(RequeueTicket(account_id))

@@ -6,11 +6,13 @@ from dataclasses import dataclass
 
 from mirelay.ledger.rules.eligibility import find_poll_refusal
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.api import Presence
+from mirelay.protocol.api import DRAW_SIZE, Presence
 from mirelay.protocol.errors import ErrorCode, RequestError
 
 # A new leader estimates the front of the queue from the tickets of this many turns.
 _RECENT_TURN_COUNT = 16
+# The mean wait of a ticket that is already in the draw. See journal/stalling.md.
+_DEFERRAL_TURN_COUNT = DRAW_SIZE
 
 
 @dataclass(slots=True)
@@ -24,6 +26,15 @@ class Device:
         return bool(self.presence.seen_revision or self.presence.weights_hash)
 
 
+@dataclass(slots=True)
+class _Deferral:
+    """Until the ledger has `end_turn_count` turns, a ticket is ranked under `rank_number`."""
+
+    abandoned_call_count: int = 0
+    rank_number: int = 0
+    end_turn_count: int = 0
+
+
 class PresenceTable:
     """No method iterates over all online accounts: each poll updates only its own rank."""
 
@@ -31,6 +42,7 @@ class PresenceTable:
         self._state = state
         self._start_ms = state.time_ms
         self._devices: dict[str, Device] = {}
+        self._deferrals: dict[str, _Deferral] = {}
         # The ticket number under which each online account is ranked, or None if it is not.
         self._ranked_numbers: dict[str, int | None] = {}
         self._ranking: list[tuple[int, str]] = []  # Sorted (ticket number, account id).
@@ -67,7 +79,7 @@ class PresenceTable:
         if account_id not in self._ranked_numbers:
             self._ranked_numbers[account_id] = None
             heapq.heappush(self._expiry_heap, (time_ms + lease_ms, account_id))
-        number = self._find_ticket_number(account_id) if presence.is_available else None
+        number = self.find_rank_number(account_id) if presence.is_available else None
         self._set_rank(account_id, number)
 
     def expect_poll(self, account_id: str, interval_ms: int) -> None:
@@ -83,10 +95,37 @@ class PresenceTable:
         refusal = find_poll_refusal(self._state, account_id, device.presence.client_version)
         return None if refusal else device
 
-    def get_position(self, ticket_number: int, time_ms: int) -> int:
+    def record_abandoned_call(self, account_id: str) -> None:
+        """Record that a called device went offline. From the second time on, defer its ticket.
+
+        The ledger's ticket is unchanged. The deferral doubles each time, so a group that takes
+        every call and no turn fills the draw ever more rarely.
+        """
+        deferral = self._deferrals.setdefault(account_id, _Deferral())
+        if len(self._state.turns) < deferral.end_turn_count:
+            return  # A short queue still calls a deferred ticket.
+        if deferral.abandoned_call_count:
+            turn_count = _DEFERRAL_TURN_COUNT * 2 ** (deferral.abandoned_call_count - 1)
+            deferral.end_turn_count = len(self._state.turns) + turn_count
+            deferral.rank_number = self._state.last_ticket_number + 1
+        deferral.abandoned_call_count += 1
+
+    def clear_deferral(self, account_id: str) -> None:
+        self._deferrals.pop(account_id, None)
+
+    def find_rank_number(self, account_id: str) -> int | None:
+        """Return the number that orders the account in the queue, or None without a ticket."""
+        if (ticket := self._state.tickets.get(account_id)) is None:
+            return None
+        deferral = self._deferrals.get(account_id)
+        if deferral is None or len(self._state.turns) >= deferral.end_turn_count:
+            return ticket.number
+        return max(ticket.number, deferral.rank_number)
+
+    def get_position(self, rank_number: int, time_ms: int) -> int:
         """Return the number of more senior online tickets, as of their last polls."""
         self._remove_offline_accounts(time_ms)
-        return bisect.bisect_left(self._ranking, (ticket_number, ""))
+        return bisect.bisect_left(self._ranking, (rank_number, ""))
 
     def list_senior_accounts(self, count: int, time_ms: int) -> list[str]:
         """Return up to `count` online accounts with the lowest ticket numbers, in that order."""
@@ -94,7 +133,7 @@ class PresenceTable:
         seniors: list[tuple[int, str]] = []
         while len(seniors) < min(count, len(self._ranking)):
             number, account_id = self._ranking[len(seniors)]
-            current_number = self._find_ticket_number(account_id)
+            current_number = self.find_rank_number(account_id)
             if current_number == number and self.find_online_device(account_id, time_ms):
                 seniors.append((number, account_id))
             else:
@@ -120,11 +159,6 @@ class PresenceTable:
         if elapsed_ms < parameters.heartbeat_interval_ms:
             return [item for item in front if self._devices[item[1]].claims_call]
         return front if front or elapsed_ms < parameters.lease_ms else seniors
-
-    def _find_ticket_number(self, account_id: str) -> int | None:
-        """Return the number of the account's ticket, if the account may be called."""
-        ticket = self._state.tickets.get(account_id)
-        return None if ticket is None else ticket.number
 
     def _set_rank(self, account_id: str, number: int | None) -> None:
         previous_number = self._ranked_numbers[account_id]

@@ -73,18 +73,19 @@ class Scheduler:
         self, account_id: str, *, is_overloaded: bool = False
     ) -> PresenceReply:
         state, time_ms = self._state, self.clock.time_ms
-        turn, ticket = state.find_unfinished_turn(account_id), state.tickets.get(account_id)
+        turn = state.find_unfinished_turn(account_id)
+        rank_number = self.presence.find_rank_number(account_id)
         interval_ms, position = state.parameters.heartbeat_interval_ms, None
         if turn is not None:
             queue_state = QueueState.ASSIGNED
             interval_ms = state.get_terms(turn).heartbeat_interval_ms
-        elif ticket is None:
+        elif rank_number is None:
             queue_state = QueueState.IDLE
         elif account_id in self.calls:
             queue_state = QueueState.CALLED
         else:
             queue_state = QueueState.WAITING
-            position = self.presence.get_position(ticket.number, time_ms)
+            position = self.presence.get_position(rank_number, time_ms)
             interval_ms = self._compute_waiting_interval(position)
             if is_overloaded and position >= DRAW_SIZE:
                 interval_ms = min(_OVERLOAD_FACTOR * interval_ms, _MAX_POLL_INTERVAL_MS)
