@@ -48,7 +48,7 @@ def test_demo_scenario_equals_defaults():
     ],
 )
 def test_invalid_scenario_names_the_key(tmp_path, monkeypatch, text, message):
-    for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"):
+    for name in ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"):
         monkeypatch.setenv(name, "1")  # The command sets them, and this restores them.
     path = tmp_path / "scenario.toml"
     path.write_text(text)

@@ -12,11 +12,11 @@ from rich.console import Console
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
-from mirelay.simulation.cluster.processes import create_thread_environment
 from mirelay.simulation.machines.merging import merge_results
 from mirelay.simulation.machines.runner import run_machine
 from mirelay.simulation.scenario import Scenario
 from mirelay.storage.files import write_file_atomically
+from mirelay.tasks.thread_environment import create_thread_environment
 
 _DEFAULTS = Scenario()
 _MAX_PRINTED_VIOLATION_COUNT = 20

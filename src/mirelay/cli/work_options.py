@@ -10,16 +10,15 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option
+from mirelay.tasks.thread_environment import create_thread_environment
 
 _Command = TypeVar("_Command", bound=Callable[..., Any])
-
-_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
 
 
 def _limit_threads(context: click.Context, parameter: click.Parameter, count: int | None) -> None:
     """NumPy and torch read the variables on import, so neither may be loaded yet."""
     if count is not None:
-        os.environ.update(dict.fromkeys(_THREAD_VARIABLES, str(min(count, os.cpu_count() or 1))))
+        os.environ.update(create_thread_environment(min(count, os.cpu_count() or 1)))
         from mirelay.weights.parallel import limit_core_count
 
         limit_core_count(count)

@@ -17,7 +17,6 @@ from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.accounts import Accounts
 from mirelay.simulation.actors.population import Population
-from mirelay.simulation.cluster.crashes import raise_if_crashed
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.description import RunDescription
@@ -257,7 +256,7 @@ class _Run:
         for (role, index), process in self._cluster.processes.items():
             # Polling also reaps a killed replica, so that its process id does not look alive.
             if process.poll() is not None and role is Role.VALIDATOR:
-                raise_if_crashed(process, self._cluster.get_log_path(role, index))
+                self._cluster.raise_if_crashed(f"{role}-{index}", process)
 
     def _list_processes(self) -> NamedProcesses:
         processes = self._population.latest_processes | self._light.processes

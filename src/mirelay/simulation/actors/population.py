@@ -10,15 +10,14 @@ from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
-from mirelay.simulation.cluster.crashes import raise_if_crashed
 from mirelay.simulation.cluster.local import LocalCluster
-from mirelay.simulation.cluster.processes import create_thread_environment
 from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
 from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, VANISH, Scenario
+from mirelay.tasks.thread_environment import create_thread_environment
 
 
 class Population:
@@ -62,7 +61,7 @@ class Population:
 
     def check_processes(self) -> None:
         for name, process in self._processes.items():
-            raise_if_crashed(process, self._get_log_path(name))
+            self._cluster.raise_if_crashed(name, process)
 
     def list_running_accounts(self) -> set[str]:
         """Return the ids of the turn-taking accounts whose process is running."""
@@ -110,9 +109,8 @@ class Population:
         self._processes[name] = self._spawn_process(name, self._prepare_command(name, plans))
 
     def _spawn_process(self, name: str, command: Sequence[str]) -> subprocess.Popen[bytes]:
-        log_path = self._get_log_path(name)
         environment = create_thread_environment(self._scenario.thread_count)
-        process = self._cluster.process_group.start_process(command, log_path, environment)
+        process = self._cluster.start_process(name, command, environment)
         self.latest_processes[name] = process
         return process
 
@@ -126,6 +124,3 @@ class Population:
         config_path = self._directory / "actors" / f"{name}.json"
         save_json(config_path, config)
         return [sys.executable, "-m", f"{__package__}.process", str(config_path)]
-
-    def _get_log_path(self, name: str) -> Path:
-        return self._cluster.log_directory / f"{name}.log"

@@ -14,15 +14,13 @@ from mirelay.operator.health import fetch_replica_health, find_common_leader
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.network import Role
-from mirelay.simulation.cluster.crashes import create_exit_error
-from mirelay.simulation.cluster.processes import (
-    ProcessGroup,
-    create_thread_environment,
-    reserve_ports,
-)
+from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
+from mirelay.tasks.thread_environment import create_thread_environment
 
 START_TIMEOUT_S = 90.0
 _POLL_INTERVAL_S = 0.05
+_SIGNAL_EXIT_CODE_BASE = 128
+_LOG_TAIL_LENGTH = 2000
 # The processes share the cores of one machine.
 _ENVIRONMENT = create_thread_environment(1)
 
@@ -69,7 +67,19 @@ class LocalCluster:
         return [sys.executable, "-m", *self._arguments[role], str(config_path)]
 
     def get_log_path(self, role: Role, index: int) -> Path:
-        return self.log_directory / f"{role}-{index}.log"
+        return self._get_process_log_path(f"{role}-{index}")
+
+    def start_process(
+        self, name: str, command: Sequence[str], environment: Mapping[str, str] | None = None
+    ) -> subprocess.Popen[bytes]:
+        """Start a child that ends with the cluster, and whose log is named `name`."""
+        log_path = self._get_process_log_path(name)
+        return self.process_group.start_process(command, log_path, environment)
+
+    def raise_if_crashed(self, name: str, process: subprocess.Popen[bytes]) -> None:
+        """An exit by signal is a fault that the run must tolerate, so it does not raise."""
+        if 0 < (process.poll() or 0) < _SIGNAL_EXIT_CODE_BASE:
+            raise _create_exit_error(name, process, self._get_process_log_path(name))
 
     def start_node(
         self,
@@ -91,11 +101,8 @@ class LocalCluster:
         """Start a node with `command`, which may wrap the result of `get_command`."""
         if (previous := self.processes.get((role, index))) and previous.poll() is None:
             raise RuntimeError(f"{role} {index} is already running as process {previous.pid}")
-        process = self.process_group.start_process(
-            command,
-            self.get_log_path(role, index),
-            {**_ENVIRONMENT, **(environment or {})},
-        )
+        environment = {**_ENVIRONMENT, **(environment or {})}
+        process = self.start_process(f"{role}-{index}", command, environment)
         self.processes[role, index] = process
         return process
 
@@ -132,4 +139,14 @@ class LocalCluster:
     def check_processes(self) -> None:
         for (role, index), process in self.processes.items():
             if process.poll() is not None:
-                raise create_exit_error(f"{role} {index}", process, self.get_log_path(role, index))
+                raise _create_exit_error(f"{role} {index}", process, self.get_log_path(role, index))
+
+    def _get_process_log_path(self, name: str) -> Path:
+        return self.log_directory / f"{name}.log"
+
+
+def _create_exit_error(
+    name: str, process: subprocess.Popen[bytes], log_path: Path
+) -> ChildProcessError:
+    log = log_path.read_text(errors="replace")[-_LOG_TAIL_LENGTH:]
+    return ChildProcessError(f"{name} exited with code {process.returncode}:\n{log}")

@@ -105,8 +105,3 @@ class ProcessGroup:
             for child in self._children:
                 child.kill()
                 child.wait()
-
-
-def create_thread_environment(thread_count: int) -> dict[str, str]:
-    """The variables take effect only if they are set before NumPy and torch load."""
-    return dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"), str(thread_count))

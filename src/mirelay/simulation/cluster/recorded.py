@@ -7,10 +7,10 @@ from pathlib import Path
 from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import LocalCluster
-from mirelay.simulation.cluster.processes import create_thread_environment
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME
 from mirelay.simulation.scenario import Scenario
+from mirelay.tasks.thread_environment import create_thread_environment
 
 
 class RecordedCluster(LocalCluster):

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import msgspec
 
-from mirelay.simulation.cluster.crashes import raise_if_crashed
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
@@ -74,7 +73,7 @@ class LightProcesses:
 
     def check_processes(self) -> None:
         for name, process in self.processes.items():
-            raise_if_crashed(process, self._get_log_path(name))
+            self._cluster.raise_if_crashed(name, process)
 
     def stop_processes(self) -> None:
         for process in self.processes.values():
@@ -88,11 +87,7 @@ class LightProcesses:
         config_path = self._config_directory / f"{name}.json"
         save_json(config_path, config)
         command = [sys.executable, "-m", f"{__package__}.{module}", str(config_path)]
-        log_path = self._get_log_path(config.name)
-        self.processes[config.name] = self._cluster.process_group.start_process(command, log_path)
+        self.processes[name] = self._cluster.start_process(name, command)
 
     def _get_ready_path(self, name: str) -> Path:
         return self._config_directory / f"{name}.ready"
-
-    def _get_log_path(self, name: str) -> Path:
-        return self._cluster.log_directory / f"{name}.log"

@@ -27,7 +27,7 @@ class Surge:
         self._download_bytes = self._download_count = 0
 
     async def wait_for_start(self) -> None:
-        async with self._accounts.create_client(lambda attempt: None) as client:
+        async with self._accounts.create_client(None) as client:
             while not (await client.get_status()).open_turns:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
         await asyncio.sleep(self._settings.at_seconds)

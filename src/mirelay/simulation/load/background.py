@@ -63,7 +63,7 @@ class BackgroundLoad:
             lambda client: client.get_head(): 2,
             lambda client: client.get_status(): 1,
             lambda client: client.get_account(self._choose_key().public_key): 4,
-            self._look_up_request: 2,
+            self._read_receipt: 2,
             self._read_recent_turn: 1,
         }
         async with contextlib.AsyncExitStack() as stack:
@@ -130,7 +130,7 @@ class BackgroundLoad:
         """Send a recent request again. Its first attempt may still be in flight."""
         await client.submit_signed(self._generator.choice(self._messages))
 
-    async def _look_up_request(self, client: NetworkClient) -> None:
+    async def _read_receipt(self, client: NetworkClient) -> None:
         await client.get_receipt(self._generator.choice(self._messages).compute_id())
 
     async def _read_recent_turn(self, client: NetworkClient) -> None:

@@ -19,7 +19,6 @@ import msgspec
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.administration import Operator
 from mirelay.protocol.tokens import Invite
-from mirelay.simulation.cluster.crashes import raise_if_crashed
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, HistoryWriter
 from mirelay.simulation.json_files import load_json, save_json
@@ -45,13 +44,12 @@ async def run_load_process(
 ) -> NoReturn:
     """Run until cancelled. Receipts that arrive together cause one call of `on_receipt`."""
     save_json(directory / _CONFIG_FILE_NAME, config)
-    log_path = cluster.log_directory / f"{_PROCESS_NAME}.log"
     with _watch_pipe(directory / _RECEIPT_PIPE_NAME, on_receipt):
         command = [sys.executable, "-m", __name__, str(directory)]
-        process = cluster.process_group.start_process(command, log_path)
+        process = cluster.start_process(_PROCESS_NAME, command)
         try:
             while True:
-                raise_if_crashed(process, log_path)
+                cluster.raise_if_crashed(_PROCESS_NAME, process)
                 await asyncio.sleep(_POLL_INTERVAL_S)
         finally:
             # Unlike SIGKILL, this records the attempts in flight, which the checker needs.

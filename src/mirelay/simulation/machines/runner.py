@@ -18,7 +18,6 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.population import Population
-from mirelay.simulation.cluster.processes import create_thread_environment
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.history import (
     HISTORY_DIRECTORY_NAME,
@@ -33,6 +32,7 @@ from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.performance.resources import ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.scenario import REFERENCE_SHARE, VANISH
+from mirelay.tasks.thread_environment import create_thread_environment
 
 _POLL_INTERVAL_S = 0.25
 _OBSERVATION_TIMEOUT_S = 900.0
@@ -117,9 +117,9 @@ class _Machine:
         if REFERENCE_SHARE in self._plan.shares:
             # With a fixed step count, more threads only make it reach the final loss in time.
             core_count = os.cpu_count() if self._scenario.reference_step_count else None
-            self._reference_processes[REFERENCE_SHARE] = self._cluster.process_group.start_process(
+            self._reference_processes[REFERENCE_SHARE] = self._cluster.start_process(
+                REFERENCE_SHARE,
                 [sys.executable, "-m", f"{__package__}.reference_process", str(self._directory)],
-                self._cluster.log_directory / f"{REFERENCE_SHARE}.log",
                 create_thread_environment(core_count or self._scenario.thread_count),
             )
 
