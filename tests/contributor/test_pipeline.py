@@ -16,6 +16,8 @@ from mirelay.contributor.loop import Contributor
 from mirelay.contributor.work import Milestone, train_weights
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.scheduling.streams import StreamTable
+from mirelay.weights.stream_plan import StreamPlanner
 from tests.contributor.network import (
     BALANCE,
     EXAMPLES_PER_TURN,
@@ -205,24 +207,52 @@ async def test_standby_submits_her_result_only_if_the_holder_fails(tmp_path, is_
     assert standby.count_used_examples() == EXAMPLES_PER_TURN
 
 
-async def test_overshooting_result_is_halved_and_replaces_its_stream(tmp_path):
+@pytest.fixture
+def leader_streams(monkeypatch):
+    """Each stream that the leader has held, by its key."""
+    streams, declare_segment = {}, StreamTable.declare_segment
+
+    def record_stream(table, turn, declaration):
+        declare_segment(table, turn, declaration)
+        stream = table.find_stream(turn.turn_id)
+        streams[stream.key] = stream
+
+    monkeypatch.setattr(StreamTable, "declare_segment", record_stream)
+    return streams
+
+
+async def test_overshooting_result_is_halved_and_replaces_its_stream(
+    network, leader_streams, monkeypatch
+):
+    # A fixed plan. One that follows the measured uplink may leave no bytes for the scaled delta.
+    def plan_segment(planner, status, *_):
+        return None if status.segment_count else planner._byte_budget // 8
+
+    def plan_final_segment(planner, status):
+        return planner._byte_budget - status.encoded_byte_count
+
+    monkeypatch.setattr(StreamPlanner, "plan_segment", plan_segment)
+    monkeypatch.setattr(StreamPlanner, "plan_final_segment", plan_final_segment)
+    is_started = threading.Event()
+
     def train_too_far(inputs):
+        is_started.wait(TIMEOUT_S)
         parent = inputs.recent_versions[-1].parameters
         weights = train_weights(inputs)
         weights.parameters += 3 * (weights.parameters - parent)
         return weights
 
-    # Segments streamed during training would spend the byte budget before the delta is scaled.
-    async with (
-        run_network(tmp_path, is_streaming_enabled=False) as network,
-        run_contributor(network, 0, train_too_far) as holder,
-    ):
+    async with run_contributor(network, 0, train_too_far) as holder:
+        await wait_for_condition(lambda: holder.worker.training and holder.worker.training.encoder)
+        is_started.set()
         turn = await finish_turn(holder)
-    first_hash, second_hash = (
-        item for name, item in holder.milestones if name is Milestone.UPLOADED
-    )
-    assert first_hash != second_hash
-    assert (turn.version, turn.submission.weights_hash) == (1, second_hash)
+    first, second = leader_streams.values()
+    uploaded_hashes = [item for name, item in holder.milestones if name is Milestone.UPLOADED]
+    assert uploaded_hashes == [first.weights_hash, second.weights_hash]
+    assert first.weights_hash != second.weights_hash
+    assert (len(first.segments), len(second.segments)) == (2, 1)
+    assert (turn.version, turn.submission.weights_hash) == (1, second.weights_hash)
+    assert turn.submission.segments == tuple(second.segments)
 
 
 @pytest.mark.parametrize("is_streaming_enabled", [True, False])

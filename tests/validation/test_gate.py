@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from mirelay.protocol.commands import GateDecision
+from mirelay.validation import harm
 from mirelay.validation.audit import audit_turn
 from mirelay.validation.calibration import Interval
 from mirelay.validation.failures import ReasonCode
@@ -183,17 +184,28 @@ def test_converging_model_forfeits_no_honest_turn():
         (1.7, GateDecision.INCONCLUSIVE, ReasonCode.HARM),
     ],
 )
-def test_undecided_harm_is_refunded_only_if_other_checks_pass(factor, decision, reason_code):
+def test_undecided_harm_is_refunded_only_if_other_checks_pass(
+    factor, decision, reason_code, monkeypatch
+):
     chain = create_chain("classifier", 10)
     child, parent = chain.train_child(), chain.history.head
     child.parameters[:] = parent.parameters + factor * (child.parameters - parent.parameters)
-    child_loss, parent_loss = (
-        chain.runner.compute_mean_loss(weights, chain.context.secret_data)
-        for weights in (child, parent)
-    )
     remove_norm_limits(chain)
-    replace_calibration(chain, max_harm=child_loss - parent_loss - 0.03)
+    check_limit, checked_codes = harm._check_limit, []
+
+    def check_undecidable_limit(estimates, limit, harm_code, subject):
+        """Derive the limit from this sample: with any fixed one, some samples are decisive."""
+        estimates = list(estimates)
+        lowest = max(item.mean - 4 * item.standard_error for item in estimates)
+        highest = min(
+            estimates[-1].mean, *(item.mean + 2 * item.standard_error for item in estimates)
+        )
+        checked_codes.append(harm_code)
+        check_limit(estimates, (lowest + highest) / 2, harm_code, subject)
+
+    monkeypatch.setattr(harm, "_check_limit", check_undecidable_limit)
     result = chain.check_child(child)
+    assert checked_codes == [ReasonCode.HARM]
     assert (result.decision, result.reason_code) == (decision, reason_code)
 
 
