@@ -1,0 +1,8 @@
+"""The variables that limit the threads of NumPy and torch. This module imports neither."""
+
+_THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+
+
+def create_thread_environment(thread_count: int) -> dict[str, str]:
+    """The variables take effect only if they are set before NumPy and torch load."""
+    return dict.fromkeys(_THREAD_VARIABLES, str(thread_count))
