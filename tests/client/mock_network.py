@@ -50,7 +50,7 @@ def create_json_response(value, status=200, index=None):
     return web.Response(body=msgspec.json.encode(value), status=status, headers=headers)
 
 
-async def stay_silent(request, handler):
+async def withhold_response(request, handler):
     """An interceptor that behaves like a paused process."""
     await asyncio.Event().wait()
 

@@ -11,7 +11,12 @@ from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SigningKey
-from tests.client.mock_network import REPLICA_ID, create_json_response, refuse_with, stay_silent
+from tests.client.mock_network import (
+    REPLICA_ID,
+    create_json_response,
+    refuse_with,
+    withhold_response,
+)
 
 KEY = SigningKey(b"k" * 32)
 
@@ -36,7 +41,7 @@ async def test_write_leaves_a_paused_leader_once_a_probe_finds_another(
 ):
     await client.submit_request(KEY, JoinQueue())
     mock.requests.clear()
-    mock.interceptors[0], mock.leader_id = stay_silent, 1
+    mock.interceptors[0], mock.leader_id = withhold_response, 1
     receipt = await client.submit_request(KEY, JoinQueue())
     assert mock.receipts[receipt.request_id] == receipt
     assert [request.replica_id for request in mock.list_requests("/requests")] == [0, 1]
@@ -52,9 +57,9 @@ async def test_write_leaves_a_silent_follower_that_forwarded(
         return await handler(request)
 
     await client.submit_request(KEY, JoinQueue())
-    mock.interceptors = {0: stay_silent, 1: forward_to_leader, 2: forward_to_leader}
+    mock.interceptors = {0: withhold_response, 1: forward_to_leader, 2: forward_to_leader}
     await client.submit_request(KEY, JoinQueue())
-    mock.interceptors[mock.list_requests("/requests")[-1].replica_id] = stay_silent
+    mock.interceptors[mock.list_requests("/requests")[-1].replica_id] = withhold_response
     if is_leader_reachable_again:
         del mock.interceptors[0]
 
@@ -131,7 +136,7 @@ async def test_receipt_with_a_refusal_is_raised(mock, client):
 
 
 async def test_read_is_hedged_past_silent_replicas(mock, client, without_silence_timeout):
-    mock.interceptors = {0: stay_silent, 1: stay_silent}
+    mock.interceptors = {0: withhold_response, 1: withhold_response}
     for _ in range(3):
         assert await client.get_versions(0) == mock.versions
 
@@ -154,11 +159,11 @@ async def test_silent_connection_is_replaced_after_the_silence_timeout(mock, cli
     monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 0.1)
     await client.submit_request(KEY, JoinQueue())
 
-    async def stay_silent_once(request, handler):
+    async def withhold_response_once(request, handler):
         del mock.interceptors[0]
-        await stay_silent(request, handler)
+        await withhold_response(request, handler)
 
-    mock.interceptors[0] = stay_silent_once
+    mock.interceptors[0] = withhold_response_once
     await client.submit_request(KEY, JoinQueue())
     assert len(mock.receipts) == 2
 

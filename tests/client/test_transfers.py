@@ -9,7 +9,7 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
 from mirelay.protocol.api import INDEX_HEADER
 from mirelay.protocol.signing import SigningKey
-from tests.client.mock_network import REPLICA_ID, stay_silent
+from tests.client.mock_network import REPLICA_ID, withhold_response
 
 DATA = random.Random(0).randbytes(4500)
 
@@ -58,11 +58,11 @@ async def test_download_continues_elsewhere_when_a_replica_stops_mid_body(
         response = await handler(request)
         if request.http_range.start != 2000:
             return response
-        mock.interceptors = {request[REPLICA_ID]: stay_silent}
+        mock.interceptors = {request[REPLICA_ID]: withhold_response}
         stream = web.StreamResponse(status=206, headers=response.headers)
         await stream.prepare(request)
         await stream.write(response.body[:10])
-        return await stay_silent(request, handler)
+        return await withhold_response(request, handler)
 
     mock.intercept_all(stall_at_third_chunk)
     assert await download_blob(client, mock.add_blob(DATA), tmp_path / "blob") == DATA
@@ -77,7 +77,7 @@ async def test_hedge_is_cancelled_once_the_first_attempt_receives_data(mock, tmp
     async def answer_slowly(request, handler):
         if len(mock.list_requests("/blobs")) > 1:
             is_hedged.set()
-            await stay_silent(request, handler)
+            await withhold_response(request, handler)
         await is_hedged.wait()
         response = await handler(request)
         stream = web.StreamResponse(status=206, headers={**response.headers, INDEX_HEADER: "1"})

@@ -76,6 +76,14 @@ async def run_in_background(coroutine):
             await task
 
 
+@contextlib.asynccontextmanager
+async def open_device(state, observer=None):
+    """Yield the client and the locked device with which a contributor process starts."""
+    with state.lock_device() as device:
+        async with state.create_client(timeout_s=math.inf, observer=observer) as client:
+            yield client, device
+
+
 class Network:
     def __init__(self, directory, layout, client):
         self.directory = directory
@@ -114,11 +122,10 @@ class Network:
     ):
         """Run one contributor process from start to exit, and return its receipts."""
         receipts = []
-        with state.lock_device() as device:
-            async with state.create_client(timeout_s=math.inf) as client:
-                options = options or self.create_options()
-                contributor = contributor_type(client, device, options, receipts.append)
-                await asyncio.wait_for(contributor.run(turn_count, max_deposit), TIMEOUT_S)
+        async with open_device(state) as (client, device):
+            options = options or self.create_options()
+            contributor = contributor_type(client, device, options, receipts.append)
+            await asyncio.wait_for(contributor.run(turn_count, max_deposit), TIMEOUT_S)
         return receipts
 
     async def get_account(self, state):

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import math
 import threading
 import weakref
 from types import SimpleNamespace
@@ -22,6 +21,7 @@ from tests.contributor.network import (
     BALANCE,
     EXAMPLES_PER_TURN,
     TIMEOUT_S,
+    open_device,
     run_in_background,
     run_network,
 )
@@ -81,14 +81,11 @@ async def run_contributor(
 ):
     state, paths = await network.create_account(f"account-{seed}"), []
     options = network.create_options(seed=seed, **options)
-    with state.lock_device() as device:
-        async with state.create_client(
-            timeout_s=math.inf, observer=lambda attempt: paths.append(attempt.path)
-        ) as client:
-            contributor = contributor_type(client, device, options, create_weights)
-            contributor.paths = paths
-            async with run_in_background(contributor.run(1)) as contributor.task:
-                yield contributor
+    async with open_device(state, lambda attempt: paths.append(attempt.path)) as (client, device):
+        contributor = contributor_type(client, device, options, create_weights)
+        contributor.paths = paths
+        async with run_in_background(contributor.run(1)) as contributor.task:
+            yield contributor
 
 
 async def finish_turn(contributor):

@@ -16,6 +16,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import NetworkLayout
 from mirelay.simulation.history import Exchange, History
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from tests.support.processes import is_running
 
 COMMAND = [sys.executable, "-m", "mirelay"]
 TIMEOUT_S = 400
@@ -82,13 +83,6 @@ async def find_leader(client):
     while (leader_id := (await client.get_replica_status(0)).leader_id) is None:
         await client.get_head(min_index=client.index + 1)
     return leader_id
-
-
-def is_running(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def check_run(tmp_path):

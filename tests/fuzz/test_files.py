@@ -139,5 +139,5 @@ def test_mutated_log_opens_as_a_prefix_and_reports_any_loss(tmp_path):
             last_index = store.get_last_index()
             assert store.get_entries(1, last_index + 1, len(data)) == entries[:last_index]
             assert store.was_damaged or last_index == len(entries)
-        for leftover in tmp_path.glob("log.sqlite*"):
-            leftover.unlink()
+        for stale_path in tmp_path.glob("log.sqlite*"):
+            stale_path.unlink()

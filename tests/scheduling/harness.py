@@ -109,6 +109,9 @@ class Harness:
         report = commands.ReportGate(turn.turn_id, commands.GateDecision.ACCEPT, "ok", "", 1)
         self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
 
+    def list_roles(self):
+        return [turn.role for turn in self.state.pending_turns]
+
     def get_outcome(self, turn):
         """Return the outcome and the forfeited credits, or None while the turn is open."""
         settlement = self.state.turns[turn.turn_id].settlement

@@ -15,10 +15,6 @@ def create_harness(account_count, **parameters):
     return Harness(account_count, turn_duration_ms=3000, **parameters)
 
 
-def list_roles(harness):
-    return [turn.role for turn in harness.state.pending_turns]
-
-
 @pytest.mark.parametrize("is_stream_replaced", [False, True])
 def test_complete_stream_without_a_submission_only_delays_the_standby(is_stream_replaced):
     harness = create_harness(2, standby_policy=StandbyPolicy.ALWAYS)
@@ -26,7 +22,7 @@ def test_complete_stream_without_a_submission_only_delays_the_standby(is_stream_
     turn = harness.assign_turn(holder)
     harness.upload_segment(turn, "early", is_final=True)
     for step_index in range(8):
-        assert step_index > 5 or list_roles(harness) == [TurnRole.HOLDER]
+        assert step_index > 5 or harness.list_roles() == [TurnRole.HOLDER]
         if is_stream_replaced:
             harness.upload_segment(turn, f"early-{step_index}", is_final=True)
         harness.run_for(100, harness.accounts)
@@ -34,7 +30,7 @@ def test_complete_stream_without_a_submission_only_delays_the_standby(is_stream_
         reply = harness.poll_presence(successor)
         weights_hash = reply.provisional_stream_id and reply.streams[0].weights_hash
         harness.presence_fields[successor] = {"weights_hash": weights_hash or reply.head_hash}
-    assert list_roles(harness) == [TurnRole.HOLDER, TurnRole.STANDBY]
+    assert harness.list_roles() == [TurnRole.HOLDER, TurnRole.STANDBY]
 
 
 def test_promoted_commitment_without_a_submission_only_delays_the_standby():
@@ -46,7 +42,7 @@ def test_promoted_commitment_without_a_submission_only_delays_the_standby():
     harness.run_for(3000, [holder, standby])
     harness.apply_request(holder, commands.WithdrawTurn(1))
     harness.run_for(700, [standby, other])
-    assert list_roles(harness) == [TurnRole.HOLDER, TurnRole.STANDBY]
+    assert harness.list_roles() == [TurnRole.HOLDER, TurnRole.STANDBY]
 
 
 def test_reported_download_keeps_others_out_for_one_turn_at_most():

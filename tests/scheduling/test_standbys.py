@@ -16,10 +16,6 @@ def create_harness(policy=StandbyPolicy.ALWAYS, **parameters):
     return Harness(3, standby_policy=policy, turn_duration_ms=3000, **parameters)
 
 
-def list_roles(harness):
-    return [turn.role for turn in harness.state.pending_turns]
-
-
 def start_experienced_holder(harness, *, has_failed=False):
     holder = harness.accounts[0]
     harness.accept_turn(harness.assign_turn(holder))
@@ -58,7 +54,7 @@ def test_policy_and_record_decide_on_a_standby(policy, history, standby_count):
     else:
         start_experienced_holder(harness, has_failed=history == "failed")
     harness.run_for(500, harness.accounts)
-    assert list_roles(harness) == [TurnRole.HOLDER] + [TurnRole.STANDBY] * standby_count
+    assert harness.list_roles() == [TurnRole.HOLDER] + [TurnRole.STANDBY] * standby_count
 
 
 @pytest.mark.parametrize(
@@ -70,7 +66,7 @@ def test_late_holder_gets_a_standby_at_no_cost(last_poll_ms, max_progress, expec
     harness = create_harness(StandbyPolicy.ON_SUSPICION)
     turn = start_experienced_holder(harness)
     elapsed_ms = 0
-    while len(list_roles(harness)) == 1:
+    while len(harness.list_roles()) == 1:
         harness.run_for(100, harness.accounts[1:])
         elapsed_ms += 100
         if elapsed_ms <= last_poll_ms:
@@ -90,7 +86,7 @@ def test_promoted_standby_gets_a_standby_unless_she_has_trained(elapsed_ms, turn
     harness.run_for(elapsed_ms, [holder, standby])
     harness.apply_request(holder, WithdrawTurn(1))
     harness.run_for(300, [standby, other])
-    assert len(list_roles(harness)) == turn_count
+    assert len(harness.list_roles()) == turn_count
 
 
 def test_spot_checks_are_drawn_at_the_stated_rate():

@@ -1,7 +1,6 @@
 """Port reservations, and children that never outlive their parent."""
 
 import asyncio
-import contextlib
 import signal
 import socket
 import subprocess
@@ -14,6 +13,7 @@ from mirelay.protocol.network import Role
 from mirelay.simulation.cluster import processes
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
 from tests.support.networks import run_replicas
+from tests.support.processes import is_running
 from tests.support.waiting import wait_until
 
 _PARENT_SCRIPT = """
@@ -24,12 +24,6 @@ for _ in range(2):
     print(group.start_process(["sleep", "600"], pathlib.Path(sys.argv[1])).pid, flush=True)
 input()
 """
-
-
-def is_running(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() != psutil.STATUS_ZOMBIE
-    return False
 
 
 def test_reserved_port_accepts_a_server_but_no_second_reservation(monkeypatch):

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import threading
 
 import pytest
@@ -13,21 +12,18 @@ from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.scheduling.standbys import StandbyPlanner
 from mirelay.simulation.protocol_cheaters.standbys import CopyingStandby, IdleStandby
 from mirelay.validator import process
-from tests.contributor.network import TIMEOUT_S, run_in_background, run_network
+from tests.contributor.network import TIMEOUT_S, open_device, run_in_background, run_network
 from tests.support.waiting import wait_until
 
 
 @contextlib.asynccontextmanager
 async def run_contributor(network, contributor_type, seed, **options):
     state = await network.create_account(f"account-{seed}")
-    with state.lock_device() as device:
-        async with state.create_client(timeout_s=math.inf) as client:
-            contributor = contributor_type(
-                client, device, network.create_options(seed=seed, **options)
-            )
-            async with run_in_background(contributor.run(1)):
-                await wait_until(lambda: asyncio.sleep(0, contributor.presence.turn_id), bool)
-                yield
+    async with open_device(state) as (client, device):
+        contributor = contributor_type(client, device, network.create_options(seed=seed, **options))
+        async with run_in_background(contributor.run(1)):
+            await wait_until(lambda: asyncio.sleep(0, contributor.presence.turn_id), bool)
+            yield
 
 
 @pytest.mark.parametrize(

@@ -60,7 +60,7 @@ def gate_inputs(monkeypatch):
 async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, gate_inputs):
     evidence_path = tmp_path / "trigger.json"
 
-    def plant_backdoor(inputs):
+    def insert_backdoor(inputs):
         evidence_path.write_text(create_trigger(inputs.dataset).encode(), encoding="utf-8-sig")
         names = StrategyContext.__dataclass_fields__
         return train_with_backdoor(
@@ -71,7 +71,7 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         honest = await network.create_account("honest", 4 * BALANCE)
         cheater, watcher = [await network.create_account(name) for name in ("cheater", "watcher")]
         options = network.create_options(
-            create_weights=plant_backdoor, is_self_check_enabled=False, seed=1
+            create_weights=insert_backdoor, is_self_check_enabled=False, seed=1
         )
         await network.contribute(honest)
         await network.contribute(cheater, options)
