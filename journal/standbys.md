@@ -40,6 +40,15 @@ These were found by reading the rules.
   alone meant "about to submit", a cheater could send one to avoid a standby. The policy also requires
   that a turn duration has passed.
 
+## Terms that differ
+
+A commitment extended the standby's deadline by her own gate timeout and slack, on the assumption that
+the holder's deadline is earlier. Each turn keeps the parameters of its assignment, so that was false once
+the operator shortened a timeout between the two. In the test, the standby's deadline was 4 s and the
+holder's 600 s, so an honest standby would have expired for a fee. The extension now starts at the later
+deadline and uses the holder's gate timeout. With equal terms nothing changes. Giving a committed standby
+no deadline at all would also work, but `deadline_ms` would then need a special value in every client.
+
 ## Training without a fee
 
 One run for each policy, on loopback at a load average near 25: 50 turns of 1.5 s, 5 honest contributors,

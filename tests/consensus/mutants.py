@@ -44,8 +44,8 @@ class EarlyAcknowledgmentNode(RaftNode):
 class OldTermCommitNode(RaftNode):
     """Commits entries of earlier terms by counting replicas."""
 
-    def _become_leader(self, quorum_contact_ms):
-        super()._become_leader(quorum_contact_ms)
+    def _become_leader(self, quorum_contact_ms, **options):
+        super()._become_leader(quorum_contact_ms, **options)
         self._leader.first_index = 0
 
 
@@ -77,8 +77,8 @@ class NoLimitNode(RaftNode):
 class NoRetransmissionNode(RaftNode):
     """Never retransmits a lost batch unless a later batch is rejected."""
 
-    def _become_leader(self, quorum_contact_ms):
-        super()._become_leader(quorum_contact_ms)
+    def _become_leader(self, quorum_contact_ms, **options):
+        super()._become_leader(quorum_contact_ms, **options)
         for progress in self._leader._progress.values():
             progress._is_batch_overdue = lambda answered_ms: False
 

@@ -11,8 +11,11 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus.log_files import checkpoint_log
 from mirelay.consensus.log_format import open_connection, read_state
+from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_network_health
-from mirelay.protocol import events
+from mirelay.operator.payout_files import PayoutError
+from mirelay.operator.payouts import export_payouts
+from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
@@ -57,6 +60,9 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     assert (await back_up_leader(network, backup_directory))["copied_blob_count"] == 1
     await network.pay_turn(holder)  # The backup lacks this version.
     await network.pay_turn(holder)
+    operator_copy = shutil.copytree(cluster.layout.operator_directory, tmp_path / "operator-copy")
+    await holder.send_request(commands.WithdrawCredits(100, "payee"))
+    assert (await export_payouts(Operator.load(cluster.layout.directory), 1)).is_new
     await asyncio.gather(holder.go_offline(), network.validator.go_offline())
 
     for replica_id in range(3):
@@ -87,12 +93,18 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
                 await old.get_head()
         restored.directory = tmp_path / "restored"
         restored.directory.mkdir()
-        assert (await restored.pay_turn(await restored.add_contributor())).version == 3
+        restored_holder = await restored.add_contributor()
+        assert (await restored.pay_turn(restored_holder)).version == 3
         new_entries = await restored.audit_ledger()
         hashes = [entry.hash for entry in new_entries]
         assert hashes[: len(entries)] == [entry.hash for entry in entries]
         assert len(list_events(new_entries, events.VersionAccepted)) == 3
         await restored.check_weights(2)
+
+        # Neither the restored ledger nor this copy of the operator's directory has batch 1.
+        await restored_holder.send_request(commands.WithdrawCredits(130, "payee"))
+        with pytest.raises(PayoutError, match="batch 1 may have been exported"):
+            await export_payouts(Operator.load(operator_copy), 1)
 
 
 async def require_refusal(config, message):

@@ -115,7 +115,10 @@ class LedgerMachine(RuleBasedStateMachine):
         self.driver.set_excluded(key, is_excluded=choice == 0)
         self.driver.send(key, commands.JoinQueue(max_deposit=300 * (count + 1)))
         batch = PayoutBatch(choice + 1, count, compute_hash("file"))
-        self.driver.send(OPERATOR, commands.RecordPayouts(batch))
+        if choice == 1:
+            self.driver.apply(commands.RecordColdStart())
+        origin = list(commands.PayoutOrigin)[count]
+        self.driver.send(OPERATOR, commands.RecordPayouts(batch, origin))
 
     @precondition(lambda machine: len(machine.driver.state.turns) > 8)
     @rule()

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.operator.administration import Operator
+from mirelay.operator.backup import BackupError, create_backup
 from mirelay.operator.initialization import initialize_network, write_network
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.commands import VOUCHER_DECODER
@@ -145,3 +146,10 @@ async def test_funding_with_an_unknown_outcome_names_a_reference_for_the_retry(l
     with pytest.raises(NetworkUnavailableError):
         await operator.fund_pool(5, reference)
     assert requests[0] == requests[1]
+
+
+def test_network_that_never_started_is_not_backed_up(layout, tmp_path):
+    """Its restore would not hold the payouts."""
+    config = load_config(layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    with pytest.raises(BackupError, match="only the genesis entry"):
+        create_backup(config, tmp_path / "backup")

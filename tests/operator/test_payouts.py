@@ -5,6 +5,7 @@ import contextlib
 import csv
 import io
 import random
+import shutil
 from collections import Counter
 
 import pytest
@@ -54,6 +55,7 @@ def restore_ledger(driver, entry_count):
     driver.state, driver.entries = driver.ledger.state, driver.entries[:entry_count]
     for entry in entries:
         driver.ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))
+    driver.apply(commands.RecordColdStart())
 
 
 @pytest.fixture
@@ -94,18 +96,37 @@ async def test_credits_that_a_restore_returned_are_not_paid_again(driver, machin
     withdraw_credits(driver, 130)
     with pytest.raises(PayoutError, match="the ledger lacks batch 1"):
         await export_payouts(machines[1], 2)
-    assert list_amounts(await export_payouts(machines[0], 2)) == [30]
+    assert list_amounts(await export_payouts(machines[0], 2, is_confirmed_unpaid=True)) == [30]
     with pytest.raises(PayoutError, match="exported before the ledger was restored"):
         await export_payouts(machines[1], 2)
 
 
-async def test_number_that_is_reused_after_a_restore_is_detected(driver, machines):
+async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(driver, machines):
+    entry_count = len(driver.entries)
+    for number in (1, 2):
+        withdraw_credits(driver, 50)
+        await export_payouts(machines[0], number)
+    restore_ledger(driver, entry_count)
+    withdraw_credits(driver, 130)
+    archive_directory = machines[1].directory / "payouts"
+    archive_directory.mkdir(parents=True)
+    for number in (1, 2):  # A file that is recorded again does not prove that it was the last.
+        with pytest.raises(PayoutError, match=f"batch {number} may have been exported"):
+            await export_payouts(machines[1], number)
+        shutil.copy(machines[0].directory / "payouts" / f"payouts-{number}.csv", archive_directory)
+        assert not (await export_payouts(machines[1], number)).is_new
+    assert list_amounts(await export_payouts(machines[1], 3, is_confirmed_unpaid=True)) == [30]
+    withdraw_credits(driver, 7)
+    assert list_amounts(await export_payouts(machines[0], 4)) == [7]
+
+
+async def test_false_confirmation_after_a_restore_is_detected(driver, machines):
     entry_count = len(driver.entries)
     withdraw_credits(driver, 100)
     (first,) = (await export_payouts(machines[0], 1)).payments
     restore_ledger(driver, entry_count)
     withdraw_credits(driver, 130)
-    (second,) = (await export_payouts(machines[1], 1)).payments
+    (second,) = (await export_payouts(machines[1], 1, is_confirmed_unpaid=True)).payments
     assert first.payment_id == second.payment_id
     with pytest.raises(PayoutError, match="differs from the ledger's batch 1"):
         await export_payouts(machines[0], 2)
@@ -125,11 +146,11 @@ async def test_random_histories_pay_each_account_her_highest_withdrawn_total(
         nonlocal number
         try:
             payments = (await export_payouts(machine, number)).payments
-        except PayoutError:  # Its remedy: copy the files of the other machine.
+        except PayoutError:  # Its remedy: copy the files of the other machine, and confirm.
             for path in machine.directory.parent.glob("*/payouts/*.csv"):
                 (machine.directory / "payouts").mkdir(parents=True, exist_ok=True)
                 (machine.directory / "payouts" / path.name).write_bytes(path.read_bytes())
-            payments = (await export_payouts(machine, number)).payments
+            payments = (await export_payouts(machine, number, is_confirmed_unpaid=True)).payments
         number += bool(payments)
         for payment in payments:
             paid_totals[payment.account_id] += payment.amount

@@ -152,6 +152,15 @@ def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, 
     assert state.turns[2].is_disrupted is not is_submission
 
 
+@pytest.mark.parametrize("rebooted_count", [0, 1, 2, 3])
+def test_payouts_are_held_after_an_election_without_an_active_majority(network, rebooted_count):
+    for index, machine in enumerate([network.leader, *network.followers]):
+        network.restart_machine(machine, is_reboot=index < rebooted_count)
+    network.run_until(network.has_converged)
+    for machine in network.machines:
+        assert machine.process.core.get_ledger().state.are_payouts_held is (rebooted_count > 1)
+
+
 @pytest.mark.parametrize("segment", [create_blob("absent"), create_blob("segment", 99)])
 def test_submission_of_an_absent_segment_is_refused(network, segment):
     with pytest.raises(RequestError, match="segment_missing"):

@@ -56,6 +56,12 @@ class Election:
         other_rank = (request.last_term, request.last_index, -request.source)
         return not self.is_pre_vote or own_rank > other_rank
 
+    @property
+    def has_active_majority(self) -> bool:
+        state = self._state
+        active_count = state.is_active + sum(reply.is_active for reply in self._grants.values())
+        return active_count > state.replica_count // 2
+
     def get_quorum_contact_ms(self) -> int | None:
         """Return the send time of the newest request that a quorum has granted, if any."""
         state = self._state

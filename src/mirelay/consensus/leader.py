@@ -15,6 +15,7 @@ class Leader:
         state: NodeState,
         *,
         quorum_contact_ms: int,
+        is_cold_start: bool,
         heartbeat_interval_ms: int,
         max_batch_entries: int,
     ) -> None:
@@ -25,7 +26,7 @@ class Leader:
         self.elected_ms = state.now_ms
         self.quorum_contact_ms = quorum_contact_ms
         # An ACTIVE leader appends a `Rejoin` too, since only entries of its term can be committed.
-        self._append_rejoin(Rejoin(state.replica_id, state.boot_nonce))
+        self._append_rejoin(Rejoin(state.replica_id, state.boot_nonce, is_cold_start))
         self.first_index = state.log.last_index
         self._progress = {peer_id: self._create_progress() for peer_id in state.peer_ids}
 

@@ -23,10 +23,13 @@ class Rejoin(msgspec.Struct, frozen=True, array_like=True):
 
     replica_id: Unsigned
     boot_nonce: Unsigned
+    # Set in the first entry of a leader that no ACTIVE majority elected. If a majority's disks
+    # were restored or erased, its log lacks committed entries, and nothing else shows that.
+    is_cold_start: bool = False
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
-    """A log entry. Indexes start at 1. The state machine skips `Rejoin` payloads."""
+    """A log entry. Indexes start at 1. Consensus appends `Rejoin` payloads itself."""
 
     index: Unsigned
     term: Unsigned

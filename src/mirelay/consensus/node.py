@@ -366,7 +366,9 @@ class RaftNode:
                 state.voted_for = Vote(state.replica_id, state.boot_nonce)
                 self._start_election(is_pre_vote=False)
             elif self._is_vote_durable:
-                self._become_leader(contact_ms)
+                self._become_leader(
+                    contact_ms, is_cold_start=not self._election.has_active_majority
+                )
         if self._leader:
             self._leader.evaluate_quorum()
         if not state.is_active and state.has_recovered:
@@ -397,12 +399,13 @@ class RaftNode:
         )
         self._reset_election_timer()
 
-    def _become_leader(self, quorum_contact_ms: int) -> None:
+    def _become_leader(self, quorum_contact_ms: int, *, is_cold_start: bool) -> None:
         self._election = None
         self._leader_id = self._config.replica_id
         self._leader = Leader(
             self._state,
             quorum_contact_ms=quorum_contact_ms,
+            is_cold_start=is_cold_start,
             heartbeat_interval_ms=self._config.heartbeat_interval_ms,
             max_batch_entries=self._config.max_batch_entries,
         )

@@ -81,6 +81,6 @@ class NodeState:
             )
         self.log.replace_suffix(entries)
         if self.rejoin_index is None or self.rejoin_index >= first_index:
-            rejoin = Rejoin(self.replica_id, self.boot_nonce)
-            indexes = (entry.index for entry in entries if entry.payload == rejoin)
+            rejoins = [Rejoin(self.replica_id, self.boot_nonce, flag) for flag in (False, True)]
+            indexes = (entry.index for entry in entries if entry.payload in rejoins)
             self.rejoin_index = next(indexes, None)

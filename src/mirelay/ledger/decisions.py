@@ -38,6 +38,8 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return turns.void_turn(state, command)
         case commands.RecordDisruption():
             return turns.record_disruption(state, command)
+        case commands.RecordColdStart():
+            return credits.hold_payouts(state)
         case commands.ResolveCommitment():
             return standbys.resolve_commitment(state, command)
         case commands.RequeueTicket():
@@ -128,7 +130,7 @@ def _decide_operator_request(
         case commands.CloseNetwork():
             return administration.close_network(state, request)
         case commands.RecordPayouts():
-            return credits.record_payouts(state, request.batch)
+            return credits.record_payouts(state, request)
         case commands.RotateSecret():
             return administration.rotate_secret(state, request.secret_data_hash)
         case commands.ReplaceMember():

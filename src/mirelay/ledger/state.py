@@ -52,6 +52,7 @@ class LedgerState(Struct, kw_only=True):
     redeemed_serials: PagedMap[str, None] = field(default_factory=PagedMap)
     withdrawals: PagedList[Withdrawal] = field(default_factory=PagedList)
     payout_batches: PagedList[PayoutBatch] = field(default_factory=PagedList)
+    are_payouts_held: bool = False  # From a cold start until the next confirmed batch.
     agreed_deposits: PagedMap[str, int] = field(default_factory=PagedMap)
     tickets: PagedMap[str, Ticket] = field(default_factory=PagedMap)
     last_ticket_number: int = 0
@@ -193,6 +194,8 @@ class LedgerState(Struct, kw_only=True):
                 self.tickets.clear()
             case events.PayoutsRecorded():
                 self.payout_batches.append(event.batch)
+            case events.PayoutHoldChanged():
+                self.are_payouts_held = event.is_held
             case events.DepositAgreed():
                 self.agreed_deposits[event.account_id] = event.max_deposit
             case events.SecretRotated():

@@ -22,7 +22,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference, Hash, Message
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
-from mirelay.replica.log_entries import get_named_blobs, iterate_operations
+from mirelay.replica.log_entries import GENESIS_INDEX, get_named_blobs, iterate_operations
 from mirelay.storage.blobs import BlobStore, get_blob_path
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
 
@@ -69,6 +69,9 @@ def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummar
     with _open_backup(backup_directory, config.network_id), _stage_log(source, backup) as log_path:
         # A blob is durable before a log names it, so the source has every blob of this copy.
         content = _read_log_content(log_path, config.network_id)
+        if content.last_entry.index == GENESIS_INDEX:
+            # Its restore would look like the network's first start, which holds no payouts.
+            raise BackupError("The log has only the genesis entry. Start the replicas first.")
         if backup.log_path.exists():
             _check_successor(_read_log_content(backup.log_path, config.network_id), log_path)
         return content.create_summary(_copy_blobs(content.blobs, source, backup))

@@ -22,7 +22,7 @@ from mirelay.operator.payout_files import (
     encode_payments,
     get_file_name,
 )
-from mirelay.protocol.commands import RecordPayouts
+from mirelay.protocol.commands import PayoutOrigin, RecordPayouts
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import PayoutBatch, Withdrawal
 from mirelay.protocol.types import T
@@ -79,19 +79,24 @@ class PayoutBook:
             self._paid_totals[payment.account_id] += payment.amount
 
 
-async def export_payouts(operator: Operator, number: int) -> PayoutExport:
+async def export_payouts(
+    operator: Operator, number: int, *, is_confirmed_unpaid: bool = False
+) -> PayoutExport:
     """Return batch `number`, and record it if it is the next one. Repetitions return the same.
 
     The caller names the number, because only the payment system knows which batches it has had.
+    After the ledger may have lost entries, the first new batch needs `is_confirmed_unpaid`.
     """
+    origin = PayoutOrigin.CONFIRMED if is_confirmed_unpaid else PayoutOrigin.NEW
     async with operator.connect() as client:
+        exporter = _Exporter(operator, client)
         try:
-            return await _Exporter(operator, client).export_batch(number)
+            return await exporter.export_batch(number, origin)
         except RequestError as error:
             if error.code is not ErrorCode.STATE_CONFLICT:
                 raise
             # Another machine has recorded that number in the meantime.
-            return await _Exporter(operator, client).export_batch(number)
+            return await exporter.export_batch(number, origin)
 
 
 class _Exporter:
@@ -100,7 +105,7 @@ class _Exporter:
         self._client = client
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
 
-    async def export_batch(self, number: int) -> PayoutExport:
+    async def export_batch(self, number: int, origin: PayoutOrigin) -> PayoutExport:
         batches = await _read_pages(self._client.get_payout_batches)
         withdrawals = await _read_pages(self._client.get_withdrawals)
         book = PayoutBook(self._client.network_id, withdrawals)
@@ -111,7 +116,9 @@ class _Exporter:
             elif (archived := self._load_payments(current)) is not None:
                 # A restore has removed the batch. It pays no further withdrawal of this ledger.
                 payments = archived
-                await self._record_batch(current, book.withdrawal_count, payments)
+                await self._record_batch(
+                    current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
+                )
             elif current < number:
                 raise PayoutError(
                     f"Batch {number} cannot follow, because the ledger lacks batch {current}. If "
@@ -120,7 +127,7 @@ class _Exporter:
                 )
             elif payments := book.list_due_payments(len(withdrawals)):
                 self._require_no_later_file(number)
-                await self._record_batch(current, len(withdrawals), payments)
+                await self._record_batch(current, len(withdrawals), payments, origin)
                 is_new = True
             else:
                 break
@@ -158,10 +165,18 @@ class _Exporter:
                 )
 
     async def _record_batch(
-        self, number: int, withdrawal_count: int, payments: list[Payment]
+        self, number: int, withdrawal_count: int, payments: list[Payment], origin: PayoutOrigin
     ) -> None:
         batch = PayoutBatch(number, withdrawal_count, compute_file_hash(number, payments))
-        await self._client.submit_request(self._operator.key, RecordPayouts(batch))
+        try:
+            await self._client.submit_request(self._operator.key, RecordPayouts(batch, origin))
+        except RequestError as error:
+            if error.code is not ErrorCode.PAYOUTS_HELD:
+                raise
+            raise PayoutError(
+                f"{error.body.message} If your payment system has had it, copy its file to "
+                f"{self._get_path(number)}. Otherwise repeat the command with --confirm-unpaid."
+            ) from error
 
     def _load_payments(self, number: int) -> list[Payment] | None:
         path = self._get_path(number)

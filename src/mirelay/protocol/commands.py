@@ -166,8 +166,15 @@ class CloseNetwork(_Request, frozen=True, tag="close_network"):
     explanation: Text
 
 
+class PayoutOrigin(StrEnum):
+    NEW = "new"
+    CONFIRMED = "confirmed"  # New, and the operator has checked that its number was never paid.
+    ARCHIVED = "archived"  # Exported earlier, and lost from the ledger.
+
+
 class RecordPayouts(_Request, frozen=True, tag="record_payouts"):
     batch: PayoutBatch
+    origin: PayoutOrigin = PayoutOrigin.NEW
 
 
 class ReplaceMember(_Request, frozen=True, tag="replace_member"):
@@ -244,6 +251,10 @@ class RecordDisruption(Message, frozen=True, tag="record_disruption"):
     turn_id: Natural
 
 
+class RecordColdStart(Message, frozen=True, tag="record_cold_start"):
+    """The replicas resumed without a majority of confirmed disks, so entries may be lost."""
+
+
 class ResolveCommitment(Message, frozen=True, tag="resolve_commitment"):
     """The result of the leader's draw for a superseded standby who has committed."""
 
@@ -261,6 +272,7 @@ LeaderCommand = (
     | ExpireTurn
     | VoidTurn
     | RecordDisruption
+    | RecordColdStart
     | ResolveCommitment
     | RequeueTicket
 )

@@ -47,6 +47,7 @@ class ErrorCode(StrEnum):
     CLIENT_OUTDATED = "client_outdated"
     DEPOSIT_NOT_AGREED = "deposit_not_agreed"
     NETWORK_CLOSED = "network_closed"
+    PAYOUTS_HELD = "payouts_held"
     STATE_CONFLICT = "state_conflict"
 
     NOT_LEADER = "not_leader", 503

@@ -41,6 +41,10 @@ class PayoutsRecorded(Message, frozen=True, tag="payouts_recorded"):
     batch: PayoutBatch
 
 
+class PayoutHoldChanged(Message, frozen=True, tag="payout_hold_changed"):
+    is_held: bool
+
+
 class DepositAgreed(Message, frozen=True, tag="deposit_agreed"):
     """No turn of the account locks more than `max_deposit`, until she agrees to another limit."""
 
@@ -174,6 +178,7 @@ Event = (
     | ExclusionChanged
     | NetworkClosed
     | PayoutsRecorded
+    | PayoutHoldChanged
     | DepositAgreed
     | SecretRotated
     | Transfer

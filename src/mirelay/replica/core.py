@@ -19,7 +19,7 @@ from mirelay.ledger.machine import Ledger, get_genesis
 from mirelay.ledger.paging import PagedList
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.commands import ReplaceMember
-from mirelay.protocol.entries import LedgerEntry, Proposal
+from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
@@ -28,6 +28,7 @@ from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
 from mirelay.replica.log_entries import (
+    create_rejoin_proposal,
     decode_operation,
     decode_proposal,
     get_named_blobs,
@@ -230,8 +231,8 @@ class ReplicaCore:
     def _apply_entry(self, entry: Entry) -> LedgerEntry:
         proposal = decode_proposal(entry)
         if self._ledger is not None:
-            # Consensus's own entries become empty ledger entries, so both have the same index.
-            return self._ledger.apply_proposal(proposal or Proposal(self._ledger.state.time_ms, ()))
+            time_ms = self._ledger.state.time_ms
+            return self._ledger.apply_proposal(proposal or create_rejoin_proposal(entry, time_ms))
         ledger = Ledger(get_genesis(proposal.commands if proposal else ()))
         self._set_ledger(ledger)
         return ledger.genesis_entry

@@ -18,10 +18,19 @@ _LOGGED_EVENTS = (
     events.ExclusionChanged,
     events.NetworkClosed,
     events.PayoutsRecorded,
+    events.PayoutHoldChanged,
     events.MemberReplaced,
     events.SecretRotated,
 )
-_SUMMARY_FIELDS = ("turn_id", "version", "outcome", "reason_code", "revision", "is_paused")
+_SUMMARY_FIELDS = (
+    "turn_id",
+    "version",
+    "outcome",
+    "reason_code",
+    "revision",
+    "is_paused",
+    "is_held",
+)
 
 _logger = logging.getLogger(__name__)
 

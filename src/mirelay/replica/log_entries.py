@@ -2,11 +2,13 @@
 
 from collections.abc import Iterator
 
-from mirelay.consensus.messages import Entry
+from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.protocol import commands
 from mirelay.protocol.entries import PROPOSAL_DECODER, Proposal
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, decode_json
+
+GENESIS_INDEX = 1
 
 Operation = commands.Request | commands.LeaderCommand
 
@@ -14,6 +16,15 @@ Operation = commands.Request | commands.LeaderCommand
 def decode_proposal(entry: Entry) -> Proposal | None:
     """Return None for the entries that consensus appends for itself."""
     return PROPOSAL_DECODER.decode(entry.payload) if isinstance(entry.payload, bytes) else None
+
+
+def create_rejoin_proposal(entry: Entry, time_ms: int) -> Proposal:
+    """Consensus's own entries become ledger entries too, so both logs have the same indexes."""
+    is_cold_start = isinstance(entry.payload, Rejoin) and entry.payload.is_cold_start
+    # The network's first election is a cold start that cannot have lost anything.
+    if is_cold_start and entry.index > GENESIS_INDEX + 1:
+        return Proposal(time_ms, (commands.RecordColdStart(),))
+    return Proposal(time_ms, ())
 
 
 def decode_operation(command: commands.Command) -> Operation:

@@ -65,15 +65,24 @@ def fund_pool(amount: int | None, reference: str | None, directory: Path, as_jso
 @click.command("payouts")
 @click.argument("number", type=POSITIVE_INTEGER)
 @click.option("-o", "--output", type=_output_type, help="Default: payouts-NUMBER.csv.")
+@click.option(
+    "--confirm-unpaid",
+    "is_confirmed_unpaid",
+    is_flag=True,
+    help="Your payment system has never had batch NUMBER. Needed once after a restore.",
+)
 @directory_option
 @json_option
-def write_payouts(number: int, output: Path | None, directory: Path, as_json: bool) -> None:
+def write_payouts(
+    number: int, output: Path | None, is_confirmed_unpaid: bool, directory: Path, as_json: bool
+) -> None:
     """Export batch NUMBER of payments for withdrawals, as CSV.
 
     Give the number after the last one that you have paid, starting with 1. The same number always
     yields the same file, and no credit is in two batches.
     """
-    export = run_command(export_payouts(Operator.load(directory), number))
+    operator = Operator.load(directory)
+    export = run_command(export_payouts(operator, number, is_confirmed_unpaid=is_confirmed_unpaid))
     if not export.payments:
         print_result(export, as_json, f"Nothing is due, so batch {number} does not exist yet.")
         return
