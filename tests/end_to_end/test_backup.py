@@ -23,7 +23,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import DataLossError
 from mirelay.replica.server import run_replica
 from mirelay.storage.blobs import get_blob_path
-from tests.support.commands import get_error_message, run_mirelay_json
+from tests.support.commands import get_error_message, run_mirelay_json, run_mirelay_process
 from tests.support.faults import flip_bit
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network, list_events
 from tests.support.waiting import wait_until
@@ -105,6 +105,11 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
         await restored_holder.send_request(commands.WithdrawCredits(130, "payee"))
         with pytest.raises(PayoutError, match="batch 1 may have been exported"):
             await export_payouts(Operator.load(operator_copy), 1)
+        # With the file, the batch is recorded again, and the next one needs a confirmation.
+        shutil.copytree(cluster.layout.operator_directory / "payouts", operator_copy / "payouts")
+        arguments = ("payouts", 2, "-o", tmp_path / "batch.csv", "--directory", operator_copy)
+        exit_code, output, _ = await run_mirelay_process("network", *arguments, "--confirm-unpaid")
+        assert (exit_code, "1 payments, 130 credits" in output) == (0, True)
 
 
 async def require_refusal(config, message):
