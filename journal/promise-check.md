@@ -161,7 +161,7 @@ These follow from reading, and were not reproduced.
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
 - If the operator shortens the timeouts between a holder's assignment and her standby's, the committed standby
   can expire first and pay the reduced fee.
-- The other limits for one key still answer `overloaded`, and so can suspend a failover like finding 17.
+- The other limits for one key answered `overloaded`, like finding 17. They now answer `rate_limited` too.
 - The second test of finding 9 was measured on the tiny classifier only, against one form of the attack.
 
 ## A repeat after the fixes

@@ -63,13 +63,22 @@ async def test_only_an_overdue_poll_of_turn_traffic_starts_probes(mock, client, 
     assert (await count_requests(mock, send_poll(client)) > 1) == is_probed
 
 
-@pytest.mark.parametrize("is_holder", [False, True])
-async def test_overload_suspends_hedging_except_for_turn_traffic(mock, client, is_holder):
+@pytest.mark.parametrize(
+    ("code", "is_holder", "is_hedging_expected"),
+    [
+        (ErrorCode.OVERLOADED, False, False),
+        (ErrorCode.OVERLOADED, True, True),
+        (ErrorCode.RATE_LIMITED, False, True),
+    ],
+)
+async def test_only_overload_suspends_hedging_and_not_for_turn_traffic(
+    mock, client, code, is_holder, is_hedging_expected
+):
     answer = answer_slowly(create_reply(QueueState.ASSIGNED))
 
     async def refuse_once(request, handler):
         mock.intercept_all(answer)
-        await refuse_with(ErrorCode.OVERLOADED)(request, handler)
+        await refuse_with(code)(request, handler)
 
     mock.intercept_all(answer)
     if is_holder:
@@ -78,7 +87,7 @@ async def test_overload_suspends_hedging_except_for_turn_traffic(mock, client, i
     mock.intercept_all(refuse_once)
     await client.get_versions(0)
     is_hedged = await count_requests(mock, client.get_versions(0)) > 1
-    assert is_hedged == is_holder
+    assert is_hedged == is_hedging_expected
 
 
 @pytest.mark.parametrize(

@@ -58,7 +58,7 @@ async def test_buffered_chunks_of_one_account_are_bounded(start_network):
     for connection in connections:
         connection.writer.write(request[-1:])
     outcomes = sorted(reply.outcome for reply in await asyncio.gather(*tasks))
-    assert outcomes == ["ok"] * 8 + ["overloaded"]
+    assert outcomes == ["ok"] * 8 + ["rate_limited"]
 
 
 async def test_hash_of_another_turn_neither_alters_nor_reveals_its_segment(start_network):

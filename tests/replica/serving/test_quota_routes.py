@@ -41,7 +41,7 @@ async def test_old_versions_are_limited_but_the_newcomers_snapshot_is_not(networ
         return (await endpoint.exchange(request)).outcome
 
     rebuilds = network.quotas.rebuilds
-    network.quotas.rebuilds = ConcurrencyLimit("rebuilds", per_key=0, total=0)
+    network.quotas.rebuilds = ConcurrencyLimit("rebuilds", per_key=1, total=0)
     assert [await download_version(version) for version in (1, 0)] == ["overloaded", "ok"]
     network.quotas.rebuilds = rebuilds
     network.quotas.rebuild_time = RateLimit("seconds", burst=1e-6, rate_per_s=1e-9)

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import types
 
 import pytest
@@ -55,10 +56,10 @@ def test_priority_waives_only_the_total_of_a_concurrency_limit():
     limit = ConcurrencyLimit("polls", per_key=1, total=2)
     for _ in range(2):
         with limit.acquire("a"), limit.acquire("b"), limit.acquire("c", has_priority=True):
-            with pytest.raises(RequestError, match="replica has 3 polls"), limit.acquire("d"):
+            with pytest.raises(RequestError, match=r"has 3 .*overloaded"), limit.acquire("d"):
                 pass
             with (
-                pytest.raises(RequestError, match=r"c has 1 polls .*overloaded"),
+                pytest.raises(RequestError, match=r"c has 1 polls .*rate_limited"),
                 limit.acquire("c", has_priority=True),
             ):
                 pass
@@ -79,7 +80,12 @@ def test_addresses_of_one_ipv6_subscriber_are_one_source():
     assert len(set(map(get_source, hosts))) == 4
 
 
-def test_retry_that_overlaps_a_redemption_is_no_sign_of_overload():
-    limit = quotas.Quotas().redemptions
-    with limit.acquire("Voucher"), pytest.raises(RequestError, match="rate_limited"):
-        limit.acquire("Voucher").__enter__()
+@pytest.mark.parametrize(
+    "limit_name",
+    [name for name, limit in vars(quotas.Quotas()).items() if isinstance(limit, ConcurrencyLimit)],
+)
+def test_no_limit_reports_a_single_key_as_overload(limit_name):
+    limit = getattr(quotas.Quotas(), limit_name)
+    with contextlib.ExitStack() as stack, pytest.raises(RequestError, match="rate_limited"):
+        while True:
+            stack.enter_context(limit.acquire("key"))

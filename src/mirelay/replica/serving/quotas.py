@@ -42,12 +42,9 @@ class RateLimit:
 class ConcurrencyLimit:
     """Bounds the operations in progress, for each key and in total."""
 
-    def __init__(
-        self, unit: str, per_key: int, total: int, key_code: ErrorCode = ErrorCode.OVERLOADED
-    ) -> None:
+    def __init__(self, unit: str, per_key: int, total: int) -> None:
         self._unit = unit
         self._max_key_count = per_key
-        self._key_code = key_code
         self._max_total_count = total
         self._counts: dict[str, int] = {}
         self._total_count = 0
@@ -56,14 +53,19 @@ class ConcurrencyLimit:
     def acquire(
         self, key: str, *, has_priority: bool = False, claims_turn_traffic: bool = False
     ) -> Iterator[None]:
-        """Raise `overloaded`, or `key_code` at the key's limit, instead of waiting.
+        """Raise `rate_limited` at the key's limit, and `overloaded` at the total.
+
+        A client's retries can reach its key's limit on an idle replica, and `overloaded` would
+        suspend its hedging and failover.
 
         `has_priority` waives the total, but not the key's limit. Anyone can set
         `claims_turn_traffic`, so that only doubles the total.
         """
         count = self._counts.get(key, 0)
         if count >= self._max_key_count:
-            raise RequestError(self._key_code, f"{key} has {count} {self._unit} in progress.")
+            raise RequestError(
+                ErrorCode.RATE_LIMITED, f"{key} has {count} {self._unit} in progress."
+            )
         max_total_count = self._max_total_count * (2 if claims_turn_traffic else 1)
         if self._total_count >= max_total_count and not has_priority:
             raise RequestError(
@@ -96,8 +98,5 @@ class Quotas:
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
         self.stream_reads = ConcurrencyLimit("stream reads", per_key=8, total=256)
-        # A retry can overlap its first attempt. `overloaded` would suspend the client's failover.
-        self.redemptions = ConcurrencyLimit(
-            "redemptions", per_key=1, total=4096, key_code=ErrorCode.RATE_LIMITED
-        )
+        self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
         self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)
