@@ -18,6 +18,9 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.tokens import decode_invite, decode_voucher
 from mirelay.protocol.types import MAX_INTEGER
 
+# A read needs no leader, and is hedged across the replicas well within this time.
+_READ_TIMEOUT_S = 5.0
+
 
 @click.command()
 @click.argument("invite_lines", metavar="INVITE", nargs=-1, required=True)
@@ -44,7 +47,7 @@ def join(
 @json_option
 def status(directory: StateDirectory, as_json: bool) -> None:
     """Show the balance, the queue ticket and the latest turns."""
-    result = run_command(fetch_account_status(directory))
+    result = run_command(fetch_account_status(directory, _READ_TIMEOUT_S))
     print_result(result, as_json, format_status(result))
 
 
@@ -53,7 +56,7 @@ def status(directory: StateDirectory, as_json: bool) -> None:
 @json_option
 def statement(directory: StateDirectory, as_json: bool) -> None:
     """Show where all of the account's credits came from and went."""
-    result = run_command(fetch_statement(directory))
+    result = run_command(fetch_statement(directory, _READ_TIMEOUT_S))
     print_result(result, as_json, format_statement(result))
 
 

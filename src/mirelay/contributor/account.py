@@ -1,5 +1,6 @@
 """Operations on the account, which need neither torch nor the device lock."""
 
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
@@ -50,8 +51,10 @@ async def join_network(
     return await fetch_account_status(directory)
 
 
-async def fetch_statement(directory: StateDirectory) -> Statement:
-    async with directory.create_client() as client:
+async def fetch_statement(
+    directory: StateDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> Statement:
+    async with directory.create_client(timeout_s=timeout_s) as client:
         account_id = directory.load_key().public_key
         try:
             return await client.get_statement(account_id)
@@ -61,8 +64,10 @@ async def fetch_statement(directory: StateDirectory) -> Statement:
             return Statement(account_id, 0, 0, 0, 0, 0, 0, 0, 0, 0, ())
 
 
-async def fetch_account_status(directory: StateDirectory) -> AccountStatus:
-    async with directory.create_client() as client:
+async def fetch_account_status(
+    directory: StateDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> AccountStatus:
+    async with directory.create_client(timeout_s=timeout_s) as client:
         account_id = directory.load_key().public_key
         genesis, status = await client.get_genesis(), await client.get_status()
         account = await client.get_account_or_empty(account_id)
