@@ -1,11 +1,14 @@
 import os
 import stat
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from mirelay.storage import files
 from mirelay.storage.snapshots import SnapshotCache
+from tests.support.waiting import TIMEOUT_S
 from tests.weights.models import create_weights
 
 
@@ -44,6 +47,22 @@ def test_disk_use_during_a_write_is_bounded(tmp_path, monkeypatch):
     assert max(file_counts) == 2
     assert np.diff(synced_sizes).max() < 2000 < max(synced_sizes)
     assert cache.load(hashes[-1]) is not None
+
+
+def test_lookup_does_not_wait_for_an_eviction(tmp_path, monkeypatch):
+    cache = SnapshotCache(tmp_path, 2)
+    first, second = save_version(cache, 0), save_version(cache, 1)
+    original_unlink, found_paths = Path.unlink, []
+
+    def unlink_after_lookup(path, missing_ok):
+        if path.stem == first:
+            found_paths.append(executor.submit(cache.get_path, second).result(TIMEOUT_S))
+        original_unlink(path, missing_ok)
+
+    monkeypatch.setattr(Path, "unlink", unlink_after_lookup)
+    with ThreadPoolExecutor(1) as executor:
+        save_version(cache, 2)
+    assert [path.stem for path in found_paths] == [second]
 
 
 def test_restart_keeps_snapshots_up_to_max_count(tmp_path):

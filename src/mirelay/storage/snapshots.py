@@ -29,6 +29,7 @@ class SnapshotCache:
             raise ValueError(f"max_count is {max_count}, expected at least 1")
         self._directory = directory
         self._max_count = max_count
+        # Never held while a snapshot is deleted, because an event loop calls `get_path`.
         self._lock = threading.Lock()
         create_directory(directory)
         remove_temporary_files(directory)
@@ -44,15 +45,14 @@ class SnapshotCache:
         path = self._build_path(weights_hash)
         if (actual_hash := weights.compute_hash()) != weights_hash:
             raise ValueError(f"weights have hash {actual_hash}, expected {weights_hash}")
-        with self._lock:
-            # Before the write, so that the temporary file counts toward `max_count`.
-            self._evict_excess(self._max_count - 1)
+        # Before the write, so that the temporary file counts toward `max_count`.
+        self._evict_excess(self._max_count - 1)
         with open_atomically(path) as file:
             write_gradually(file, iterate_snapshot_parts(weights))
         with self._lock:
             self._recency[weights_hash] = None
             self._recency.move_to_end(weights_hash)
-            self._evict_excess(self._max_count)
+        self._evict_excess(self._max_count)
         return path
 
     def load(self, weights_hash: str) -> Weights | None:
@@ -67,7 +67,8 @@ class SnapshotCache:
         if weights is not None and weights.compute_hash() == weights_hash:
             return weights
         with self._lock:
-            self._remove_entry(weights_hash)
+            self._recency.pop(weights_hash, None)
+        path.unlink(missing_ok=True)
         return None
 
     def get_path(self, weights_hash: str) -> Path | None:
@@ -86,9 +87,8 @@ class SnapshotCache:
         return self._directory / f"{check_hash(weights_hash)}{_SUFFIX}"
 
     def _evict_excess(self, max_count: int) -> None:
-        while len(self._recency) > max_count:
-            self._remove_entry(next(iter(self._recency)))
-
-    def _remove_entry(self, weights_hash: str) -> None:
-        self._build_path(weights_hash).unlink(missing_ok=True)
-        self._recency.pop(weights_hash, None)
+        with self._lock:
+            excess_count = len(self._recency) - max_count
+            evicted_hashes = [self._recency.popitem(last=False)[0] for _ in range(excess_count)]
+        for weights_hash in evicted_hashes:
+            self._build_path(weights_hash).unlink(missing_ok=True)

@@ -207,8 +207,8 @@ def _decode_sparse_codes(
         raise ChunkError(f"symbol {symbols.max()} is above {SKIP_SYMBOL}")
 
     is_update = symbols != SKIP_SYMBOL
-    indices = ((symbols >> 2) + is_update).astype(np.intp)
-    np.cumsum(indices, out=indices)
+    # With `out` or `dtype`, cumsum holds the GIL, which stalls other workers and any event loop.
+    indices = np.cumsum(((symbols >> 2) + is_update).astype(np.intp))
     indices -= 1
     if len(indices) and indices[-1] >= element_count:
         raise ChunkError(f"index {indices[-1]} is outside the chunk of {element_count} values")

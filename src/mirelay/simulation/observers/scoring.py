@@ -2,9 +2,6 @@
 
 import asyncio
 import math
-import os
-import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Self
@@ -17,8 +14,7 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.validation.history import ANCHOR_LENGTH
 from mirelay.weights.model_weights import Weights, average_weights
-
-_NICENESS_INCREMENT = 10
+from mirelay.weights.parallel import lower_thread_priority
 
 
 def compute_anchor_loss(runner: ModelRunner, test_data: Dataset, versions: list[Weights]) -> float:
@@ -43,7 +39,7 @@ class AnchorScorer:
         self._synchronizer = WeightsSynchronizer(client, directory, cache_size=ANCHOR_LENGTH + 1)
         self._runner = runner
         self._test_data = test_data
-        self._executor = ThreadPoolExecutor(1, initializer=_lower_thread_priority)
+        self._executor = ThreadPoolExecutor(1, initializer=lower_thread_priority)
 
     def __enter__(self) -> Self:
         return self
@@ -61,11 +57,3 @@ class AnchorScorer:
         )
         self._history.write_record(VersionScored(version, loss))
         return loss
-
-
-def _lower_thread_priority() -> None:
-    # On other systems, the priority belongs to the whole process and to its later children.
-    if sys.platform == "linux":
-        thread_id = threading.get_native_id()
-        niceness = os.getpriority(os.PRIO_PROCESS, thread_id) + _NICENESS_INCREMENT
-        os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
