@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
@@ -20,6 +21,8 @@ from mirelay.weights.model_weights import Weights
 
 # Bounds what one replica rebuilds and sends as full weights. At 200M parameters it is 2 versions.
 _MAX_REBUILT_BYTES = 2 * 10**9
+# A replica is silent while it rebuilds a version, which can outlast the client's default timeout.
+_MIN_REBUILD_BYTES_PER_S = 4_000_000
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +43,12 @@ async def observe_replica(
             versions: list[Version] = []
             while page_of_versions := await client.get_versions(len(versions)):
                 versions += page_of_versions
-            weights_hashes = await _hash_versions(client, versions, directory)
+            size_bytes = (await client.get_genesis()).weights.size_bytes
+            timeout_s = DEFAULT_TIMEOUT_S + size_bytes / _MIN_REBUILD_BYTES_PER_S
+            async with NetworkClient(
+                single_invite, min_index=ledger_index, timeout_s=timeout_s
+            ) as weights_client:
+                weights_hashes = await _hash_versions(weights_client, versions, directory)
         except NetworkUnavailableError:
             return None
     return ReplicaObservation(replica_id, tuple(entry_hashes), tuple(weights_hashes))
