@@ -65,7 +65,8 @@ Reading the path showed a second way. An upload's disk write of over 0.5 s was a
 chunk hashes and syncs the whole segment, whose size the holder chooses. For 100 MB that took 0.08 to
 0.11 s here, but it needs 0.8 s on a disk that writes 125 MB/s. The limit now adds the size at 20 MB/s.
 
-Neither change was run across sites. A burst that delays the replicas' heartbeats by 0.6 s is still a
+With these changes and the next section's, 4,000 seeds of the deterministic simulator, from 600,000, had no
+violation at 5eb4a64. Neither change was run across sites. A burst that delays the replicas' heartbeats by 0.6 s is still a
 disruption, because contributors' heartbeats may be delayed with them.
 
 ## Calls that are abandoned

@@ -1,7 +1,7 @@
 """Tells followers which segments have been uploaded, so that they fetch them early.
 
 A submission commits once a majority stores its segments, and no other entry commits meanwhile.
-Fetched only then, a large one would stop ledger time and count as an outage
+Fetched only then, a large one would delay its gate and stop ledger time
 (journal/full-size-validation.md). The feed is a hint: losing it only costs that time.
 """
 
