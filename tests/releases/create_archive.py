@@ -1,0 +1,169 @@
+"""Stores what this release writes, for `test_stored_data.py`. Never replace a committed archive.
+
+python -m tests.releases.create_archive tests/releases/archives/NAME.tar.xz
+"""
+
+import asyncio
+import random
+import re
+import sys
+import tarfile
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+import pytest
+
+from mirelay.client.exports import export_ledger, export_model
+from mirelay.contributor.account import fetch_statement, withdraw_credits
+from mirelay.contributor.key_backup import encode_backup
+from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
+from mirelay.operator.backup import create_backup
+from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.payouts import export_payouts
+from mirelay.protocol.commands import OpenChallenge
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tokens import encode_voucher
+from tests.contributor.network import run_network
+from tests.ledger.driver import REFERENCE_EFFECT, WINDOW_MS, LedgerDriver
+
+REPLICA_COUNT = 3
+ACCOUNT_NAMES = ("account-0", "account-1")
+VOUCHER_AMOUNT = 700
+_FUNDING_COUNT = 130  # Enough entries for a state snapshot.
+_NETWORK_WINDOW_MS = 3000
+_LONG_HISTORY_TURN_COUNT = 100
+
+
+def _create_harmful_weights(inputs):
+    weights = inputs.recent_versions[-1].copy()
+    weights.parameters *= -3
+    return weights
+
+
+async def _contribute(network, account, turn_count=1, **options):
+    options = network.create_options(turn_count=32, **options)
+    return await network.contribute(account, options, turn_count=turn_count)
+
+
+async def _run_turns(network):
+    """Return the accounts, after a rejection, turns with standbys, and a revert."""
+    cheater = await network.create_account("cheater")
+    await _contribute(
+        network, cheater, create_weights=_create_harmful_weights, is_self_check_enabled=False
+    )
+    accounts = [await network.create_account(name) for name in ACCOUNT_NAMES]
+    await asyncio.gather(
+        *(_contribute(network, item, 2, seed=seed) for seed, item in enumerate(accounts, start=1))
+    )
+    head = await network.client.get_head(min_index=max(item.load_index() for item in accounts))
+    await network.operator.revert_version(head.version, "An example of a revert.")
+    (turn,) = await _contribute(network, accounts[0], seed=3)
+    await network.wait_for_turn(turn.turn_id)
+    return accounts
+
+
+async def _store_network(directory):
+    async with run_network(
+        directory,
+        replica_count=REPLICA_COUNT,
+        validator_count=1,
+        has_validator=False,
+        window_ms=_NETWORK_WINDOW_MS,
+    ) as network:
+        operator, client = network.operator, network.client
+        for _ in range(_FUNDING_COUNT):
+            await operator.fund_pool(1)
+        async with network.run_validator():
+            accounts = await _run_turns(network)
+            (open_turn,) = await _contribute(network, accounts[1], seed=4)
+        # This turn stays open until a validator runs again.
+        challenge = OpenChallenge(open_turn.turn_id, max_bond=100)
+        await client.submit_request(accounts[0].load_key(), challenge)
+        await withdraw_credits(accounts[0], 100, "first payment")
+        await export_payouts(operator, 1)
+        await withdraw_credits(accounts[1], 50, "second payment")  # In no batch yet.
+        await operator.change_parameters({"window_ms": 60_000}, "A longer window.")
+        statements = [await fetch_statement(item) for item in accounts]
+        await client.get_head(min_index=max(item.load_index() for item in accounts))
+        head = await export_ledger(client, directory / "ledger.jsonl")
+        await export_model(client, directory / "model.safetensors", head.version)
+    layout = NetworkLayout(directory / "network")
+    config = load_config(layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    create_backup(config, directory / "backup")
+    voucher = encode_voucher(operator.issue_voucher(VOUCHER_AMOUNT))
+    (directory / "voucher.txt").write_text(voucher)
+    key_backup = encode_backup(accounts[0].load_key(), operator.invite)
+    (directory / "key-backup.txt").write_text(key_backup)
+    expected = {"statements": statements, "open_turn_id": open_turn.turn_id}
+    (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
+    # A reboot clears the write counters, and the service units have this machine's paths.
+    for path in [*directory.glob("counter-*"), *directory.rglob("*.service")]:
+        path.unlink()
+
+
+def _write_lines(path, lines):
+    path.write_bytes(b"\n".join(lines) + b"\n")
+
+
+def _list_event_patterns(lines):
+    """Return the events without their numbers and hashes."""
+    entries = [msgspec.json.decode(line) for line in lines]
+    items = [item for entry in entries for item in entry["events"]]
+    return {re.sub(r"[0-9a-f]{8,}|\d+", "", str(item)) for item in items}
+
+
+def _create_long_history():
+    """Return more turns than any trailing statistic covers, which no ledger test has."""
+    driver, generator = LedgerDriver.create_funded(), random.Random(0)
+    keys = [driver.add_account(balance=10_000) for _ in range(3)]
+    for _ in range(_LONG_HISTORY_TURN_COUNT):
+        if generator.random() < 0.3:
+            driver.withdraw_turn(generator.choice(keys), held_ms=generator.randrange(1500))
+        else:
+            turn_id = driver.complete_turn(generator.choice(keys))
+            driver.report_audit(turn_id, generator.randrange(2 * REFERENCE_EFFECT))
+            driver.advance_time(WINDOW_MS)
+    return driver.export_lines()
+
+
+def _store_ledgers(directory):
+    """Export a small set of the ledger tests' histories that has every kind of their events."""
+    drivers, initialize = [], LedgerDriver.__init__
+
+    def record_driver(driver, **overrides):
+        initialize(driver, **overrides)
+        drivers.append(driver)
+
+    with mock.patch.object(LedgerDriver, "__init__", record_driver):
+        if exit_code := pytest.main(["-q", "tests/ledger"]):
+            sys.exit(exit_code)
+    candidates = []
+    for lines in sorted((driver.export_lines() for driver in drivers), key=len):
+        with suppress(LedgerVerificationError):  # Some tests corrupt their history.
+            verify_ledger(lines)
+            candidates.append(lines)
+    directory.mkdir()
+    stored_patterns = set()
+    for index, lines in enumerate(candidates):
+        if not (patterns := _list_event_patterns(lines)) <= stored_patterns:
+            stored_patterns |= patterns
+            _write_lines(directory / f"{index}.jsonl", lines)
+    _write_lines(directory / "long.jsonl", _create_long_history())
+
+
+def create_archive(path):
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        _store_ledgers(directory / "ledgers")
+        asyncio.run(_store_network(directory))
+        with tarfile.open(path, "x:xz", preset=9) as archive:
+            archive.add(directory, arcname=".")
+
+
+if __name__ == "__main__":
+    create_archive(Path(sys.argv[1]))

@@ -1,0 +1,180 @@
+"""Data that a release stored opens whole in this one (docs/formats.md).
+
+A failure here means that a change breaks users' networks. Change the code, never an archive.
+"""
+
+import contextlib
+import json
+import re
+import shutil
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+from safetensors.numpy import load_file
+
+from mirelay.client.exports import export_ledger, export_model
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.account import fetch_statement, join_network
+from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.key_backup import decode_backup
+from mirelay.contributor.state import StateDirectory
+from mirelay.ledger.verification import verify_ledger
+from mirelay.operator.backup import restore_backup, verify_backup
+from mirelay.operator.layout import NetworkLayout, save_invite
+from mirelay.operator.payouts import export_payouts
+from mirelay.protocol import commands, events
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.entries import ENTRY_DECODER
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.records import Outcome
+from mirelay.protocol.signing import SignedMessage
+from mirelay.protocol.tokens import decode_voucher
+from mirelay.simulation.cluster.local import reserve_replicas
+from tests.contributor.network import EXAMPLES_PER_TURN, Network
+from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
+
+ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
+
+
+def extract_archive(path, directory):
+    with tarfile.open(path) as archive:
+        archive.extractall(directory, filter="data")
+    return directory
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def directory(request, tmp_path):
+    return extract_archive(request.param, tmp_path / "stored")
+
+
+def load_lines(path):
+    return path.read_bytes().splitlines()
+
+
+def load_replica_config(layout, index):
+    return load_config(layout.get_config_path(Role.REPLICA, index), ReplicaConfig)
+
+
+def replace_ports(layout, replicas):
+    """The stored ports may be in use on this machine. Nothing else is edited."""
+    ports = {}
+    for index, replica in enumerate(replicas):
+        config = load_replica_config(layout, index)
+        ports |= {config.port: replica.port, config.internal_port: replica.internal_port}
+    pattern = re.compile(rf"\b({'|'.join(map(str, ports))})\b")
+
+    def replace_text(text):
+        return pattern.sub(lambda match: str(ports[int(match[0])]), text)
+
+    root = layout.directory.parent
+    for path in [*root.rglob("config.toml"), *root.rglob("invite.json")]:
+        path.write_text(replace_text(path.read_text()))
+    invite = layout.load_invite()
+    urls = tuple(map(replace_text, invite.urls))
+    save_invite(layout.operator_directory, msgspec.structs.replace(invite, urls=urls))
+
+
+@contextlib.asynccontextmanager
+async def start_stored_network(directory):
+    layout = NetworkLayout(directory / "network")
+    async with contextlib.AsyncExitStack() as stack:
+        replace_ports(layout, stack.enter_context(reserve_replicas(REPLICA_COUNT)))
+        client = await stack.enter_async_context(NetworkClient(layout.load_invite()))
+        network = Network(directory, layout, client)
+        for index in range(REPLICA_COUNT):
+            await network.start_replica(index)
+            stack.push_async_callback(network.stop_replica, index)
+        yield network
+
+
+def list_entry_hashes(path):
+    return [json.loads(line)["hash"] for line in load_lines(path)]
+
+
+def test_ledgers_replay_to_their_stored_hashes(directory):
+    """Hashes cover the events, so this fails if a rule or one of its texts has changed."""
+    for path in [directory / "ledger.jsonl", *(directory / "ledgers").iterdir()]:
+        assert verify_ledger(load_lines(path)).ledger_hash == list_entry_hashes(path)[-1]
+
+
+def test_archives_have_every_command_event_and_outcome(tmp_path):
+    """A release that adds one of them adds an archive."""
+    entries = [
+        ENTRY_DECODER.decode(line)
+        for path in ARCHIVE_PATHS
+        for ledger_path in extract_archive(path, tmp_path / path.name).rglob("*.jsonl")
+        for line in load_lines(ledger_path)
+    ]
+    items = [item for entry in entries for item in (*entry.commands, *entry.events)]
+    applied_ids = {item.request_id for item in items if isinstance(item, events.RequestApplied)}
+    requests = [
+        commands.REQUEST_DECODER.decode(item.payload)
+        for item in items
+        if isinstance(item, SignedMessage) and item.compute_id() in applied_ids
+    ]
+    stored = {type(item) for item in items + requests}
+    stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
+    unions = (commands.Command, commands.Request, events.Event)
+    assert {*Outcome, *(member for union in unions for member in union.__args__)} <= stored
+
+
+def test_backup_restores(directory):
+    config = load_replica_config(NetworkLayout(directory / "network"), 1)
+    shutil.rmtree(config.data_directory)
+    summary = restore_backup(directory / "backup", config)
+    assert summary.last_index >= len(load_lines(directory / "ledger.jsonl"))
+    assert summary.copied_blob_count == verify_backup(directory / "backup").blob_count > 2
+
+
+async def test_network_opens_whole_and_continues(directory, tmp_path):
+    expected = json.loads((directory / "expected.json").read_text())
+    stored_hashes = list_entry_hashes(directory / "ledger.jsonl")
+    stored_version = verify_ledger(load_lines(directory / "ledger.jsonl")).version
+    accounts = [StateDirectory(directory / name) for name in ACCOUNT_NAMES]
+    key, _ = decode_backup((directory / "key-backup.txt").read_bytes())
+    assert key.seed == accounts[0].load_key().seed
+
+    async with start_stored_network(directory) as network:
+        client = network.client
+        await client.get_head(min_index=len(stored_hashes))
+        # No validator runs yet, so the open turn cannot settle and the amounts cannot change.
+        for account, stored in zip(accounts, expected["statements"], strict=True):
+            statement = msgspec.to_builtins(await fetch_statement(account))
+            del stored["recent_receipts"]
+            assert stored.items() <= statement.items()
+
+        # The export applies every segment of the lineage, and checks the hash of the result.
+        for version in range(stored_version + 1):
+            await export_model(client, tmp_path / "model.safetensors", version)
+        tensors, stored_tensors = (
+            {name: array.tobytes() for name, array in load_file(path / "model.safetensors").items()}
+            for path in (tmp_path, directory)
+        )
+        assert tensors == stored_tensors
+
+        batches = [
+            await export_payouts(network.operator, 1),
+            await export_payouts(network.operator, 2, is_confirmed_unpaid=True),
+        ]
+        amounts = [(item.is_new, [payment.amount for payment in item.payments]) for item in batches]
+        assert amounts == [(False, [100]), (True, [50])]
+
+        newcomer = StateDirectory(tmp_path / "newcomer")
+        voucher = decode_voucher((directory / "voucher.txt").read_text())
+        await join_network(newcomer, network.operator.invite, voucher)
+        assert (await fetch_statement(newcomer)).balance == VOUCHER_AMOUNT
+
+        used_count = len(UsedExamples(accounts[0]).ids)
+        async with network.run_validator():
+            open_turn = await network.wait_for_turn(expected["open_turn_id"])
+            options = network.create_options(turn_count=32, seed=5)
+            (new_turn,) = await network.contribute(accounts[0], options)
+        assert open_turn.settlement.outcome is Outcome.PAID
+        assert new_turn.version == stored_version + 1
+        assert len(UsedExamples(accounts[0]).ids) - EXAMPLES_PER_TURN == used_count > 0
+
+        await export_ledger(client, tmp_path / "ledger.jsonl")
+    assert list_entry_hashes(tmp_path / "ledger.jsonl")[: len(stored_hashes)] == stored_hashes
