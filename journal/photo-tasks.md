@@ -87,6 +87,8 @@ collection.
 
 ### What remains open
 
+[photo-gate.md](photo-gate.md) has the causes, and the fixes that were tried.
+
 - Distillation and filtered averaging are really downhill at the anchor of `masked-photos`, and are paid.
 - So is training on the public set. The probable reason is that new masks prevent memorizing it. With
   256 public photos in place of 2,048, 8 of 10 such turns were still accepted.
