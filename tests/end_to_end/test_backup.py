@@ -33,10 +33,6 @@ def get_config_path(network, replica_id):
     return network.cluster.layout.get_config_path(Role.REPLICA, replica_id)
 
 
-def get_data_directory(network, replica_id):
-    return DataDirectory(network.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
-
-
 async def back_up_leader(network, backup_directory):
     config_path = get_config_path(network, await network.cluster.wait_until_serving())
     return run_mirelay_json("backup", "create", config_path, backup_directory)
@@ -68,10 +64,10 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     for replica_id in range(3):
         cluster.kill_node(Role.REPLICA, replica_id)
     restore_arguments = ("backup", "restore", backup_directory, get_config_path(network, 0))
-    get_data_directory(network, 0).log_path.unlink()  # Its write-ahead log remains.
+    network.get_data_directory(0).log_path.unlink()  # Its write-ahead log remains.
     assert "may be newer than the backup" in get_error_message(*restore_arguments)
     for replica_id in range(3):
-        shutil.rmtree(get_data_directory(network, replica_id).root)
+        shutil.rmtree(network.get_data_directory(replica_id).root)
     assert run_mirelay_json(*restore_arguments)["last_index"] == len(entries)
     for replica_id in (0, 1):
         cluster.start_node(Role.REPLICA, replica_id)
@@ -120,7 +116,7 @@ async def require_refusal(config, message):
 
 async def test_single_replica_resumes_after_a_loss_only_on_request(start_network, tmp_path):
     network, backup_directory = await start_network(1), tmp_path / "backup"
-    cluster, directory = network.cluster, get_data_directory(network, 0)
+    cluster, directory = network.cluster, network.get_data_directory(0)
     config_path = get_config_path(network, 0)
     config_path.write_text(config_path.read_text().replace("write_counter_file", "# "))
     config = load_config(config_path, ReplicaConfig)

@@ -10,19 +10,14 @@ from blake3 import blake3
 from mirelay.cli.network.text import format_health
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.network import Role
-from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.blobs import get_blob_path
 from tests.support.faults import flip_bit
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
-def get_data_directory(network, replica_id):
-    return DataDirectory(network.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
-
-
 def check_blob_files(network, replica_id, blobs):
     for blob in blobs:
-        path = get_blob_path(get_data_directory(network, replica_id).blob_directory, blob.hash)
+        path = get_blob_path(network.get_data_directory(replica_id).blob_directory, blob.hash)
         assert blake3(path.read_bytes()).hexdigest() == blob.hash
 
 
@@ -39,7 +34,7 @@ async def check_flipped_bits_are_scrubbed(network, blobs):
         network, lambda health: not any(item.lag.entry_count for item in health.replicas)
     )
     for replica_id in range(3):
-        directory = get_data_directory(network, replica_id).blob_directory
+        directory = network.get_data_directory(replica_id).blob_directory
         flip_bit(get_blob_path(directory, blobs[replica_id].hash))
 
     def is_repaired(health):
@@ -65,7 +60,7 @@ async def check_full_disk_recovers(network, holder):
     assert "Error: cannot write log" in log
     cluster.start_node(Role.REPLICA, replica_id)
     await cluster.wait_until_serving()
-    assert not list(get_data_directory(network, replica_id).root.glob("*.damaged-*"))
+    assert not list(network.get_data_directory(replica_id).root.glob("*.damaged-*"))
 
 
 async def test_five_replicas_lose_nothing_to_bit_flips_a_full_disk_and_erasures(start_network):
@@ -79,7 +74,7 @@ async def test_five_replicas_lose_nothing_to_bit_flips_a_full_disk_and_erasures(
     entries = await network.audit_ledger()
     for replica_id in range(5):
         cluster.kill_node(Role.REPLICA, replica_id)
-        shutil.rmtree(get_data_directory(network, replica_id).root)
+        shutil.rmtree(network.get_data_directory(replica_id).root)
         cluster.start_node(Role.REPLICA, replica_id)
         await wait_for_health(network, lambda health: health.is_healthy)
     await network.pay_turn(holder)

@@ -134,7 +134,7 @@ async def test_restart_of_all_replicas_keeps_the_ledger(start_network, replica_c
     entries = await network.audit_ledger()
     kill_replicas(network, range(replica_count), is_reboot=fault != "crash")
     if fault == "reboot_and_erase_one":
-        shutil.rmtree(network.cluster.layout.get_data_directory(Role.REPLICA, 0))
+        shutil.rmtree(network.get_data_directory(0).root)
     start_replicas(network, range(replica_count))
 
     await network.validator.report_audit(turn.turn_id)
@@ -150,7 +150,7 @@ async def test_disks_are_erased_one_after_another_and_nothing_is_lost(start_netw
         await network.pay_turn(holder)
     for replica_id in range(3):
         kill_replicas(network, [replica_id])
-        shutil.rmtree(network.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
+        shutil.rmtree(network.get_data_directory(replica_id).root)
         start_replicas(network, [replica_id])
         await network.cluster.wait_until_serving()
     assert (await network.pay_turn(holder)).version == 3
@@ -170,7 +170,7 @@ async def test_empty_disk_does_not_form_a_majority_with_a_lagging_replica(start_
     turn = await network.pay_turn(holder)
     await asyncio.gather(holder.go_offline(), network.validator.go_offline())
     kill_replicas(network, [1, 2])
-    shutil.rmtree(network.cluster.layout.get_data_directory(Role.REPLICA, 1))
+    shutil.rmtree(network.get_data_directory(1).root)
     start_replicas(network, [0, 1])
 
     await wait_for_response(network, 0, "/v1/replica")

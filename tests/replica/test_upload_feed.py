@@ -1,5 +1,3 @@
-from mirelay.protocol.network import Role
-from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.blobs import get_blob_path
 from tests.support.waiting import wait_until
 
@@ -8,10 +6,7 @@ async def test_followers_store_the_segments_before_the_submission(start_network)
     network = await start_network(3)
     holder = await network.add_contributor()
     request = await holder.upload_turn(await holder.start_turn())
-    directories = [
-        DataDirectory(network.cluster.layout.get_data_directory(Role.REPLICA, index))
-        for index in range(3)
-    ]
+    directories = [network.get_data_directory(index) for index in range(3)]
 
     async def list_presence():
         return [

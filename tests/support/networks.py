@@ -18,6 +18,7 @@ from mirelay.protocol.entries import ENTRY_DECODER
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls_contexts import create_client_context
+from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
@@ -116,6 +117,9 @@ class NetworkSession:
         self._stack = stack
         self._ssl_context = create_client_context(self.invite.ca_pem)
         self._clients = []
+
+    def get_data_directory(self, replica_id):
+        return DataDirectory(self.cluster.layout.get_data_directory(Role.REPLICA, replica_id))
 
     def create_client(self):
         self._clients.append(NetworkClient(self.invite, timeout_s=TIMEOUT_S))
