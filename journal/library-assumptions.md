@@ -62,3 +62,32 @@ those sources.
 |---|---|---|
 | 3.15.1 | 851 of the packages that need no torch | 841 passed. Nine met the positional timeout, and one imports torch. The pinned NumPy had no wheel, and no torch could be installed. |
 | 3.14.8 | All but the browser's, with torch 2.10, 256 descriptors, no `prlimit`, and most platform checks set to macOS | 1,629 passed and 2 failed. One found the download buffer. The other, `test_undecided_harm_is_refunded_only_if_other_checks_pass`, places a harm 0.03 above the limit and got another verdict, presumably through rounding. It may fail on another processor too. |
+
+## Other builds, and the oldest versions
+
+`constraints.txt` pins the versions that the tests use, but `pip install` of the wheel accepts any version
+above the minimums of `pyproject.toml`. Nothing had run those minimums, or a Python from conda-forge.
+
+| Assumption | What holds | Change |
+|---|---|---|
+| Every Python on Linux has `os.RWF_NOWAIT`. | It depends on the C library of the build. conda-forge's 3.11.17 lacks it, so every download from such a replica raised `AttributeError`. | The flag's presence selects the fast read (`test_file_is_read_by_a_python_that_was_built_without_preadv2`). |
+| NumPy 2.0 suffices. | It cannot export a read-only array through DLPack (NumPy issue 20742), and a spilled parent is read-only. The self-check of any model from 64 MiB would have failed, after its training. | 2.1 |
+| msgspec 0.20 suffices. | Its `DecodeError` is no `ValueError`, so a malformed response or file escaped its handler. Four tests failed. | 0.21 |
+| prometheus-client 0.20 suffices. | Its aiohttp handler exists since 0.24, so no replica started. Through 0.26, a mutated request for `/metrics` gets a 500. | 0.27 |
+| aiohttp 3.14.0 suffices. | Through 3.14.3, one malformed request ends its connection with a traceback instead of a refusal. | 3.14.4 |
+
+| Environment | Tests | Result |
+|---|---|---|
+| conda-forge's Python 3.11.17 with SQLite 3.54.1, after the fix | `replica`, `storage`, `consensus`, `protocol`, `client`, `contributor` and the demo | 472 passed |
+| The first release of each minimum (safetensors 0.6.1), but aiohttp 3.14.0 and prometheus-client 0.24 | All but the deterministic simulator, the browser, `end_to_end/test_faults.py` and `consensus/test_safety.py` | 1,662 passed. The 2 that failed set the last two minimums, and pass with them. |
+
+No continuous check runs the minimums, so a new call can outdate one again.
+
+Reading the installed sources and the documentation confirmed these assumptions of the latest code:
+
+| Assumption | Why it holds |
+|---|---|
+| A poll batch needs no guard for aiohttp's `RuntimeError`. | That needs a paused parser, and a batch's response is far below the read buffer of 256 KiB. |
+| `MADV_DONTNEED` loses no weights. | `ACCESS_READ` maps the file as shared and read-only, so the pages are read again. |
+| A cached read may return 0 before the end of the file. | The download then reads in a thread, as after `EAGAIN`. |
+| A shed socket is a `ConnectionResetError`, also if it closes without a reset. | asyncio reports an end of file during the TLS handshake as that error. |
