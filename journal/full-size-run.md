@@ -92,7 +92,7 @@ That is above the utilization, so the codec's loss is below the noise of shard o
 | A contributor peaked at 5.2 GB in her first turn, 5.9 GB later, and 6.5 GB after rejected provisional parents | 4.5 GB in the short run below, which had no rejected parent |
 | Both spot checks, and one holder's submission, marked the running turns as disrupted without any fault. One vanished holder was therefore voided instead of fined. The likely cause is that ledger time stops while 56 MB replicate across sites. | Followers now prefetch standbys' segments (684ea84). No spot check has run across sites since. |
 | Read p99 was under 100 ms in 10 of 20 five-minute intervals; it was 878 ms in the 20 s after an acceptance and 326 ms otherwise. | Open. The readers shared their machine with the scoring, so the replicas' part is unknown. |
-| Reads took up to 13 s for 35 s after version 16 was accepted. That is when all replicas rebuild the snapshot for newcomers at once. | Open; the cause is inferred from the timing. Staggering the rebuilds is the next thing to try. |
+| Reads took up to 13 s for 35 s after version 16 was accepted. That is when all replicas rebuild the snapshot for newcomers at once. | Reproduced and fixed: the rebuild's workers starved the event loop ([blob-storage.md](blob-storage.md#reads-during-a-rebuild)). |
 | Version 0 downloaded at 50 to 60 Mbit/s, because one 4 MiB range was in flight | Ranges now grow with the link |
 | The leader stepped down once while 40,000 accounts registered, before the first turn | Not investigated. The harness now writes those accounts into the logs. |
 

@@ -126,6 +126,23 @@ The cost: more clients now start a download, and they share the replicas, so in 
 finished within the minute than before. With 2,000 reads a second, the p99 was 14 to 20 ms, which confirms
 that the earlier figures were waits for a core.
 
+## Limits for one key
+
+`overloaded` tells a client to stop hedging and to stay with its replica. Limits for one account or address used
+that code too, although a client's own retries can reach them on an idle replica
+([promise-check.md](promise-check.md), finding 17). The first fix gave one limit an option for another code.
+Now the option is gone: a key's limit always answers `rate_limited`, and only a total answers `overloaded`.
+The cost is that clients behind a saturated NAT address, unless they are contributors, retry every 0.2 s for the
+first 2 s before they back off.
+
+## Held polls
+
+Each upload chunk wakes every held poll up to twice, and each then builds and hashes its reply to see whether it changed.
+That takes 12 microseconds for a holder, and 27 for a called account with a stream of 7 segments. Only these
+two kinds are held: 5 by default, and about 14 at most. A 20 Mbit/s uplink sends 2.4 chunks of 1 MiB a second, so this is under
+0.2% of a core for each uploading turn, and the waiters share the delay of under 0.4 ms. It was left as it is: a version counter would have to
+follow every input of the reply, and a missed one would delay a handoff by the 2 s of the hold.
+
 ## Open
 
 - Bystanders' downloads share a replica equally, and a refused range loses its position. Finishing the
