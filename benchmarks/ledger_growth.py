@@ -1,10 +1,11 @@
 """Measures a replica's restart time, CPU time per turn and memory against the ledger's size.
 
-Usage: python -m benchmarks.ledger_growth [--turn-count 500] [ACCOUNTS:TURNS ...]
+Usage: python -m benchmarks.ledger_growth [--turn-count 500] [ACCOUNTS:TURNS ...], on Linux.
 """
 
 import asyncio
 import itertools
+import os
 import statistics
 import tempfile
 import time
@@ -80,6 +81,19 @@ async def measure_restart_s(cluster, prepare=lambda: None):
     return time.monotonic() - start_time, sum(psutil.Process(process.pid).cpu_times()[:2])
 
 
+def simulate_reboot(data):
+    """Delete the write counter, and evict the log and the state snapshot from the page cache."""
+    data.write_counter_path.unlink()
+    for path in (data.log_path, data.state_snapshot_path):
+        with path.open("rb") as file:
+            os.fsync(file.fileno())  # Dirty pages are not evicted.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def format_median_times(restarts):
+    return " / ".join(f"{statistics.median(values):.2f}" for values in zip(*restarts, strict=True))
+
+
 async def measure_turns(network, turn_count):
     """Return the replica's CPU time per turn, and its resident size after each fifth of them."""
     process = psutil.Process(network.cluster.processes[Role.REPLICA, 0].pid)
@@ -117,6 +131,10 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
             books = (await network.client.get_status()).books
             await network.validator.go_offline()
             restarts = [await measure_restart_s(cluster) for _ in range(RESTART_COUNT)]
+            reboots = [
+                await measure_restart_s(cluster, lambda: simulate_reboot(data))
+                for _ in range(RESTART_COUNT)
+            ]
             replay = await measure_restart_s(
                 cluster, lambda: remove_database(data.state_snapshot_path)
             )
@@ -126,7 +144,8 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
         f"{account_count:,}",
         f"{past_turn_count:,}",
         f"{data.log_path.stat().st_size / 1e6:.0f}",
-        " / ".join(f"{statistics.median(values):.2f}" for values in zip(*restarts, strict=True)),
+        format_median_times(restarts),
+        format_median_times(reboots),
         f"{replay[0]:.1f} / {replay[1]:.1f}",
         f"{1000 * turn_cpu_s:.0f}",
         ", ".join(f"{size_bytes / 1e6:.0f}" for size_bytes in sizes_bytes),
@@ -138,8 +157,8 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
 @click.argument("sizes", nargs=-1)
 def main(turn_count, sizes):
     click.echo(
-        "| Accounts | Turns | Log, MB | Restart, s / CPU s | Without a snapshot, s / CPU s "
-        "| CPU per turn, ms | Memory, MB |\n" + "|---" * 7 + "|"
+        "| Accounts | Turns | Log, MB | Restart, s / CPU s | After a reboot, s / CPU s "
+        "| Without a snapshot, s / CPU s | CPU per turn, ms | Memory, MB |\n" + "|---" * 8 + "|"
     )
     for size in sizes or DEFAULT_SIZES:
         counts = map(int, size.split(":"))
