@@ -34,6 +34,8 @@ def check(
 
 @click.command()
 @click.option("--once", is_flag=True, help="Stop after the verdict of one turn.")
+# Off by default, because a laptop that sleeps or shuts down during a turn pays the expiry fee. It
+# suits a machine whose battery outlasts a turn (journal/contributor-experience.md).
 @click.option("--allow-battery", is_flag=True, help="Also take turns on battery power.")
 @click.option(
     "--max-deposit",

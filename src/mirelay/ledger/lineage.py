@@ -1,4 +1,7 @@
-"""The surviving lineage of a version: the turns whose segments its weights consist of."""
+"""The surviving lineage of a version: the turns whose segments its weights consist of.
+
+journal/restores.md has the reasons for undoing a version by appending another.
+"""
 
 from collections.abc import Callable, Iterator
 

@@ -70,7 +70,9 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     validator_metrics: MetricsAddress | None = None  # The same address for every validator.
     pool_funding: Natural = 0
     uplink_mbit_s: Annotated[float, Meta(ge=0.01, le=1e6)] = 20.0  # Of the slowest contributor.
-    # The lifetime of the processes' certificates. Default: they never expire.
+    # Gives the processes' certificates a lifetime. Off by default, because a wrong clock or a
+    # missed renewal then stops the network. Set it if a policy requires expiry
+    # (journal/certificate-validity.md).
     certificate_days: CertificateDays | None = None
     # Fields of `Parameters`.
     parameters: dict[str, int | bool | str] = msgspec.field(default_factory=dict)

@@ -15,6 +15,8 @@ CALIBRATED_PARAMETERS = ("centibits_per_parameter", "reference_effect_micros")
 class StandbyPolicy(StrEnum):
     """Which holders get a standby."""
 
+    # Both alternatives discard less training, but a failed holder can then cost a whole turn. They
+    # suit a small network of regular contributors (journal/pipeline.md).
     NEVER = "never"
     ON_SUSPICION = "on_suspicion"
     ALWAYS = "always"

@@ -41,7 +41,7 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     host: str  # The interface that both ports bind to.
     port: _Port
     internal_port: _Port
-    write_counter_file: Path | None = None  # Default: see `disk_trust.open_write_counter`.
+    write_counter_file: Path | None = None  # Default: `replica.disk.trust.open_write_counter`.
 
     def __post_init__(self) -> None:
         if self.index >= len(self.replicas):
@@ -55,4 +55,6 @@ class ValidatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Evaluation time after which a gate is sharded. Default: a quarter of a turn, up to 4 s.
     # 0 lowers the latency of short gates at the cost of CPU time (journal/validator-sharding.md).
     shard_delay_ms: Natural | None = None
-    metrics: MetricsAddress | None = None  # Default: no metrics.
+    # Reports job times and failed requests. Off by default, because its port has neither TLS nor
+    # authentication. Set it where only Prometheus can reach it (journal/operator-commands.md).
+    metrics: MetricsAddress | None = None

@@ -46,6 +46,10 @@ async def run_replica(
 ) -> None:
     """Serve until cancelled. The flags are the operator's overrides of `disk.trust`.
 
+    Each resumes a ledger that has stopped, and is off by default because it can lose committed
+    entries. `is_disk_trusted` is for a majority whose peer never returns (journal/consensus.md),
+    and `is_loss_accepted` for a single replica without a backup (journal/backup.md).
+
     After `UnusableSnapshotError`, call it again: the snapshot has been deleted.
     """
     directory = DataDirectory(config.data_directory)

@@ -1,4 +1,4 @@
-"""Calls: the few contributors who prefetch the head and follow the current turn."""
+"""Calls: the few contributors who prefetch the head and follow a turn (journal/queue.md)."""
 
 import random
 from collections.abc import Iterable

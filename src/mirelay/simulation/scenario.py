@@ -128,8 +128,11 @@ class Scenario(Message, frozen=True, kw_only=True):
     validator_thread_count: _ThreadCount = 1
     time_limit_seconds: _Seconds | None = None  # Ends the run before `turn_count` is reached.
     stall_timeout_seconds: _Seconds | None = None
+    # Runs the ideal relay, which `progress_efficiency` needs. Off by default, because it trains the
+    # whole chain a second time (journal/handoff-roofline.md).
     run_reference: bool = False
-    # Set it if the ideal relay's machine is faster or slower than the contributors' machines.
+    # Set it if the ideal relay's machine is faster or slower than the contributors' machines. Off
+    # by default, because it hides a loss of step speed (journal/full-size-run.md).
     reference_step_count: Positive | None = None
     task: TaskSettings = msgspec.field(default_factory=TaskSettings)
     data: DataSettings = msgspec.field(default_factory=DataSettings)

@@ -63,7 +63,8 @@ class TrainingRecipe:
     """Lets the optimizer run during the backward pass, which saves one copy of the weights.
 
     Off by default, because it is wrong for an optimizer that relates tensors or counts its calls,
-    as one that clips the total gradient norm does (journal/photo-tasks.md).
+    as one that clips the total gradient norm does. Set it for a large model with SGD or AdamW
+    (journal/photo-tasks.md).
     """
 
     def __post_init__(self) -> None:

@@ -39,7 +39,9 @@ class LightClientSettings(Message, frozen=True, kw_only=True):
     # The share of the reading clients whose responses the checker gets, rounded up in each process.
     # An hour of 2,000 reads a second leaves 2 GB of history at 1.
     checked_reader_share: Annotated[float, Meta(gt=0, le=1)] = 1.0
-    # Poll intervals grow with the turn. This stretches them to those of the target workload.
+    # Poll intervals grow with the turn. This stretches them to those of the target workload, to
+    # measure its load with short turns. Off by default, because it understates the load of the
+    # scenario's own turns (journal/handoff-roofline.md).
     use_target_intervals: bool = False
     surge: SurgeSettings | None = None
 
