@@ -61,11 +61,3 @@ honest turn look guilty. It was not built.
 Evidence is public in the ledger. With several validators, a copy that was submitted later could finish
 first and take the award. The leader now offers one challenge per turn at a time. Spam before a real
 challenge delays it by a few evaluations, but cannot outlast it, because pay waits for all of them.
-
-# Rotating the secret dataset
-
-Replacing the file in place was the first idea. A dataset that reads its files lazily would then mix
-two sets within one gate, and report on the new one before the ledger commits to it. Each dataset
-therefore has its own path, named by its hash. The validator names its hash in each poll and the leader
-refuses an outdated one, so a rotation takes effect at once and such a validator does not count as
-online. A job that has already started ends on the old set.

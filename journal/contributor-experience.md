@@ -6,6 +6,7 @@ EPYC at a load average of 25 to 60.
 
 ## Battery: an explicit flag, not silence
 
+A machine that goes offline during a turn pays the expiry fee, so by default none starts on battery.
 A contributor on battery could simply stop polling. But the leader counts her as online until one
 lease after her next poll is due, and a call in that time is missed. Two missed calls send her ticket
 to the back. Leaving the queue loses the seniority at once. So `Presence.is_available` makes the

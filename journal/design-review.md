@@ -67,7 +67,7 @@ Both tests failed before their fix.
 
 ## Second review: contributor, client, replica, storage, tasks, commands and benchmarks
 
-A second reader took the other 18,000 lines. The question was whether a newcomer finds where a turn is
+The second review read the other 18,000 lines. The question was whether a newcomer finds where a turn is
 trained, streamed, saved and served. Training and streaming each had a module, but the manual did not
 name it. Saving and serving did not: the upload shared a class with requests and polls, and
 `replica` was a list of 36 modules. The tools again found little: vulture found two unused definitions,
@@ -107,9 +107,9 @@ changes (the tiny image task, seed 7).
 
 ## Third review: the code that landed last
 
-A third reader took what had landed after the other two: poll batches, download pacing, the client's
+The third review read what had landed after the other two: poll batches, download pacing, the client's
 back-off, a contributor's following, encoding and spilling, stream plans, further machines, light
-clients and the last fixes. Then the reader followed one turn from its assignment to its payment.
+clients and the last fixes. Then it followed one turn from its assignment to its payment.
 
 Each step has one rule module, and only `close_turn` releases a deposit or a reward. The manual named the
 rules, but not the scheduler that proposes an assignment, the validator's jobs or the client. It now does.
@@ -125,7 +125,7 @@ callbacks, registry entries and fields of reports.
 | `faults/actions.py` damaged processes, links, disks and files. | A package with one module for each |
 | Five modules of the simulation built a log path from a process's name. | `LocalCluster.start_process` and `raise_if_crashed` |
 | The thread variables were listed twice, once without `MKL_NUM_THREADS`. | `tasks/thread_environment.py` |
-| Tests repeated the start of a contributor, the path of a replica's data, a process's state and the list of roles. | One helper each |
+| Tests repeated the start of a contributor, the path of a replica's data, a process's state and the list of roles. | One function each |
 | Metaphors: `StageBoard`, `TriggerBoard`, and in tests `board`, `stay_silent` and `plant_backdoor` | `StageBarrier`, `TriggerDetector`, `table`, `withhold_response` and `insert_backdoor` |
 
 One of these commits omitted a new file, so the next few cannot import the commands. Its tests had passed
@@ -136,5 +136,5 @@ in the working tree, and a run on an export of the commit revealed it.
 | `consensus/node.py` has over 400 lines. | Election, leader, follower and log have their own modules. The rest is the transitions between roles, and the order of a vote's write and its reply, which must be read together. |
 | `TurnRequests.upload` starts as a placeholder for turn 0. | The progress display reads it between turns, and scripted cheaters override the methods that use it. |
 | A spilled parent's file is created in the synchronizer's directory. Without `O_TMPFILE` it briefly has a name, and an eviction can miss it. | Storing the followed segments then fails with a warning, and a restart downloads them. Not reproduced. |
-| 14 tests have no `assert` of their own. | Each calls a checking helper or a state machine, or waits for a condition with a timeout. |
+| 14 tests have no `assert` of their own. | Each calls a checking function or a state machine, or waits for a condition with a timeout. |
 | The two command benchmarks each have a `time_command`. | One prints single runs and the other medians, and both are behind published figures. |

@@ -50,6 +50,10 @@ A validator with the wrong secret data exited before its first poll, so the lead
 from one that was switched off. It now reports the error first. An expired certificate allows no
 request at all, so the status command recognizes a replica's by the failed handshake.
 
+A replica serves its metrics on the public port that it already has. A validator otherwise listens on no
+port, and its metrics server has neither TLS nor authentication, so it is off until the operator names an
+address. `network status` needs none of it: the leader reports which validators poll.
+
 ## The slowest commands
 
 With 40,000 accounts and 200M parameters, `ledger verify` took 46 s and `model export` 20 s. Every

@@ -85,7 +85,7 @@ Not fixed:
 
 - `contribute` finds that a dataset is too small, or is the wrong file, only when it is first called. It
   costs the wait and no credits. The manual says to run `check` first.
-- With the network down, `status` prints nothing for 30 s before its error.
+- With the network down, `status` prints nothing for 30 s before its error. It has since got a timeout of 5 s.
 - A pause can take 30 s to appear in `contribute`, and the skipped files are listed again at each start.
 
 ### Files as users save them

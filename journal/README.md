@@ -1,0 +1,77 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
+describes the code of its time. [docs/](../docs) describes the present, and has the current figures.
+"Design prototypes" are the experiments that preceded this code.
+
+## Ledger and replicas
+
+- [Consensus](consensus.md): why Raft is written here, and how old or empty disks recover.
+- [Blobs and commits](blobs-and-commits.md): a replica appends an entry only after it has the entry's blobs.
+- [Blob storage](blob-storage.md): durable writes, corruption, and reads during a snapshot's rebuild.
+- [The state machine](ledger-state-machine.md): commands, events, request ids and bonds.
+- [Ledger time](ledger-time.md): a clock that stops without a majority, and who pays for an expired lease.
+- [State snapshots](state-snapshots.md): restarts that do not replay the log.
+- [Stored formats](stored-formats.md): the archive that every later release must open.
+- [Input limits](input-limits.md): floods on the public port, forwarding and fuzzing.
+- [Overload](overload.md): priority for turn traffic while a crowd reconnects.
+
+## Turns and handoffs
+
+- [The queue](queue.md): seniority, the draw, and the abuses of free calls.
+- [The roofline](handoff-roofline.md): the limits of a handoff, and the instrument that measures it.
+- [The pipeline](pipeline.md): each stage's gain, and the choice of the standby policy.
+- [The segment codec](segment-codec.md): bit-exact lossy deltas, their size and their speed.
+- [The stream plan](stream-plan.md): when to send how many bits.
+- [Streaming](streaming.md): encoding during training within 5 GB of memory.
+- [Stream keys](stream-keys.md): who can read work in flight.
+- [The provisional start](provisional-start.md): training before the parent's verdict.
+- [Standbys](standbys.md): their fee, commitments and spot checks.
+
+## Checks and pay
+
+- [The gate](gate.md): two slope tests, and constant limits.
+- [Pay](pay.md): why it is nearly flat.
+- [Stalling](stalling.md): the price of chain time, outages and the pause at convergence.
+- [Challenges](challenges.md): evidence of a backdoor that cannot be forged.
+- [Restores](restores.md): how an accepted version is undone.
+- [History attacks](history-attacks.md): paid deltas without private data.
+- [The adversarial review](adversarial-review.md): attacks with full knowledge of the rule.
+- [The cost of checking](checking-cost.md): each saving, and the missed target.
+- [Sharding](validator-sharding.md): one gate on several validators.
+- [Secret rotation](secret-rotation.md): changing the validators' dataset without a restart.
+
+## Tasks
+
+- [The image task](synthetic-task.md): synthetic data that keeps a model learning.
+- [The token task](second-task.md): a second architecture, loss and optimizer for the gate.
+- [The photo tasks](photo-tasks.md): recipes, the index, and data from other distributions.
+- [The gate on photos](photo-gate.md): seven changes that did not help.
+- [Task pinning](task-pinning.md): running a custom task only by its hash.
+
+## Contributors and operators
+
+- [The contributor's experience](contributor-experience.md): batteries, consent, limits, key backups and start-up time.
+- [The dashboard](dashboard.md): its loss curve, its one route and the account statement.
+- [Client failover](client-failover.md): hedged reads, and probes for a new leader.
+- [Creating a network](network-initialization.md): atomic initialization, funding, and networks in tests.
+- [Operator commands](operator-commands.md): parameter changes, closing and diagnosis.
+- [Payouts](payout-export.md): batches that never pay twice.
+- [Replacement](replica-replacement.md): new machines, fencing and repair.
+- [Backups](backup.md): online copies, and a network with one replica.
+- [Certificates](certificate-validity.md): why they do not expire by default.
+
+## Tests and measurements
+
+- [The history checker](history-checker.md): the promises, checked from what clients saw.
+- [Deterministic simulation](deterministic-simulation.md): whole replicas on a simulated clock.
+- [Fault injection](fault-injection.md): faults of real processes, without root.
+- [Separate machines](separate-machines.md): real power losses and links.
+- [The promise check](promise-check.md): an independent checker and its findings.
+- [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
+- [The design reviews](design-review.md): what was restructured, and what was left.
+- [User journeys](user-journeys.md): the product, used from the manual alone.
+- [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
+- [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
+- [The full-size run](full-size-run.md): the target workload on separate machines, with its [report](full-size-report.json).
+- [Memory growth](memory-growth.md): what grew over hundreds of turns.
