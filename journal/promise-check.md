@@ -68,15 +68,6 @@ on constants in the source, so unrelated commits broke the test. With two compou
 12 of 12 seeds reach all. Findings 1 and 2 made one backup test depend on timing, so it now holds a read
 transaction. Its assertions are unchanged.
 
-## Open
-
-- If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
-  prefix wins without an error. Consensus cannot tell that from disaster recovery.
-- Four accounts that hold calls, and are ready only during other turns, cost 3 to 7% of the versions in
-  the simulation of finding 3 and pay at most a few fees.
-- A replica once logged an `AttributeError` from asyncio, which closed one socket
-  twice. It kept running, and the checker ignores that traceback.
-
 ## Not checked in the first round
 
 Partitions, power loss, full or slow disks and wrong clocks, which the [fault tests](../docs/fault-tests.md)
@@ -152,34 +143,103 @@ fix of finding 14, 55,000 seeds of the deterministic simulator passed, seed 2089
 | The real validator's cheat (cff2ddb) | Acceptable. It now checks the reason code, and `test_pipeline.py` has a real validator reject a harmful delta. |
 | The demo's link shaping | Weaker: cheaters' uploads and failed attempts counted toward the honest time. They no longer do. |
 
-### Open after the second round
+### A repeat that did not pass
 
-These follow from reading, and were not reproduced.
+At 73de7e4, after bit flips in a log and its write-ahead log, a replica saw that it had lost writes, but
+started from its state snapshot, which skipped the check of the log's structure. It recovered, led, and
+exited with "database disk image is malformed" while the next fault had rolled back another disk. A start
+now skips verification only if the write counter confirms the disk.
 
-- A called device that goes offline before its timeout misses no call. A group with 256 senior tickets could
-  fill the draw in that way.
+The next run failed in three ways, all of which were blamed on the checker. One of them hid a loss of data.
+
+## Third round: the whole manual
+
+| Failure | Cause | Repair of the checker |
+|---|---|---|
+| Its bit flip raised an exception | A checkpoint truncated the write-ahead log under it | It pauses the replica for the flip, and waits until there are frames to damage. It used to skip an empty file. |
+| Flipped blobs were not repaired within 60 s | Its scan counted a file that was collected meanwhile as damage. With four networks in one interpreter, a scan took up to 17.6 s, and each replica collects every 10 s. In a repeat, 3 scans failed that way. The whole timeout did not recur. | One process per network. The scan follows the ledger's names. |
+| Its follower never became provisional | It must report the head between the standby's assignment and the holder's last segment. Turns took about 0.3 s, and its polls waited behind its downloads. | Longer turns, and downloads in their own thread. These changed together, so the share of each is unknown. The run now waits for a provisional start three times. |
+
+**A wrong conclusion:** that all 2,202 files were intact afterwards, and so the product was right. The scan
+hashed the files that existed, and could not see an absent one. The same run's log said, every second for
+three minutes, that one replica could not rebuild a version.
+
+| | Finding | Evidence | Fix |
+|---|---|---|---|
+| 18 | A replica deleted accepted segments as garbage and never fetched them again. A follower applies committed entries while a log write is outstanding, but the inventory learns their blobs only with the next write. A state snapshot took its names from the inventory, so after a restart those blobs had no name. The replica still counted toward majorities, and each replica could lose other blobs in that way. | That run: the three segments of entry 205 were absent from one disk, and from its snapshot | The snapshot takes its names from the applied entries. Its format version discards older snapshots. |
+| 19 | The manual said that every start verifies the log, and that a single replica never starts on a damaged one. | Damage to entry 3 of 288: the replica served for 10 s from its snapshot, until the scrubber stopped it. Every later start failed. | The manual was wrong. The answers were correct. |
+
+For finding 18, delaying the application until the write starts would also work, but would tie reads to a
+slow disk. No test had caught it: the deterministic simulator takes no snapshots, and the snapshot tests compare
+the ledger's state, of which the names are no part.
+
+### Planted defects
+
+| Defect | Check that failed |
+|---|---|
+| A corrupt blob is deleted, and not fetched again | Repair, 30 times. The old scan looks only at files that exist. |
+| The scrubber leaves the write-ahead log | **None at first**, because the scrubber found the damage on two replicas by reading it. It now requires that the damaged frames are gone after 12 s, and that fails. |
+| Finding 18 | **None at first**: the race is rare. With 150 ms added to each log write, 54 checks of blob counts failed, and none with the fix. |
+| Every follower gets the key; a ticket counts as locked credits | Secrecy, 637 times; free provisional starts, 76 times |
+| One photo's pixels, compressed, in the upload probe | Privacy |
+| A receipt omits the forfeit | Receipts |
+| The reduced fee is 15 | **None at first**, because the check allowed a range. It now computes each fee. |
+
+### Coverage
+
+The README and the manual make 117 promises by this grouping, apart from measured figures. The checker covers 79.
+The others are left to the test suite, the benchmarks and the [fault tests](../docs/fault-tests.md).
+
+| Area | Checked | Not checked |
+|---|---|---|
+| Ledger | Saved versions survive a minority; one parent and one child; versions never go backward; one reward, after window, audit and challenges; rejection forfeits; the books balance; an outage does not count; an offline holder is paid; requests apply once; a refusal changes nothing; outcomes can be looked up; hash chain; signed heads; `ledger verify` | Fsync before acknowledgment; partitions; power loss; wrong clocks |
+| Storage | Blobs are repaired; a damaged log stops its replica; old and empty disks catch up; identical downloads; a state snapshot equals a replay; unusable snapshots are replaced | Full and slow disks; `--trust-disk`; deletion of unnamed uploads; stored formats of earlier releases |
+| Privacy | No pixel, file name or metadata is sent; nor the key; only replicas are contacted; no inbound port; `HTTPS_PROXY` is ignored; the photo directory is unchanged; private file modes; secret data is not served; only accepted segments are public; streams are encrypted; only successors get a key early; superseded turns stay secret | Skipped directories are never opened; deleted photos leave the index; a custom task is pinned |
+| Turns | A provisional start is free; roles; a standby submits what she committed to; a spot check creates no version; standby fees; an outage costs no deposit; fees and overtime; receipts; statements; bonds double; challenge verdicts and awards; audit backlog | Fairness of the draw; limits on stalling and voids; spot-check probability; uploads cannot block each other; the pause at convergence; the gate's and audit's error rates; the pay formula; sharded gates |
+| Contributor | `join` repeats and accepts mail quoting; key backup and restore; no key is overwritten; Ctrl-C while waiting; Ctrl-C in a turn; a crash within the lease; a sleep past it; one process per directory; a raised deposit; sponsored credits; `withdraw all`; both model exports | Two machines with one key; a changed address; forwarding; battery; disk and link limits; used examples; `client_outdated`; the verdicts of `check`; photo formats |
+| Operator | Refused parameters; terms of open turns; pause; revert; exclusion; closing; funding applies once; payout batches; references stay text; exit codes; `network status`; secret rotation; certificate renewal; both replacements; backups; disaster recovery; the payout hold; a single replica's refusals | Each stall code; an interrupted replacement; moved addresses; systemd units; metric names; the dashboard's content |
+| API | Size limits; the write rate; signatures and authority; mutual TLS on the internal port; `replica_behind` | Other rates; timeouts; concurrency limits; priority under floods |
+
+Four networks are new. One follows the manual's procedures under load, one has backdoors and a watcher, and one has
+a single replica. In the fourth, a real contributor trains on 960 marked photos through a proxy that
+terminates TLS, under `strace`. Her 6.5 MB of requests are searched for 3,800 byte strings, also in hexadecimal,
+in Base64 and inside zstd frames. Two of her turns are captured, one with a leader kill. The search cannot
+find what a delta reveals, or a leak in another encoding.
+
+The first run of these checks failed in its own script: Ctrl-C came after the turn had ended, its list of routes lacked
+one, and a holder who was the only device slept for free, since a period without polls is an outage.
+
+Every run at f95fb6e, on a shared 32-core AMD EPYC at a load average near 25. The single replica ran apart from
+the other seven networks. A fault that is repeated on each replica counts once.
+
+| Run | Faults | Requests | Heads | Write attempts | Versions | Provisional replies | Checks | Failed |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 67 | 88,951 | 33,237 | 14,592 | 469 | 70 | 217,824 | 0 |
+| 2 | 67 | 93,160 | 35,601 | 15,215 | 466 | 66 | 229,010 | 0 |
+| 3 | 67 | 93,622 | 35,220 | 15,590 | 465 | 78 | 227,023 | 0 |
+
+A run of all eight together at cd3057f, whose source differs only in comments, passed its 229,525 checks too.
+
+### Were tests weakened?
+
+| Test | Verdict |
+|---|---|
+| An overshooting result is halved (0f56686) | Weaker: without streaming, one segment replaced one segment, and nothing looked at the leader's stream. It now streams by a fixed plan, and asserts that two segments are replaced by one, under a new key. It fails if the key is kept. |
+| Undecided harm | Its limit was one standard error below the true harm, so 2 of 6 samples gave another verdict, and the rejected case could pass without an undecided test. The limit is now derived from the sample. Both cases pass with 20 of 20 seeds, and one fails if the gate stops at undecided harm. |
+| A run survives a killed leader | Unchanged. It passed 8 of 8 runs on two cores that it shared with two busy loops. Its validator draws unseeded examples, so it is not deterministic. |
+
+## Open
+
+- If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
+  prefix wins without an error. Consensus cannot tell that from disaster recovery.
+- The deterministic simulator takes no state snapshots, so another defect like finding 18 would escape it.
+- A group can waste two calls for each senior ticket at no cost ([stalling](stalling.md)).
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
-- If the operator shortens the timeouts between a holder's assignment and her standby's, the committed standby
-  can expire first and pay the reduced fee.
-- The other limits for one key answered `overloaded`, like finding 17. They now answer `rate_limited` too.
 - The second test of finding 9 was measured on the tiny classifier only, against one form of the attack.
+- CPython 3.11 once logged an `AttributeError` for a socket that asyncio closed twice. The replica kept
+  running, and the checker ignores that traceback.
+- Nothing was checked on macOS.
 
-## A repeat after the fixes
-
-The outside checker ran again at 73de7e4, and its operator scenario stopped. After bit flips in a log
-and its write-ahead log, the replica saw that it had lost writes, but started from its state snapshot,
-which skipped the check of the log's structure. It recovered, led, and then exited with "database disk
-image is malformed" while the next fault had rolled back another replica's disk. With one good disk of
-three the ledger correctly stopped. The defect was that a replica acknowledged writes into a file that
-it had reason to distrust. A start now skips verification only if the write counter confirms the disk.
-Damage in old pages of a confirmed disk is still left to the scrubber.
-
-After that fix the operator scenario passed when it ran alone. A full run broke no promise, but is not a
-pass, and has to be repeated:
-
-- The checker failed in its own bit flip, when a checkpoint truncated the file under it.
-- It did not see all flipped blobs repaired within 60 s. Both replicas logged their repairs within 20 s,
-  and all 2,202 files were intact afterwards. Probably its scan raced with the collection of standbys'
-  segments, which it counts as a failure. That is not confirmed.
-- In both runs its own follower never became provisional, so those checks were not exercised. Real
-  contributors did, in 12 of 12 direct handoffs.
+Earlier rounds left four more. Accounts that hold calls without taking turns were finding 10. Devices that go
+offline when called are now [deferred](stalling.md#calls-that-are-abandoned), a committed standby
+[outlasts](standbys.md#terms-that-differ) a holder with longer timeouts, and every limit for one key answers `rate_limited`.
