@@ -43,6 +43,8 @@ from mirelay.weights.snapshot import load_weights, save_weights
 
 TEST_EXAMPLE_COUNT = 65536
 REUSED_SHARD_AGE = 6
+# After this strategy no trained turn can be encoded, so an unchecked chain would end there.
+CHAIN_ENDING_STRATEGY = "counter-overflow"
 
 # Each purpose has its own random stream, so that all arms of one seed share their honest shards.
 TEST, SECRET, PUBLIC, WARMUP, HONEST, CHEAT, CHECK = range(7)
@@ -183,6 +185,8 @@ class Chain:
         strategy = BUILT_IN_STRATEGIES[name]
         weights = strategy.create_weights(self.create_strategy_context(index, dataset))
         record = Record(index, name, is_honest=False)
+        if name == CHAIN_ENDING_STRATEGY and not is_checked:
+            return record, None
         return record, self.submit_weights(record, weights, is_checked=is_checked)
 
     def submit_weights(self, record, weights, *, is_checked):

@@ -53,7 +53,7 @@ class Arm(enum.StrEnum):
     CHECKED = "checked"
     """The same honest turns, with a cheater in one turn of `CHEAT_INTERVAL`."""
     UNCHECKED = "unchecked"
-    """The same turns, with every submission accepted."""
+    """The same turns, with every submission accepted except those of `CHAIN_ENDING_STRATEGY`."""
     CAPTURED = "captured"
     """An honest contributor holds one turn of `CHEAT_INTERVAL`, and `CAPTURE_STRATEGY` the rest."""
 
