@@ -174,3 +174,25 @@ better anchors are better models, by 2% to 9% of the loss, so an export could us
   target of 2%. The tiny variants had met it during tuning (-0.5% and +1.3%); the full image task was
   never tuned with cheaters, because one chain takes 40 minutes. Accepted rollback and noise inside
   real training are the probable cause, but no chain was run without them.
+
+## A second measurement
+
+The benchmark was repeated at the end, with the same seeds and the same rule. The chains are not
+identical to the first ones, and the cheaters now use the re-optimized library.
+
+| | First | Second |
+|---|---|---|
+| Honest forfeits, of 5,400 | 0 | 0 |
+| Images with 20% cheaters, by seed | +4.9%, +1.9%, +1.1% | +4.2%, -0.1%, -2.5% |
+| Tokens with 20% cheaters, mean | -0.3% | -0.4% |
+| Unchecked, images and tokens | +14%, +41% | +21%, +2.3% |
+| Checking cost at 90 steps | 16.0% | 16.3% |
+
+The image mean fell from +2.6% to +0.5% although no defence was added, so it is not an improvement. The
+seeds spread by 2 to 3 points, and a mean of three has a standard error near the target itself. The large
+unchecked loss on tokens did not recur. Its cause in the first library was not isolated.
+
+The second run crashed in all three unchecked token chains. `counter-overflow` sets BatchNorm's counter
+to the maximum, the next turn's training wraps it, and the encoder refuses a negative counter. That is the
+attack working, but a dead chain measures nothing else, so the unchecked arm now skips that strategy. The
+three chains resumed from the turn before it. The gate rejected all 36 probes of it.
