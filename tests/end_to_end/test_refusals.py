@@ -172,7 +172,7 @@ async def test_unauthorized_requests(probe):
     await probe.check_upload(code, "does not belong", key, describe_blob(b"data"), b"data")
     message = probe.sign(SigningKey.generate(), commands.JoinQueue())
     await probe.check_request(ErrorCode.UNKNOWN_ACCOUNT, "not registered", message)
-    await probe.check_request(ErrorCode.NOT_FOUND, "/internal/jobs", b"{}", "/internal/jobs")
+    await probe.check_request(ErrorCode.NOT_FOUND, "/internal/v1/jobs", b"{}", "/internal/v1/jobs")
 
 
 async def test_internal_port_requires_a_certificate_with_the_right_role(start_network, tmp_path):
@@ -193,11 +193,11 @@ async def test_internal_port_requires_a_certificate_with_the_right_role(start_ne
     assert (await send_request(validator.ssl_context, "GET", "/v1/head")).status == 200
 
     with pytest.raises(aiohttp.WSServerHandshakeError) as refusal:
-        url = f"{validator.urls[0]}/internal/consensus"
+        url = f"{validator.urls[0]}/internal/v1/consensus"
         await network.http.ws_connect(url, ssl=validator.ssl_context)
     assert refusal.value.status == ErrorCode.UNAUTHORIZED.http_status
 
     config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
     replica_context = create_client_context(ca_pem, config.certificate_file, config.tls_key_file)
-    response = await send_request(replica_context, "POST", "/internal/jobs", data=b"{}")
+    response = await send_request(replica_context, "POST", "/internal/v1/jobs", data=b"{}")
     assert response.decode_error().code is ErrorCode.UNAUTHORIZED

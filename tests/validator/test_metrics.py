@@ -6,7 +6,7 @@ from mirelay.validator.metrics import ValidatorMetrics
 def create_poll(time_s, job_id=None, **fields):
     return Attempt(
         method="POST",
-        path="/internal/jobs",
+        path="/internal/v1/jobs",
         replica_id=0,
         start_time=time_s,
         end_time=time_s + 1,

@@ -17,9 +17,12 @@ from mirelay.client.failover import (
 from mirelay.client.lenient_status import LenientStatus
 from mirelay.client.verification import verify_head
 from mirelay.protocol.api import (
+    JOBS_PATH,
     MAX_PAGE_SIZE,
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
+    PROBLEMS_PATH,
+    SHARDS_PATH,
     UPLOAD_HEADER,
     Account,
     Head,
@@ -262,7 +265,7 @@ class NetworkClient(BaseClient):
         poll = JobPoll(secret_data_hash or (await self.get_genesis()).task.secret_data_hash, job_id)
         call = Call(
             "POST",
-            "/internal/jobs",
+            JOBS_PATH,
             lambda response: _JOB_DECODER.decode(response.body),
             create_request=lambda: poll,
             needs_leader=True,
@@ -274,7 +277,7 @@ class NetworkClient(BaseClient):
         """Tell the leader why this validator takes no jobs, for `network status`."""
         call = Call(
             "POST",
-            "/internal/problems",
+            PROBLEMS_PATH,
             lambda response: None,
             create_request=lambda: ValidatorProblem(message[:MAX_TEXT_LENGTH]),
             needs_leader=True,
@@ -286,7 +289,7 @@ class NetworkClient(BaseClient):
         """Return None if the gate has ended, or if it is sharded with another seed."""
         call = Call(
             "POST",
-            "/internal/shards",
+            SHARDS_PATH,
             lambda response: _SHARD_DECODER.decode(response.body),
             create_request=lambda: exchange,
             needs_leader=True,

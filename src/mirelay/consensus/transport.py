@@ -17,7 +17,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
 
-CONSENSUS_PATH = "/internal/consensus"
+CONSENSUS_PATH = "/internal/v1/consensus"
 _URL_HEADER = "Mirelay-Internal-Url"
 _PING_INTERVAL_S = 2.0
 _RECEIVE_TIMEOUT_S = 5 * _PING_INTERVAL_S

@@ -20,6 +20,11 @@ UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JS
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
 UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
+# The routes that validators call on a replica's internal port.
+JOBS_PATH = "/internal/v1/jobs"
+PROBLEMS_PATH = "/internal/v1/problems"
+SHARDS_PATH = "/internal/v1/shards"
+
 MAX_REQUEST_BYTES = 64 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
 MAX_SHARD_EXCHANGE_BYTES = 8 * 1024 * 1024

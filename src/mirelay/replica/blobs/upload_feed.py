@@ -14,7 +14,7 @@ from mirelay.protocol.types import BlobReference, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
 
-UPLOADS_PATH = "/internal/uploads"
+UPLOADS_PATH = "/internal/v1/uploads"
 
 Uploads = tuple[BlobReference, ...]
 

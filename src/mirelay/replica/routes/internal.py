@@ -10,8 +10,10 @@ from aiohttp.typedefs import Handler
 
 from mirelay.consensus.transport import CONSENSUS_PATH
 from mirelay.protocol.api import (
+    JOBS_PATH,
     MAX_REQUEST_BYTES,
     MAX_SHARD_EXCHANGE_BYTES,
+    SHARDS_PATH,
     Job,
     JobPoll,
     ShardExchange,
@@ -24,8 +26,6 @@ from mirelay.replica.blobs.upload_feed import UPLOADS_PATH, answer_upload_poll
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_until
 from mirelay.replica.serving.poll_batches import POLLS_PATH, answer_poll_batch
-
-JOBS_PATH = "/internal/jobs"
 
 _JOB_POLL_DECODER = msgspec.json.Decoder(JobPoll)
 _SHARD_EXCHANGE_DECODER = msgspec.json.Decoder(ShardExchange)
@@ -43,7 +43,7 @@ class InternalApi:
         return [
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post(JOBS_PATH, self.poll_jobs),
-            web.post("/internal/shards", self.exchange_shards),
+            web.post(SHARDS_PATH, self.exchange_shards),
             web.post(POLLS_PATH, self.post_polls),
             web.post(UPLOADS_PATH, functools.partial(answer_upload_poll, self._runtime)),
         ]

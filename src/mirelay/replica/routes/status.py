@@ -8,18 +8,17 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from mirelay.protocol import api
-from mirelay.protocol.api import REPLACEMENTS_HEADER, RecoveryState
+from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, REPLACEMENTS_HEADER, RecoveryState
 from mirelay.protocol.network import Role, count_replica_replacements
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.routes.internal import JOBS_PATH, get_validator_identity
+from mirelay.replica.routes.internal import get_validator_identity
 from mirelay.replica.serving.http import create_json_response, read_body
 
 _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
-_PROBLEMS_PATH = "/internal/problems"
 
 
 class StatusApi:
@@ -41,7 +40,7 @@ class StatusApi:
 
     @property
     def internal_routes(self) -> list[web.RouteDef]:
-        return [web.post(_PROBLEMS_PATH, self.post_problem)]
+        return [web.post(PROBLEMS_PATH, self.post_problem)]
 
     async def get_replica(self, request: web.Request) -> web.Response:
         return create_json_response(self.describe_replica())
@@ -60,7 +59,7 @@ class StatusApi:
     async def observe_validators(
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
-        if request.path in (JOBS_PATH, _PROBLEMS_PATH):
+        if request.path in (JOBS_PATH, PROBLEMS_PATH):
             index = get_validator_identity(request).index
             not_after = request.get_extra_info("peercert")["notAfter"]
             self._validator_expiries_s[index] = ssl.cert_time_to_seconds(not_after)

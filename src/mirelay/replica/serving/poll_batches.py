@@ -20,7 +20,7 @@ from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body
 
-POLLS_PATH = "/internal/polls"
+POLLS_PATH = "/internal/v1/polls"
 MAX_BATCH_LENGTH = 128
 _MAX_BATCH_BYTES = 1024 * MAX_BATCH_LENGTH
 _TIMEOUT_S = api.MAX_WAIT_MS / 1000  # Below the client's silence timeout.
