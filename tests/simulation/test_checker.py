@@ -353,6 +353,36 @@ def test_holder_whose_own_machine_failed_may_pay_a_fee():
     assert find_violations(*run.create_views()) == []
 
 
+@pytest.mark.parametrize(
+    ("status", "kind", "is_own_fault", "delay_s", "is_violation"),
+    [
+        (503, "kill", True, 0.01, False),
+        (503, "power_loss", True, 9, False),
+        (409, "kill", True, 0.01, True),  # A final refusal has no retry.
+        (503, "pause", True, 0.01, True),
+        (503, "kill", False, 0.01, True),
+        (503, "kill", True, -2, True),
+        (503, "kill", True, 11, True),
+    ],
+)
+def test_refused_request_may_be_applied_only_if_its_client_was_killed_during_a_retry(
+    status, kind, is_own_fault, delay_s, is_violation
+):
+    run = create_sample_run()
+    exchange = run.find_exchanges("/v1/requests")[-1]
+    code = "not_leader" if status == 503 else "state_conflict"
+    run.replace_record(exchange, status=status, response={"code": code})
+    name, start_s = (
+        exchange.client_id if is_own_fault else "honest-9",
+        exchange.received_s + delay_s,
+    )
+    run.records.append(
+        FaultInjected(kind, name, "none", (name,), {}, start_s, start_s + 1, True, False, ())
+    )
+    checks = [violation.check for violation in find_violations(*run.create_views())]
+    assert ("check_refusals" in checks) == is_violation
+
+
 def test_request_with_unknown_outcome_may_be_applied():
     run = create_sample_run()
     exchange = run.find_exchanges("/v1/requests")[-1]
