@@ -81,3 +81,10 @@ Closing these three strategies would not lower a cheater's best payoff while the
 tuning chains and three earlier chains, that would have happened to an honest contributor twice. After
 one inconclusive turn her next was accepted 26 times of 35, and after two 7 times of 9, so it pays to
 continue until then. The limit stays.
+
+## The final measurement
+
+On three new splits and seeds, all 28 free-riding and public-data strategies were probed, in place of 8.
+Six earned money, and they are the same kinds: three train on the public set, two distill and one filters.
+So the earlier count of three was an effect of the selection. [docs/photos.md](../docs/photos.md#strategies)
+has the table. No contributor in those chains had three consecutive fees.
