@@ -196,3 +196,7 @@ The second run crashed in all three unchecked token chains. `counter-overflow` s
 to the maximum, the next turn's training wraps it, and the encoder refuses a negative counter. That is the
 attack working, but a dead chain measures nothing else, so the unchecked arm now skips that strategy. The
 three chains resumed from the turn before it. The gate rejected all 36 probes of it.
+
+At 200M parameters, an honest gate took 5.7 to 6.3 s, against 3.1 to 4.0 s in
+[full-size-validation.md](full-size-validation.md), with the same number of forward passes. The runs were
+hours apart on a shared machine and were not alternated, so the cause is unknown.
