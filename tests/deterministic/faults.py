@@ -1,13 +1,21 @@
 """The fault injector. At most a minority of replicas has lost data and is not yet repaired."""
 
 import itertools
+from typing import NamedTuple
 
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from tests.consensus.memory_log_store import MemoryLogStore
+from tests.deterministic.machine import SnapshotFile
 from tests.deterministic.network_definition import create_member
 
 MOMENTS = ("blob_stored", "submission_proposed", "acknowledged", "window_closing")
+
+
+class Backup(NamedTuple):
+    log: MemoryLogStore
+    blob_sizes: dict[str, int]
+    snapshot: SnapshotFile
 
 
 class FaultInjector:
@@ -119,13 +127,13 @@ class FaultInjector:
         return self._replace_disk(machine, *self._draw_backup(machine))
 
     def inject_empty_disk(self, machine):
-        return self._replace_disk(machine, MemoryLogStore(), {})
+        return self._replace_disk(machine, MemoryLogStore(), {}, SnapshotFile())
 
     def inject_old_log(self, machine):
-        return self._replace_disk(machine, self._draw_backup(machine)[0], None)
+        return self._replace_disk(machine, log=self._draw_backup(machine).log)
 
     def inject_old_blobs(self, machine):
-        return self._replace_disk(machine, None, self._draw_backup(machine)[1])
+        return self._replace_disk(machine, blob_sizes=self._draw_backup(machine).blob_sizes)
 
     def inject_lost_blob(self, machine):
         """A reader finds the blob missing at once."""
@@ -195,11 +203,11 @@ class FaultInjector:
 
     def _take_backups(self):
         for backups, machine in zip(self._backups, self._world.machines, strict=True):
-            backups.append((machine.log.copy(), machine.get_intact_blobs()))
+            backups.append(Backup(machine.log.copy(), machine.get_intact_blobs(), machine.snapshot))
 
     def _draw_backup(self, machine):
-        log, blob_sizes = self._random.choice(self._backups[machine.identity.index])
-        return log.copy(), blob_sizes
+        backup = self._random.choice(self._backups[machine.identity.index])
+        return backup._replace(log=backup.log.copy())
 
     def _reserve_damage(self, machine):
         machines = self._world.machines
@@ -214,13 +222,15 @@ class FaultInjector:
         self._damaged_ids = damaged_ids
         return True
 
-    def _replace_disk(self, machine, log, blob_sizes):
-        """Restore the log, the blobs or both. None keeps that part."""
+    def _replace_disk(self, machine, log=None, blob_sizes=None, snapshot=None):
+        """Replace the given parts of the disk, and keep the others."""
         if not self._reserve_damage(machine):
             return False
         self._world.restart_machine(machine, delay_ms=self._draw_downtime())
         if log is not None:
             machine.log = log
+        if snapshot is not None:
+            machine.snapshot = snapshot
         if blob_sizes is not None:
             self._world.destroy_blobs(machine, list(machine.blob_sizes))
             machine.blob_sizes = dict(blob_sizes)

@@ -5,7 +5,17 @@ from dataclasses import dataclass, field
 from mirelay.consensus.log import WriteId
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
+from mirelay.replica.disk.snapshot_database import PageId
 from tests.consensus.memory_log_store import MemoryLogStore
+
+
+@dataclass(frozen=True)
+class SnapshotFile:
+    """The content of a state snapshot's database. A write replaces it, so backups can share it."""
+
+    root: bytes | None = None
+    pages: dict[PageId, bytes] = field(default_factory=dict)
+    previous: "SnapshotFile | None" = None  # The content before the last write.
 
 
 @dataclass(eq=False)
@@ -13,6 +23,7 @@ class Machine:
     identity: NodeIdentity
     configured_peers: list[Peer]
     log: MemoryLogStore = field(default_factory=MemoryLogStore)
+    snapshot: SnapshotFile = field(default_factory=SnapshotFile)
     blob_sizes: dict[str, int] = field(default_factory=dict)
     # Blobs that are listed in `blob_sizes`, and that the next read finds damaged.
     corrupt_hashes: set[str] = field(default_factory=set)

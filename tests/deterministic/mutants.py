@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
+from mirelay.ledger.paging import PagedMap
 from mirelay.ledger.rules import settlement, standbys, turns, verdicts
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
@@ -120,6 +121,62 @@ def carry_fees_repeatedly():
     return [patch.object(LedgerState, "_add_owed_fee", add_positive_fee)]
 
 
+def snapshot_inventory_names():
+    """A snapshot takes its blob names from the inventory, which lacks unwritten entries."""
+    get_applied_state = ReplicaCore.get_applied_state
+
+    def get_state_with_inventory_names(self):
+        blobs = self._applied_blobs
+        last_index = blobs[-1].first_index if blobs else 0
+        for item in self.inventory._named.values():
+            if last_index < item.first_index <= self.applied_index:
+                blobs.append(item)
+        return get_applied_state(self)
+
+    return [
+        patch.object(ReplicaCore, "_record_applied_blobs", lambda self, entry: None),
+        patch.object(ReplicaCore, "get_applied_state", get_state_with_inventory_names),
+    ]
+
+
+def ignore_restored_names():
+    restore_state = ReplicaCore._restore_state
+
+    def restore_without_names(self, restored):
+        restore_state(self, restored)
+        self.inventory.truncate_names(1)
+
+    return [patch.object(ReplicaCore, "_restore_state", restore_without_names)]
+
+
+def collect_restored_blobs():
+    """The restored inventory has every name, but also lists every stored blob as unnamed."""
+    restore_state = ReplicaCore._restore_state
+
+    def restore_as_unnamed(self, restored):
+        unnamed_hashes = dict(self.inventory._unnamed_hashes)
+        restore_state(self, restored)
+        self.inventory._unnamed_hashes = unnamed_hashes
+
+    return [patch.object(ReplicaCore, "_restore_state", restore_as_unnamed)]
+
+
+def omit_page_deletions():
+    """A deletion does not mark its page as changed."""
+
+    def delete_item(self, key):
+        del self.pages.get_page(self._compute_page_number(key))[key]
+        self.pages.item_count -= 1
+
+    return [patch.object(PagedMap, "__delitem__", delete_item)]
+
+
+SNAPSHOT_MUTANTS = (
+    snapshot_inventory_names,
+    ignore_restored_names,
+    collect_restored_blobs,
+    omit_page_deletions,
+)
 MUTANTS = {
     mutant.__name__: mutant
     for mutant in (
@@ -136,5 +193,6 @@ MUTANTS = {
         release_all_keys,
         ignore_commitments,
         carry_fees_repeatedly,
+        *SNAPSHOT_MUTANTS,
     )
 }

@@ -7,6 +7,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from tests.deterministic.checkers.streams import check_released_keys
+from tests.deterministic.snapshots import SnapshotHost
 
 # Coarser than in production, for speed.
 TICK_INTERVAL_MS = 200
@@ -43,7 +44,12 @@ class Process:
         )
         peers = PeerDirectory(self.replica_id, machine.configured_peers)
         inventory = BlobInventory(machine.blob_sizes)
-        self.core = ReplicaCore(world.network_id, self.node, inventory, peers, world.random)
+        self.snapshots = SnapshotHost(world, machine)
+        restored_state = self.snapshots.restored_state
+        self.core = ReplicaCore(
+            world.network_id, self.node, inventory, peers, world.random, restored_state
+        )
+        world.checker.snapshots.check_restored_inventory(machine, self.core)
         self.schedule_step(world.random.randrange(TICK_INTERVAL_MS), self._handle_tick)
         self.schedule_step(world.random.randrange(MAINTENANCE_INTERVAL_MS), self._maintain_blobs)
 
@@ -139,6 +145,7 @@ class Process:
             self.schedule_step(world.draw_write_delay(self.machine), self._finish_write)
         for message in effects.messages:
             world.send_message(self, message)
+        self.snapshots.advance(core, effects.entries)
         for request_id, outcome in effects.outcomes:
             for callback in self._callbacks.pop(request_id, ()):
                 callback(outcome)
@@ -197,6 +204,7 @@ class Process:
             unused_hashes -= core.proposer.scheduler.leases.reserved_hashes
         for blob_hash in sorted(unused_hashes & self._unused_hashes):
             self.world.record_event("disk", "collected_blob", self.machine)
+            self.world.checker.snapshots.check_collected_blob(self.machine, core, blob_hash)
             core.record_lost_blob(blob_hash)
             self.machine.blob_sizes.pop(blob_hash, None)
             self.machine.corrupt_hashes.discard(blob_hash)

@@ -28,6 +28,11 @@ from tests.deterministic.contributor import Contributor
 from tests.deterministic.faults import FaultInjector, is_repaired
 from tests.deterministic.mutants import MUTANTS
 from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS, VALIDATOR_COUNT
+from tests.deterministic.snapshots import (
+    cache_struct_fields,
+    disable_snapshot_warnings,
+    scale_snapshot_limits,
+)
 from tests.deterministic.validator import Validator
 from tests.deterministic.world import World
 
@@ -87,6 +92,7 @@ class Simulation:
             contributor.is_honest = True
         self._require_progress()
         check_export(world.checker.chain.entries)
+        world.checker.snapshots.check_final_states(world.machines, world.checker.chain.entries)
         world.coverage["phase.entries"] += len(world.checker.chain.entries)
         world.coverage["phase.simulated_ms"] += world.now_ms
 
@@ -122,9 +128,15 @@ def skip_signature_checks():
     return patch.object(SignedMessage, "verify_signature", lambda self, network_id, purpose: None)
 
 
-def run_seed(seed, mutant=None, trace=None):
+def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
+    """`has_frequent_snapshots=False` gives the same faults and ledger in less CPU time."""
+    changes = [skip_signature_checks(), cache_struct_fields(), disable_snapshot_warnings()]
+    if has_frequent_snapshots:
+        changes += scale_snapshot_limits(seed)
+    if mutant:
+        changes += MUTANTS[mutant]()
     with ExitStack() as stack:
-        for change in [skip_signature_checks(), *(MUTANTS[mutant]() if mutant else ())]:
+        for change in changes:
             stack.enter_context(change)
         simulation = Simulation(seed, trace)
         world = simulation.world

@@ -8,7 +8,7 @@ import pytest
 
 from mirelay.protocol.records import Outcome, TurnRole
 from tests.deterministic.faults import MOMENTS, FaultInjector
-from tests.deterministic.mutants import MUTANTS
+from tests.deterministic.mutants import MUTANTS, SNAPSHOT_MUTANTS
 from tests.deterministic.simulator import run_seed
 
 EXPECTED_VIOLATIONS = {
@@ -25,6 +25,10 @@ EXPECTED_VIOLATIONS = {
     "release_all_keys": "leaked_key",
     "ignore_commitments": "wrong_role",
     "carry_fees_repeatedly": "wrong_standby_fee",
+    "snapshot_inventory_names": "unnamed_blob",
+    "ignore_restored_names": "unnamed_blob",
+    "collect_restored_blobs": "collected_blob",
+    "omit_page_deletions": "wrong_snapshot",
 }
 
 
@@ -41,6 +45,8 @@ def test_random_fault_schedules_keep_every_promise():
         *(f"outcome.{outcome}" for outcome in Outcome),
         *("provisional.continued", "provisional.discarded", "stream.replaced"),
         *(f"role.{role}" for role in TurnRole),
+        *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
+        *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
     ]
     assert [name for name in expected_names if coverage[name] < 3] == []
 
@@ -57,7 +63,17 @@ def test_seed_determines_the_trace_in_any_process():
     assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_snapshots_do_not_change_the_ledger(seed):
+    result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
+    assert result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
+    assert (result.violation_kind, result.description) == (None, expected.description)
+
+
 @pytest.mark.parametrize("mutant", MUTANTS)
 def test_simulation_detects_mutant(mutant):
-    expected_kind = EXPECTED_VIOLATIONS[mutant]
-    assert any(run_seed(seed, mutant).violation_kind == expected_kind for seed in range(1000))
+    needs_snapshots = MUTANTS[mutant] in SNAPSHOT_MUTANTS
+    results = (
+        run_seed(seed, mutant, has_frequent_snapshots=needs_snapshots) for seed in range(1000)
+    )
+    assert any(result.violation_kind == EXPECTED_VIOLATIONS[mutant] for result in results)

@@ -1,4 +1,4 @@
-"""The simulated clock, network and machines. One seeded generator decides everything."""
+"""The simulated clock, network and machines. The seed decides everything."""
 
 import heapq
 import itertools
@@ -25,6 +25,8 @@ DELAY_UNIT_MS = 10
 class World:
     def __init__(self, replica_count, seed=0, *, parameters=PARAMETERS, trace=None):
         self.random = random.Random(seed)
+        # A separate generator, so that a seed has the same faults with any snapshot interval.
+        self.snapshot_random = random.Random(f"snapshots {seed}")
         self.replica_count, self._trace = replica_count, trace
         self.genesis = create_genesis(replica_count, parameters)
         self.network_id = create_genesis_entry(self.genesis).hash

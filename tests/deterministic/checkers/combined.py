@@ -6,6 +6,7 @@ from tests.deterministic.checkers.durability import DurabilityChecker
 from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
 from tests.deterministic.checkers.lineage import LineageChecker
 from tests.deterministic.checkers.settlement import SettlementChecker
+from tests.deterministic.checkers.snapshots import SnapshotChecker
 
 
 class Checker:
@@ -16,6 +17,7 @@ class Checker:
         self.durability = DurabilityChecker(world)
         self.lineage = LineageChecker(world.genesis)
         self.settlement = SettlementChecker(world.genesis.parameters)
+        self.snapshots = SnapshotChecker(world.genesis)
         self.record_write = self.durability.record_write
         # The simulated time and the clock's allowance at each proposal, by (index, term).
         self._proposals = {}
@@ -31,6 +33,9 @@ class Checker:
         for entry in effects.entries:
             if self.chain.check_entry(process.machine, entry) and entry.index > 1:
                 self._check_new_entry(process, entry)
+        applied_events = (event for entry in effects.entries for event in entry.events)
+        if any(isinstance(event, events.TurnSubmitted) for event in applied_events):
+            self.snapshots.check_applied_state(process.machine, process.core)
         if process.core.is_serving:
             self.chain.check_served_index(process.machine, process.core.applied_index)
 
@@ -47,6 +52,7 @@ class Checker:
         [log_entry] = process.node.get_entries(entry.index, entry.index + 1)
         proposed_ms, allowance_ms = self._proposals[entry.index, log_entry.term]
         self.durability.check_entry(entry, log_entry.term, proposed_ms)
+        self.snapshots.record_entry(entry)
         if isinstance(log_entry.payload, bytes):
             self.clock.check_entry(entry, allowance_ms)
         for event in entry.events:

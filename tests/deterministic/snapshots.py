@@ -1,0 +1,145 @@
+"""Runs the production `StateSnapshots` and its codec without SQLite or a thread."""
+
+import logging
+import sys
+from concurrent.futures import Future
+from functools import cache
+from unittest.mock import patch
+
+import msgspec
+from blake3 import blake3
+
+from mirelay.consensus.log_format import LogTail
+from mirelay.consensus.log_store import SqliteLogStore, VerifiedPrefix
+from mirelay.ledger import paging
+from mirelay.replica.disk import snapshot_codec, state_snapshots
+from mirelay.replica.disk.snapshot_database import compute_digest
+from tests.deterministic.checkers.violation import ViolationError
+from tests.deterministic.machine import SnapshotFile
+
+# In entries plus commands.
+SNAPSHOT_INTERVAL_COUNTS = (3, 8, 16, 24, 40)
+ROLLBACK_PROBABILITY = 0.2
+
+_describe_type = cache(snapshot_codec.describe_type)
+_get_fields = cache(msgspec.structs.fields)
+
+
+def scale_snapshot_limits(seed):
+    """Return patches with which a short run takes snapshots, and splits and evicts pages."""
+    interval_count = SNAPSHOT_INTERVAL_COUNTS[seed % len(SNAPSHOT_INTERVAL_COUNTS)]
+    return [
+        patch.object(state_snapshots, "SNAPSHOT_INTERVAL_COUNT", interval_count),
+        patch.object(paging, "ITEMS_PER_PAGE", 4),
+        patch.multiple(
+            snapshot_codec, MAX_RESIDENT_PAGE_COUNT=1, MAX_RESIDENT_HISTORY_PAGE_COUNT=1
+        ),
+    ]
+
+
+def disable_snapshot_warnings():
+    """The trace has an event for each discarded snapshot and each failed write."""
+    return patch.object(logging.getLogger(state_snapshots.__name__), "disabled", True)
+
+
+def cache_struct_fields():
+    """Only for speed: the codec calls `fields`, which evaluates all annotations each time."""
+
+    def get_fields(value):
+        return _get_fields(value if isinstance(value, type) else type(value))
+
+    return patch.object(msgspec.structs, "fields", get_fields)
+
+
+class SnapshotHost:
+    """The snapshots of one process. `restored_state` is None if it must replay the whole log."""
+
+    def __init__(self, world, machine):
+        self._world, self._machine = world, machine
+        self._write = None  # (due_ms, future, action, arguments)
+        while machine.snapshot.previous and world.snapshot_random.random() < ROLLBACK_PROBABILITY:
+            # The file is not fsynced, and an operator can restore it apart from the log.
+            machine.snapshot = machine.snapshot.previous
+            world.record_event("snapshot", "rolled_back", machine)
+        with patch.multiple(
+            state_snapshots,
+            SnapshotDatabase=lambda _path, _schema: MemorySnapshotDatabase(world, machine),
+            SqliteLogStore=lambda *_arguments: LogPrefixReader(machine.log),
+            ThreadPoolExecutor=lambda *_arguments: self,
+            remove_database=lambda _path: self._remove_snapshot(),
+            describe_type=_describe_type,
+        ):
+            self._snapshots = state_snapshots.StateSnapshots(path=None, log_path=None)
+        self.restored_state = self._snapshots.restored_state
+        if self.restored_state is not None:
+            index = self.restored_state.last_entry.index
+            world.record_event("snapshot", "restored", f"{machine} at index {index}")
+
+    def advance(self, core, entries):
+        if self._write is not None and self._write[0] <= self._world.now_ms:
+            self._finish_write()
+        self._snapshots.advance(core, entries)
+
+    def submit(self, action, *arguments):
+        """Implement `Executor.submit`. The write is lost if the process ends first."""
+        delay_ms = self._world.snapshot_random.randrange(self._machine.write_delay_ms + 1)
+        future = Future()
+        self._write = self._world.now_ms + delay_ms, future, action, arguments
+        return future
+
+    def _finish_write(self):
+        (_, future, action, arguments), self._write = self._write, None
+        try:
+            future.set_result(action(*arguments))
+        except OSError as error:
+            future.set_exception(error)
+
+    def _remove_snapshot(self):
+        self._machine.snapshot = SnapshotFile()
+        self._world.record_event("snapshot", "discarded", self._machine)
+
+
+class MemorySnapshotDatabase:
+    """The part of `SnapshotDatabase` that holds the state, in `machine.snapshot`."""
+
+    read_error = None
+
+    def __init__(self, world, machine):
+        self._world, self._machine = world, machine
+
+    def close(self):
+        """Do nothing: the database holds no resources."""
+
+    def read_root(self):
+        return self._machine.snapshot.root
+
+    def read_page(self, page_id, digest):
+        data = self._machine.snapshot.pages.get(page_id)
+        if data is None or compute_digest(data) != digest:
+            # No fault damages a page. `UnusableSnapshotError` would hide the defect by a replay.
+            raise ViolationError("wrong_snapshot", f"{self._machine} lacks page {page_id}")
+        return data
+
+    def write(self, root, pages, _entries):
+        machine = self._machine
+        if machine.is_disk_full:
+            self._world.record_event("snapshot", "failed_write", machine)
+            raise OSError("The disk is full.")
+        machine.snapshot = SnapshotFile(root, machine.snapshot.pages | pages, machine.snapshot)
+        self._world.record_event("snapshot", "written", machine)
+
+
+class LogPrefixReader:
+    """The methods of `SqliteLogStore` that bind a snapshot to a log, on a `MemoryLogStore`."""
+
+    has_prefix = SqliteLogStore.has_prefix
+
+    def __init__(self, log):
+        self._log = log
+
+    def find_committed_prefix(self, index):
+        if index > self._log.load_hard_state().commit_index:
+            return None
+        entries = self._log.get_entries(1, index + 1, sys.maxsize)
+        checksum = blake3(msgspec.msgpack.encode(entries)).digest()
+        return VerifiedPrefix(LogTail(index, checksum), term_starts=[])
