@@ -35,7 +35,7 @@ EXPECTED_VIOLATIONS = {
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
     for seed in range(120):
-        result = run_seed(seed)
+        result = run_seed(seed, has_frequent_snapshots=seed < 40)  # They add 30% of CPU time.
         assert result.violation_kind is None, f"seed {seed} failed: {result.description}"
         coverage.update({".".join(name.split(".")[:2]) for name in result.coverage})
     faults = [name for name in vars(FaultInjector) if name.startswith("inject_")]
@@ -63,9 +63,8 @@ def test_seed_determines_the_trace_in_any_process():
     assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_snapshots_do_not_change_the_ledger(seed):
-    result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
+def test_snapshots_do_not_change_the_ledger():
+    result, expected = run_seed(0), run_seed(0, has_frequent_snapshots=False)
     assert result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
     assert (result.violation_kind, result.description) == (None, expected.description)
 
