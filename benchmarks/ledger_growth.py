@@ -40,6 +40,7 @@ DEFAULT_SIZES = ("1000:100", "40000:2000", "400000:2000", "400000:20000")
 DEPOSIT = 100
 WINDOW_MS = 1000
 RESTART_COUNT = 3
+WARM_UP_TURN_COUNT = 50
 REPLAY_TIMEOUT_S = 900
 
 
@@ -126,6 +127,9 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
         async with connect_network(cluster, directory) as network:
             if (version := (await network.client.get_head()).version) != past_turn_count:
                 raise RuntimeError(f"{past_turn_count} turns gave head version {version}")
+            # The first process replays what the generated snapshot lacks, and keeps that memory.
+            await measure_turns(network, WARM_UP_TURN_COUNT)
+            await measure_restart_s(cluster)
             turn_cpu_s, sizes_bytes = await measure_turns(network, turn_count)
             await wait_until(network.client.get_status, lambda status: not status.open_turns)
             books = (await network.client.get_status()).books
