@@ -41,7 +41,8 @@ The checkers import neither the ledger nor the scheduler. Three of them need a t
 
 At commit b174ad9, on 10 cores of a shared AMD EPYC machine: **0 of 100,000 seeds failed**, in 590 s.
 Seeds below 8,000 had been used to find the bugs below. The same seeds were run again at commit 73fc01a,
-after the fee rules and the fixes of the promise check, and again none failed. The counts are of the first run.
+after the fee rules and the fixes of the promise check, and again none failed. Neither did 106,000 new
+seeds at f95fb6e. The counts are of the first run.
 
 | Covered | Count |
 |---|---|

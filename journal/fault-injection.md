@@ -50,10 +50,10 @@ simulator does not run.
 | Scenario | Code | Result |
 |---|---|---|
 | `faults.toml` | Before the forwarding fix | 1,010 faults in 1,182 s, no violation, and the aiohttp traceback |
-| `faults.toml` | With it, before the fetch and shutdown fixes | 1,010 faults in 1,407 s, passed. The manual's figures. |
+| `faults.toml` | With it, before the fetch and shutdown fixes | 1,010 faults in 1,407 s, passed |
 | `faults-leader.toml` | Before the forwarding fix, load average 12 | p95 of kill, pause and partition: 1.30, 1.16 and 1.26 s |
 | `faults-leader.toml` | With it, load average 14 to 45 | 1.85, 1.48 and 1.43 s |
-| `faults-leader.toml` | With the fetch fix too, load average 36 to 55 | 1.72, 2.08 and 2.06 s. The manual's figures. |
+| `faults-leader.toml` | With the fetch fix too, load average 36 to 55 | 1.72, 2.08 and 2.06 s |
 
 The machine's load differs too much for these to show what the fetch fix gains.
 
@@ -122,11 +122,37 @@ no leader before the next sequence.
 ## Repeat on an idle machine
 
 The first runs shared 32 cores with other work, at load averages of 12 to 55. Leader loss then had a p95 of
-1.72 s for kills, 2.08 s for pauses and 2.06 s for partitions, with a maximum of 3.44 s. The documented
-figures are from a repeat at commit 73fc01a on an idle 8-core machine. So are those of `faults.toml`, whose
+1.72 s for kills, 2.08 s for pauses and 2.06 s for partitions, with a maximum of 3.44 s. A repeat
+at commit 73fc01a on an idle 8-core machine had 1.13 to 1.29 s. In `faults.toml`, the
 longest time without an accepted turn fell from 142 s to 36 s. Both repeats still had the load in the harness's
 process. One attempt with the separate process failed at its start, because that machine's ephemeral ports
 overlapped the replicas' range.
+
+## A retry that was never recorded
+
+The first run of `faults.toml` at f95fb6e ended with two violations of `check_refusals`: every attempt of a request was
+refused, and yet the ledger applied it. In both, the last answer was a retryable 503, and a fault killed the
+contributor 4 and 290 ms later. A client records an attempt when it ends, so the retry in flight was missing from the
+history.
+
+The other explanation was a replica that refused a request and kept it. In the second case, the first attempt had waited
+2.3 s at a leader that was being deposed, which made that plausible. But the request is in the sixth entry of
+the next term, after five that lack it, and at the time of the kill. In the first case, a follower's
+redirect is followed by the request in the leader's next entry.
+
+| Option | Verdict |
+|---|---|
+| Record each attempt before it is sent | Exact, but it needs a second hook in the production client. Not built. |
+| Treat every 503 as an unknown outcome | The check would miss a `not_leader` for a request that is applied. |
+| **Exempt a request if its last answer was retryable, and a fault killed that client within 10 s** | Chosen. It misses a false refusal in those 10 s. |
+
+The recorded run passes the changed check. A second run passed the original one.
+
+## Too few turns
+
+On a fast idle machine, `faults-leader.toml` accepted 359 of its 360 turns within 109 of its 120 faults. The harness
+holds the last turn until the faults end, most triggers need a turn, and so it reported a stall. The scenario now has 480
+turns. The machines of these runs had ephemeral ports from 16,384 on, so the harness's port range was moved below that.
 
 ## Found by repeating the test suite
 
