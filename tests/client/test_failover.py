@@ -12,6 +12,7 @@ from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SigningKey
 from tests.client.mock_network import (
+    REPLICA_COUNT,
     REPLICA_ID,
     create_json_response,
     refuse_with,
@@ -211,7 +212,7 @@ def test_reads_rotate_over_near_replicas_until_those_fail():
     selector = ReplicaSelector(4)
 
     def select_replicas():
-        return {selector.select_replica(None, ()) for _ in range(8)}
+        return {selector.select_replica(None, (), {}) for _ in range(8)}
 
     for replica_id, latency_s in enumerate([0.01, 0.03, 0.07, 0.09]):
         selector.record_latency(replica_id, 3 * latency_s)
@@ -223,11 +224,28 @@ def test_reads_rotate_over_near_replicas_until_those_fail():
     assert select_replicas() == {2, 3}
 
 
+@pytest.mark.parametrize("code", [ErrorCode.NOT_LEADER, ErrorCode.REPLICA_RECOVERING])
+async def test_write_reaches_a_far_majority_if_the_near_replica_names_no_leader(mock, code):
+    async def refuse_until_elected(request, handler):
+        if len(mock.list_requests("/requests")) <= 2 * REPLICA_COUNT:
+            raise RequestError(ErrorCode.NOT_LEADER, "An election is in progress.")
+        return await handler(request)
+
+    mock.leader_id = 2
+    mock.interceptors = {0: refuse_with(code), 1: refuse_until_elected, 2: refuse_until_elected}
+    async with mock.create_client() as client:
+        for replica_id, latency_s in 3 * list(enumerate([0.001, 0.07, 0.09])):
+            client._selector.record_latency(replica_id, latency_s)
+        receipt = await client.submit_request(KEY, JoinQueue())
+
+    assert mock.receipts[receipt.request_id] == receipt
+
+
 def test_replica_that_was_only_busy_is_measured_again():
     selector = ReplicaSelector(2)
     selected_ids = []
     for read_number in range(60):
-        selected_ids.append(replica_id := selector.select_replica(None, ()))
+        selected_ids.append(replica_id := selector.select_replica(None, (), {}))
         selector.record_latency(replica_id, 0.5 if replica_id == 1 and read_number < 4 else 0.001)
     assert set(selected_ids[5:30]) == {0}
     assert set(selected_ids[-2:]) == {0, 1}

@@ -46,6 +46,7 @@ class CallExecution(Generic[T]):
         self._failure_count = 0
         self._max_received_bytes = 0
         self._connection_failure_counts: Counter[int] = Counter()
+        self._miss_counts: Counter[int] = Counter()  # Refusals that named no leader, by replica.
         self._shedding_ids: set[int] = set()
         self._confirmation_count = 0
         self._is_redirected = False  # Whether the last response named another leader.
@@ -95,7 +96,7 @@ class CallExecution(Generic[T]):
         busy_ids = set(self._attempts.values())
         if preferred_id is None or preferred_id in busy_ids:
             busy_ids.update(self._probes.values())
-        replica_id = selector.select_replica(preferred_id, busy_ids)
+        replica_id = selector.select_replica(preferred_id, busy_ids, self._miss_counts)
         delay_s = self._policy.compute_probe_interval_s(time.monotonic() - self._start_time)
         if replica_id is None:
             pass  # Every replica has a request in flight.
@@ -192,6 +193,7 @@ class CallExecution(Generic[T]):
         selector = self._selector
         was_redirected, self._is_redirected = self._is_redirected, leader_id is not None
         if leader_id is None:
+            self._miss_counts[replica_id] += self._call.needs_leader
             return
         if leader_id == selector.unreachable_id:
             selector.stop_forwarding()  # This follower cannot reach it either.

@@ -4,7 +4,7 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 SUSPICION_S = 5.0  # How long reads avoid a replica that failed.
 FORWARDING_S = 30.0  # How long writes go through a follower before the leader is tried again.
@@ -40,8 +40,14 @@ class ReplicaSelector:
     def stop_forwarding(self) -> None:
         self._unreachable_id = None
 
-    def select_replica(self, preferred_id: int | None, busy_ids: Collection[int]) -> int | None:
-        """Return `preferred_id`, or else the next unsuspected and near replica in rotation."""
+    def select_replica(
+        self, preferred_id: int | None, busy_ids: Collection[int], miss_counts: Mapping[int, int]
+    ) -> int | None:
+        """Return `preferred_id`, or else the next unsuspected and near replica in rotation.
+
+        `miss_counts` has the call's attempts that found no leader, by replica. The lowest count
+        takes precedence over distance, because all near replicas can be in a minority.
+        """
         if preferred_id is not None and preferred_id not in busy_ids:
             return preferred_id
         rotation = [
@@ -54,7 +60,11 @@ class ReplicaSelector:
         now = time.monotonic()
         selected = min(
             candidates,
-            key=lambda index: (self._suspicion_end_times[index] > now, self._is_far(index)),
+            key=lambda index: (
+                self._suspicion_end_times[index] > now,
+                miss_counts.get(index, 0),
+                self._is_far(index),
+            ),
         )
         self._next_replica_id = selected + 1
         return selected
