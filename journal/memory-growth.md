@@ -47,6 +47,24 @@ adds 2 to 5 MB. The likely cause is the arenas, which now also hold the scratch 
 plateau is inferred from the memory in use, and was not shown by a longer run. `malloc_trim` would return
 that memory, but only under glibc, and was not tried.
 
+## No plateau
+
+That inference was wrong. At f95fb6e, the contributors of the same scenario grew by 107 to 140 kB a turn. In a run of 2,000
+turns that was stopped at 1,280, they grew from about 590 MB to between 838 and 904, fastest at the end. Why the slope is three
+times that of the table above is not established.
+
+One copy of this model is about as large as that slope, so the guess was a retained copy of the weights for each turn. The
+census refutes it for the first 400 turns: there were never more than three `Weights`. In about 240 s, the memory in use rose by 9 to 13 MB,
+and the arenas by 48 to 75 MB. The long run had no census. Each row is one run of 400 turns with fewer cheaters, on a shared machine.
+
+| Variant | First and last fifth of the three contributors, MB | kB a turn |
+|---|---|---|
+| Unchanged | 439 to 440, and 495 to 510 | 138, 130, 190 |
+| `malloc_trim(0)` every 5 s | 441 to 451, and 493 to 509 | 125, 229, 175 |
+| `MALLOC_ARENA_MAX=1` | 423 to 424, and 447 to 449 | 66, 72, 71 |
+
+One arena is not the default, because its cost for training on several threads was not measured.
+
 ## What still grows
 
 - A replica keeps the name of every blob, about 2.5 for each accepted turn here, because it must know

@@ -73,7 +73,7 @@ probably waits for a core. The only long stalls were the replicas' full garbage 
 0.2 s during registration, of which 40 ms scanned imported modules; those are now frozen. uvloop and a
 response cache were not tried: a read costs a replica about 1 ms, mostly in TLS and HTTP.
 
-The runs of `queue.toml` in docs/scale.md agree: the p99 rises with the machine's load. In the worst,
+Runs of `queue.toml` on that machine agreed: the p99 rises with the machine's load. In the worst,
 replicas shed 6% of the recorded reads, and each reader's backoff then delayed all its later reads.
 That run may also have suffered from clients that avoided a replica for ever because it was busy
 during their first reads. Far replicas are now measured again.
@@ -125,6 +125,9 @@ one earlier run probably came from the overloaded host or the harness's proxies;
 The cost: more clients now start a download, and they share the replicas, so in two of three runs fewer
 finished within the minute than before. With 2,000 reads a second, the p99 was 14 to 20 ms, which confirms
 that the earlier figures were waits for a core.
+
+The repeat at f95fb6e, on other machines, kept the same share of its rate. It needed 48 to 54 s to readmit everyone, and
+downloaded 16 to 18 GB. The replicas' cores are the limit, and machines differ by a factor of 2, so this does not show a regression.
 
 ## Limits for one key
 

@@ -59,3 +59,8 @@ frequent restarts do not keep it from the end.
 The leader registers about 600 accounts a second, and one process applies several thousand. The
 simulation therefore writes the registrations into one log before the replicas first start, applies
 them once, and copies log and snapshot: 40,000 accounts take 14 s instead of about 100.
+
+The generated snapshot can lag behind that log, so the first process replays the rest and keeps the memory of doing so.
+`benchmarks.ledger_growth` used to sample that process, and reported 200 to 690 MB for 400,000 accounts. One such process had 442 MB,
+and its successor 77. The benchmark now restarts the replica first. The run before that change, at f95fb6e on another machine, had
+restarts of 1.5, 1.9, 2.5 and 2.9 s for the four sizes, and 1.5, 2.4, 3.4 and 4.2 s after a reboot.
