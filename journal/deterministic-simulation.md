@@ -8,7 +8,7 @@ processes meet too few of those, and cannot replay one.
 
 ## Design
 
-`tests/deterministic/` is a second host of the production `ReplicaCore`. One seeded generator decides
+`tests/deterministic/` is a second host of the production `ReplicaCore`. The seed decides
 every delay, fault, nonce and draw. A run has 9 s of faults on 1, 3 or 5 replicas, with four contributor
 devices, two validators and an operator. Then everything heals, and the run requires a new version, every
 turn settled, and the whole log and all blobs on every replica.
@@ -115,8 +115,55 @@ had polled, and a ticket that the draw had already called was not promoted.
 **A holder could grow the request queue without limit**, because her requests are urgent. A signer now has
 16 urgent requests at most.
 
+## State snapshots
+
+The promise check found a data loss that this simulator had missed ([finding 18](promise-check.md)): its replicas
+always replayed the whole log. They now run the production `StateSnapshots` and codec, so production code decides when a
+snapshot is written and whether a start may use it. Garbage collection runs on the restored inventory.
+
+- SQLite, the writing thread and the log's checksum have substitutes in memory. A write is delayed by a slow
+  disk, fails on a full one, and is lost if the process ends first.
+- The seed selects an interval of 3 to 40 entries and commands instead of 128. Pages have 4 items instead of 64, and
+  eviction keeps one, so that a run of about 70 entries splits, evicts and loads pages.
+- An old disk brings its old snapshot, an empty disk has none, and an old log meets a newer snapshot. At
+  each start, the snapshot alone also loses its last write with probability 0.2, repeatedly.
+- These draws have their own generator. Seeds 0 to 999 end at the same time and with the same ledger hash as
+  before, so the existing tests meet the same faults.
+
+The first version checked blob names only at a restart, and needed 455 seeds to find the defect. A failure needs a submission
+that is applied during a slow write, a snapshot at that moment, and a restart before a later one. The checker therefore
+also inspects the state that a snapshot would take, after every step that applies a submission. With the source
+change of 2420402 reverted:
+
+| Checks | First failing seed, from 0 | Failing seeds |
+|---|---|---|
+| Only the loss itself: a named blob is collected, or a commit lacks a majority of copies | 454 | 3 of 5,000 |
+| The names in the restored inventory | 454 | 4 of 5,000 |
+| **The names in the applied state** | 0 | 18 of 500 |
+
+At the end of a run, the ledger state of each restored replica must also equal that of a full replay. Defective builds,
+each with `--seed-count 500 --mutant NAME`:
+
+| Mutant | Failing seeds | Violation |
+|---|---|---|
+| `ignore_restored_names` | 360 | `unnamed_blob` |
+| `collect_restored_blobs` | 345 | `collected_blob` |
+| `omit_page_deletions` | 256 | `wrong_snapshot`, `fork`, once `wrong_standby_fee` |
+| `snapshot_inventory_names`, which is finding 18 | 18 | `unnamed_blob` |
+
+A build that uses a snapshot with any log crashed with an `IndexError` at seed 5, and was not kept as a mutant.
+
+At 58dbead, **0 of 28,000 seeds failed**, from seed 2,000,000. They wrote 1,054,159 snapshots, and 8,327 further writes
+failed. Of the starts, 70,945 restored a snapshot and 4,112 discarded one that did not match the log. Rollbacks undid 18,941 writes.
+
+Frequent snapshots add about 30% to a seed's CPU time. The suite therefore uses them in 40 of its 120 seeds and for
+these four mutants, and the production limits elsewhere. The tests that use the simulator take 8% more CPU time,
+measured with both versions at once on one core. With frequent snapshots in all 120 seeds, it was 15%.
+
 ## Limits
 
+- No fault damages a snapshot's bytes, and its table of ledger entries is not simulated. `tests/replica/test_state_snapshots.py`
+  flips bits in real files.
 - A power loss during a replacement can stop the ledger: a replica that has the uncommitted entry refuses the
   old process, and a cold start needs all replicas. The operator must stop the old process and then start its
   successor. While the old one runs, the successor may start only after the receipt.
