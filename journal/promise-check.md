@@ -170,7 +170,7 @@ three minutes, that one replica could not rebuild a version.
 | 19 | The manual said that every start verifies the log, and that a single replica never starts on a damaged one. | Damage to entry 3 of 288: the replica served for 10 s from its snapshot, until the scrubber stopped it. Every later start failed. | The manual was wrong. The answers were correct. |
 
 For finding 18, delaying the application until the write starts would also work, but would tie reads to a
-slow disk. No test had caught it: the deterministic simulator takes no snapshots, and the snapshot tests compare
+slow disk. No test had caught it: the deterministic simulator took no snapshots, and the snapshot tests compare
 the ledger's state, of which the names are no part.
 
 ### Planted defects
@@ -232,7 +232,8 @@ A run of all eight together at cd3057f, whose source differs only in comments, p
 
 - If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
   prefix wins without an error. Consensus cannot tell that from disaster recovery.
-- The deterministic simulator takes no state snapshots, so another defect like finding 18 would escape it.
+- The deterministic simulator now [restores state snapshots](deterministic-simulation.md#state-snapshots) and finds
+  finding 18, but it never damages their bytes.
 - A group can waste two calls for each senior ticket at no cost ([stalling](stalling.md)).
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
 - The second test of finding 9 was measured on the tiny classifier only, against one form of the attack.
