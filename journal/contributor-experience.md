@@ -91,3 +91,10 @@ With hyperfine at a load of 33, `status` then took 0.31 s on average and 0.22 s 
 
 A small `check` takes 8 to 9 s, of which 1.6 s import torch and 1.5 s import `torch._dynamo`, which
 torch's optimizers load. That was left alone.
+
+Later, `status` took 0.32 s on an idle machine, of which 0.28 s were imports. At f95fb6e it took 0.32 to
+0.40 s at a load average near 30. One further batch was discarded, because it had imported a source tree
+without compiled bytecode in place of the wheel: `status` took 0.43 to 0.48 s there, and the large `check`
+failed on speed, with 77 of 320 steps on two threads.
+
+An earlier comparison at 200M parameters put a real turn's peak memory about 8% above the practice turn's.

@@ -40,7 +40,8 @@ free can be held without using it. Each fix limits the call or the seniority, an
 ## Results and limits
 
 - In one run of `scenarios/account-group.toml`, a group with 50.3% of the tickets got 49.0% of 202 turns.
-  The draw gives a group no more than its share, and only the deposit limits that share.
+  In a later one, 52% of the tickets got 37% of 396. The draw gave the group no more than its
+  share of the tickets, and only the deposit limits that share.
 - Calls that are timed to each device's download showed no gain with eight regular contributors
   ([pipeline.md](pipeline.md)). Their purpose, a queue of newcomers, was not measured.
 - No entry compares another size of the draw, or another number of calls.
