@@ -11,6 +11,7 @@ has the commands, the machines and the current figures.
 |---|---|
 | Tuning, seeds 1 and 2 | `c9c1918`, with the step counts of `763d6e6` in the report |
 | Home links one at a time (seeds 101-103), and the peers at 200M | `46ac890`, with the benchmarks of `763d6e6` |
+| [The last measurement](#the-last-measurement), which the manual reports | `f95fb6e` |
 | All others | `9e5b734`, with the calibration of `38aad15` |
 
 ## Each stage alone
@@ -76,9 +77,10 @@ The first runs on an idle machine, one at a time, had a lower utilization than t
 Honest turns ended after 3.4 s, at their 72 steps, while a cheater holds her turn for all 4 s. The
 standby had finished and waited. Calibration took the step count from the first turn of its process,
 which ran a fifth slower than the ideal relay's turns. It now uses the second, which gave 78 to 84
-steps. Because seeds 101-103 prompted this change, the manual reports seeds 104-106.
+steps. Because seeds 101-103 prompted this change, the next runs used seeds 104-106.
 
-Those ran three at once, so the change and the load are confounded. Utilization rose by 2 points, and
+They had utilizations of 91.3%, 91.2% and 93.3%, and efficiencies of 0.78, 0.72 and 0.73
+(heavy-tailed: 0.81, 0.78 and 0.79). They ran three at once, so the change and the load are confounded. Utilization rose by 2 points, and
 step speed fell to 0.88. Step value fell to 0.92, which is within its range on other seeds, but is
 not explained.
 
@@ -99,6 +101,37 @@ alone does not secure 92%.
 - **Step value, -8 to 12%.** The codec costs 5 to 7% in paired chains. The rest is probably the order
   of the skewed shards: the ideal relay rotates through them, and the queue draws them. Near the end,
   1% of test loss is about 2% of the time. Both relays are scored at the same anchor, so its lag cancels.
+
+## The last measurement
+
+The seeds (111-113) and the method were fixed before the first run. Home links and heavy-tailed
+alternated, one run at a time, so that the ideal relay and the contributors had the same idle machine.
+Pinning concurrent runs to disjoint cores would have been faster, but the virtual machine does not show
+which of its CPUs share a physical core.
+
+- **Concurrency was the loss of step speed.** It rose from 0.88 to 0.96-1.00 in five runs, and the
+  efficiency on home links from 0.72-0.78 to 0.82-0.85. In the sixth run (heavy-tailed, seed 112,
+  0.87) the virtual CPUs waited 90 s for the host, against under 1 s in the others.
+- **Home links still miss both targets, in every run.** Handoffs across failed turns cost 5 to 11
+  points. A direct handoff took 0.07 s on seed 111: 5 ms to encode, 16 to upload, 7 for the key, 12 to
+  download, 22 to apply and 6 to the first step. On seed 113 the last phase averaged 87 ms, which
+  suggests one stall of about 3.5 s. Its cause is unknown.
+- **Timing the second turn did not fix the calibration.** The same machine calibrated 66 steps for home
+  links and 90 for heavy-tailed, and the ideal relay ran 83 to 86 in 4 s. So the
+  [short honest turns](#short-honest-turns) recurred, in all three runs, because they share one
+  calibration. Runs whose turns reached the time limit had 92 to 94% on the dedicated machine, even with
+  heavy-tailed links. That suggests that the calibration explains much of the miss, but no paired
+  run tests it, and the run for the plot had 90%. The runs were not repeated with a better step count,
+  which would have selected the result. The median of several warm-up turns is the next thing to try.
+- **The stages repeat their earlier gains** to within a point, except the first three together
+  (82.6%), where two scripted accounts of seed 111 got no turn. On that seed, streaming cut encode and
+  upload from 549 to 25 ms, following cut download and apply from 170 to 26, and the provisional start
+  cut self-check, commit, gate and assignment from 590 to 4.
+
+Three results are incomplete, through errors in the batch's script. Its time limit ended the stages'
+third seed after 30 s. It kept only the end of each output, which cut off the baseline's result on
+seed 112. It also ended `benchmarks/streaming.py` after 13 of 24 chains, before any result was printed,
+so those chains ran again on the shared machine, without `--gate`. Timed calls were not measured again.
 
 ## Considered and not built
 
