@@ -131,7 +131,8 @@ which of its CPUs share a physical core.
 Three results are incomplete, through errors in the batch's script. Its time limit ended the stages'
 third seed after 30 s. It kept only the end of each output, which cut off the baseline's result on
 seed 112. It also ended `benchmarks/streaming.py` after 13 of 24 chains, before any result was printed,
-so those chains ran again on the shared machine, without `--gate`. Timed calls were not measured again.
+so all chains ran again on the shared machine, without `--gate`, and gave the earlier figures to the
+last digit. Timed calls were not measured again.
 
 ## Considered and not built
 
