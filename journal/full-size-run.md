@@ -1,5 +1,8 @@
 # The full-size run
 
+The target workload ran twice. Utilization was 93.4% at 6f3920c and **91.4%** at f95fb6e, against a
+target of 92%. [The second run](#the-second-run) is the one that the docs report.
+
 ## Problem
 
 Nothing had run at 200M parameters. The available machines have at most 8 cores and 32 GB. A
@@ -23,10 +26,9 @@ A rehearsal with the small model on six machines passed at the first attempt. It
 history. Reading the code had shown one more obstacle: a shaped link is a proxy on 127.0.0.1, which a remote
 replica's certificate did not name. The harness now adds that address to it.
 
-## The run
+## The first run
 
 Commit 6f3920c, [full-size.toml](../scenarios/full-size.toml), seed 0, one attempt.
-[full-size-report.json](full-size-report.json) is its report, with the host names replaced.
 
 Seventeen AMD EPYC virtual machines were in three sites, with round trips of 70, 90 and 150 ms: five replicas
 (3 cores each), three validators (8), six contributors (6), the cheaters (8), the ideal relay (6), and the harness with the
@@ -85,13 +87,13 @@ That is above the utilization, so the codec's loss is below the noise of shard o
   continued. Its history and log are missing from the check. An empty `results` stood in for it, so
   `process_failures` does not show it. `--merge` now lists such a machine.
 
-## Findings
+## Findings of the first run
 
 | Finding at 6f3920c | Status |
 |---|---|
-| A contributor peaked at 5.2 GB in her first turn, 5.9 GB later, and 6.5 GB after rejected provisional parents | 4.5 GB in the short run below, which had no rejected parent |
-| Both spot checks, and one holder's submission, marked the running turns as disrupted without any fault. One vanished holder was therefore voided instead of fined. The likely cause is that ledger time stops while 56 MB replicate across sites. | Followers now prefetch standbys' segments (684ea84). No spot check has run across sites since. |
-| Read p99 was under 100 ms in 10 of 20 five-minute intervals; it was 878 ms in the 20 s after an acceptance and 326 ms otherwise. | Open. The readers shared their machine with the scoring, so the replicas' part is unknown. |
+| A contributor peaked at 5.2 GB in her first turn, 5.9 GB later, and 6.5 GB after rejected provisional parents | Fixed: 4.7 GB in the second run |
+| Both spot checks, and one holder's submission, marked the running turns as disrupted without any fault. One vanished holder was therefore voided instead of fined. The likely cause is that ledger time stops while 56 MB replicate across sites. | Followers now prefetch standbys' segments (684ea84). The second run had no disruption, but it drew no spot check. |
+| Read p99 was under 100 ms in 10 of 20 five-minute intervals; it was 878 ms in the 20 s after an acceptance and 326 ms otherwise. | The readers shared their machine with the scoring. On their own machine, p99 was 36 ms in those 20 s. |
 | Reads took up to 13 s for 35 s after version 16 was accepted. That is when all replicas rebuild the snapshot for newcomers at once. | Reproduced and fixed: the rebuild's workers starved the event loop ([blob-storage.md](blob-storage.md#reads-during-a-rebuild)). |
 | Version 0 downloaded at 50 to 60 Mbit/s, because one 4 MiB range was in flight | Ranges now grow with the link |
 | The leader stepped down once while 40,000 accounts registered, before the first turn | Not investigated. The harness now writes those accounts into the logs. |
@@ -109,3 +111,103 @@ does not show that the read latency or the disruptions are fixed. It broke no pr
 | Gate latency p50 | 9.6 s |
 | Peak memory of a contributor / replica / validator | 4.5 / 0.9 / 7.7 GB. A validator's grows until it has 17 versions. |
 | Read latency p50 / p99 / maximum | 5 / 37 / 732 ms |
+
+## Contributor memory after rejections
+
+The short run had no rejection, so that path was measured before the second run: at 6eb6b9f, on one
+machine, with 200M parameters, four contributors of 4 threads and turns of 20 s. A patched copy scripted
+the gate's verdicts, and made every fourth self-check report harm after running in full. In 24 turns there
+were 7 rejections, 5 promotions, 17 discarded provisional trainings and 8 halved results. The kernel's
+high-water marks were 4.49 to 4.55 GB, so nothing was changed.
+
+## The second run
+
+Commit f95fb6e, [full-size.toml](../scenarios/full-size.toml) with `seed` 1, `reference_step_count` 210 and a
+`time_limit_seconds` that was not reached; one attempt. Version 0 and the calibration were those of the first run.
+[full-size-report.json](full-size-report.json) is its report, with the host names replaced. A rehearsal
+with seed 2 and 60 s turns was stopped after one version.
+
+There were eighteen machines, sized and placed as before, except that the light clients had their own (7
+cores), the harness had 6 cores and the ideal relay 8. No machine was lost, no process failed, and the leader
+stayed the same. The departures in `window_ms`, cheaters and tickets are those of the first run.
+
+| Figure | Target | Measured |
+|---|---|---|
+| Accepted turns | 30 | 30 in 5,923 s; test loss 1.563 to 0.754 |
+| Promise violations, honest rejections, disrupted turns | 0 | 0, 0, 0 |
+| Utilization | 92% | **91.4%** |
+| Progress efficiency, matched by steps | 0.85 | 0.946 (see below) |
+| Handoff gap p50 / p95 / maximum, of 29 | 5 s / 45 s | 2.0 / **124** / 204 s |
+| Upload per turn, maximum | 100 MB | 56.2 MB |
+| Peak memory of a contributor / replica / validator | 5 / 3 / 16 GB | 4.7 / 1.2 / 14.0 GB |
+| Discarded honest training | | 46.4% of all honest training |
+| Discarded without a fee | 10% | 3.5% of all honest training, 7.6% of the discarded |
+| Read latency p50 / p99 / maximum, at 2,000 a second | p99 100 ms | 6 ms / 79 ms / 3.8 s |
+| Bytes an hour of a waiting client, mean / maximum | 1 MB | 0.06 / 0.20 MB |
+| Gate / audit latency p50 | | 9.3 / 4.7 s |
+
+Of 36 holders, 4 cheated and were rejected, and 2 vanished and were fined. No spot check was drawn.
+
+### Where the time went in the second run
+
+| Cause | Gaps | Seconds |
+|---|---|---|
+| A cheating holder whose standby vanished on promotion | 2 | 184 + 204 |
+| A cheating holder with an honest standby | 2 | 35 + 26 |
+| Every other handoff | 25 | 46 |
+| Before the first step and after the last | | 12 |
+
+The first run predicted this: a second pair of failures costs more than the margin. One standby covers one
+failure, and each pair costs a whole turn, or 3 points. With 29 gaps, two pairs also set the p95. The
+ordinary handoff became faster (3.4 to 2.0 s), but all 25 of them are now worth only 0.8 points.
+
+If 15% of the accounts fail independently, 36 holders meet 0.8 pairs on average, and two or more in about
+one run of five. The two runs met three. The harness makes pairs more likely: it queues all six scripted
+accounts within the first 17 versions, among only six honest ones, and each stays until it has been the
+holder. That explains the miss and does not remove it. Both runs together give 92.4%, but they ran different
+code. A second standby would cover a pair, for a third machine's training in every turn; it was not tried.
+
+The report's `handoffs` counts the 184 s gap as direct, which inflates `direct_total_s` and the means of
+`key_release` and `first_step`. The likely cause is that the no-op result had its parent's hash. The gaps and the
+utilization do not depend on that classification.
+
+### Matching the ideal relay
+
+The method was fixed before the run. The ideal relay took 210 steps a turn without a time limit, about
+0.9 of what a 45 s speed test predicted for the contributors. Each step counted as long as a mean step of the
+accepted turns (`reference_step_count`). Those took 144 to 243 steps, 194 on average. The ideal relay reached
+0.754 after 6,022 steps and the network after 5,821, which gives 0.946.
+
+That is above the utilization, although the network has no way to learn more from a step. The 3.5% is
+the noise of shard order, turn length and 2,048 test examples, and 0.91 is the safer reading.
+
+The method hides any loss of step speed. The known part is 62 segments encoded during training, at about 0.8 s each:
+0.9%. The contributors also ran at only 0.82 of their median rate in the speed test, and at that test's rate the
+efficiency would be 0.78. But the ideal relay, which does nothing else, ran at 0.82 of its own test, so the
+test overstates the sustained speed of these machines. No run compared both relays in wall time on one machine.
+
+### Memory
+
+| Role | Early | End |
+|---|---|---|
+| Contributor, high-water mark | 4.52 to 4.64 GB at version 7 | 4.52 to 4.71 GB |
+| Replica, resident between transfers | 0.15 to 0.21 GB | 0.32 to 0.41 GB, constant since version 16's rebuild, which was the peak |
+| Validator, peak | 12.3 to 13.3 GB at version 18 | 13.9 to 14.0 GB |
+
+A validator's history is full at 17 versions. Its peak rose afterwards, and 12 further versions do not show
+whether it is flat.
+
+### Reads
+
+| Period | p50 | p99 | Maximum |
+|---|---|---|---|
+| The 60 s after version 16, with the snapshot's rebuild | 7 ms | 63 ms | 235 ms (first run: 13 s) |
+| The 20 s after each acceptance | 6 ms | 36 ms | 438 ms |
+| Each of the first 17 five-minute intervals | 4 to 7 ms | 14 to 73 ms | 735 ms |
+| Each of the last 3 | 11 to 12 ms | **141 to 1,134 ms** | 3.8 s |
+
+In those last 14 minutes, the CPU time that the hypervisor withheld from the leader's machine rose from 0.8% to
+7.4%, and from the readers' machine from 2.0% to 5.0%. A follower in the same site was as idle as before.
+The stalls over 1 s came 10 to 20 s before a submission, when segments are streamed. So a leader on 3 slowed
+cores probably has too little slack for both, but that is inferred, and growth with the run's length is not ruled out.
+Three earlier periods of 35 to 120 s had maxima of 0.6 to 0.7 s, for an unknown reason.
