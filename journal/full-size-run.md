@@ -208,6 +208,6 @@ whether it is flat.
 
 In those last 14 minutes, the CPU time that the hypervisor withheld from the leader's machine rose from 0.8% to
 7.4%, and from the readers' machine from 2.0% to 5.0%. A follower in the same site was as idle as before.
-The stalls over 1 s came 10 to 20 s before a submission, when segments are streamed. So a leader on 3 slowed
+The stalls over 1 s came 5 to 20 s before a submission, when segments are streamed. So a leader on 3 slowed
 cores probably has too little slack for both, but that is inferred, and growth with the run's length is not ruled out.
 Three earlier periods of 35 to 120 s had maxima of 0.6 to 0.7 s, for an unknown reason.
