@@ -169,7 +169,8 @@ code. A second standby would cover a pair, for a third machine's training in eve
 
 The report's `handoffs` counts the 184 s gap as direct, which inflates `direct_total_s` and the means of
 `key_release` and `first_step`. The likely cause is that the no-op result had its parent's hash. The gaps and the
-utilization do not depend on that classification.
+utilization do not depend on that classification. A handoff across a failed turn now counts as direct only if
+the training began before that turn. The stored report has the old classification.
 
 ### Matching the ideal relay
 

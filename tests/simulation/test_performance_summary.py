@@ -79,6 +79,18 @@ def test_provisional_handoff_omits_the_checks_and_sums_to_the_gap_despite_overla
     )
 
 
+@pytest.mark.parametrize(("start_s", "expected_counts"), [(109, (1, 0)), (117, (0, 1))])
+def test_provisional_start_is_direct_only_if_it_precedes_the_failed_turn(start_s, expected_counts):
+    """A no-op has its parent's hash, so training that starts on it survives its rejection."""
+    progress = RunProgress({"honest": "honest", "no-op": "no-op"})
+    first = play_turn(progress, "honest", 100, Outcome.PAID)
+    play_turn(progress, "no-op", 110, Outcome.REJECTED)
+    second = play_turn(progress, "honest", 120, Outcome.PAID)
+    records = [first, msgspec.structs.replace(second, start_s=start_s, is_provisional=True)]
+    handoffs = summarize_performance(Scenario(), progress, History(records), 100, 30).handoffs
+    assert (handoffs.direct_count, handoffs.interrupted_count) == expected_counts
+
+
 def test_discarded_training_includes_interrupted_turns():
     progress = RunProgress({"honest": "honest"})
     records = [

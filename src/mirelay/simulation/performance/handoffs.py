@@ -56,10 +56,11 @@ def summarize_handoffs(turns: Sequence[TurnProgress], history: History) -> Hando
         end_s = trainings[previous.assignment.turn_id].end_s
         training = trainings[turn.assignment.turn_id]
         parent_version = turn.assignment.parent_version
+        first_turn = first_turns[parent_version]
         if (
             previous.assignment.is_standby
             or parent_version != previous.assignment.parent_version + 1
-            or not (training.is_provisional or turn is first_turns[parent_version])
+            or (turn is not first_turn and training.start_s > first_turn.assigned_s)
         ):
             interrupted_gaps_s.append(training.start_s - end_s)
             continue
