@@ -227,7 +227,7 @@ So did one at 1e19914, after the last fix, which came from the [separate machine
 |---|---|
 | An overshooting result is halved (0f56686) | Weaker: without streaming, one segment replaced one segment, and nothing looked at the leader's stream. It now streams by a fixed plan, and asserts that two segments are replaced by one, under a new key. It fails if the key is kept. |
 | Undecided harm | Its limit was one standard error below the true harm, so 2 of 6 samples gave another verdict, and the rejected case could pass without an undecided test. The limit is now derived from the sample. Both cases pass with 20 of 20 seeds, and one fails if the gate stops at undecided harm. |
-| A run survives a killed leader | Unchanged. It passed 8 of 8 runs on two cores that it shared with two busy loops. Its validator draws unseeded examples, so it is not deterministic. |
+| A run survives a killed leader | Unchanged. It passed 8 of 8 runs on two cores that it shared with two busy loops. Its validator draws unseeded examples, so it is not deterministic. It later failed once: the scripted late holder was drawn for a spot check as a standby, was late for that instead, and never became the holder. She now answers spot checks on time, and the test is unchanged. |
 | The history checker's refusals (17fabd1) | Narrower, and justified: the record cannot hold an attempt that a kill interrupted. A final refusal, another client's kill and a pause are still violations, each with a test. |
 
 ## Open

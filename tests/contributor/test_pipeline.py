@@ -14,8 +14,11 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.work import Milestone, train_weights
 from mirelay.protocol.commands import WithdrawalCause
+from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.scheduling.streams import StreamTable
+from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.protocol_cheaters.holders import LateHolder
 from mirelay.weights.stream_plan import StreamPlanner
 from tests.contributor.network import (
     BALANCE,
@@ -289,3 +292,21 @@ async def test_provisional_training_and_its_parent_survive_a_leader_change(tmp_p
             turns = [await finish_turn(holder), await finish_turn(successor)]
     assert [turn.version for turn in turns] == [1, 2]
     assert successor.list_parent_hashes() == [parent_hash]
+
+
+async def test_scripted_late_holder_is_on_time_for_a_spot_check(network, monkeypatch, tmp_path):
+    """Otherwise a simulation can end without her late submission as a holder."""
+    monkeypatch.setattr(Parameters, "compute_spot_check_probability", lambda *arguments: 1.0)
+    history = HistoryWriter(tmp_path / "history", "late")
+
+    def create_late_holder(client, device, options, create_weights):
+        return LateHolder(client, device, options, history)
+
+    async with run_contributor(network, 0) as holder:
+        await holder.wait_for_milestone(Milestone.UPLOADED)
+        async with run_contributor(network, 1, contributor_type=create_late_holder):
+            await wait_until(network.client.get_status, lambda status: len(status.open_turns) == 2)
+            await network.wait_for_turn(2, lambda turn: turn.committed_hash)
+            await finish_turn(holder)
+            turn = await network.wait_for_turn(2, lambda turn: turn.submission or turn.settlement)
+    assert (turn.role, turn.submission is not None) == (TurnRole.SPOT_CHECK, True)

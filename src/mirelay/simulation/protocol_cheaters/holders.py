@@ -14,6 +14,7 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.api import PresenceReply
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.records import TurnRole
 from mirelay.simulation.history import HistoryWriter, LateSubmission
 
 _DEADLINE_MARGIN_MS = 1000
@@ -99,6 +100,9 @@ class LateHolder(Contributor):
         return await super().send_poll()
 
     async def submit_turn(self, encoded: EncodedTurn) -> None:
+        if (await self.client.get_turn(encoded.turn_id)).role is TurnRole.SPOT_CHECK:
+            await super().submit_turn(encoded)  # Nobody replaces a spot check.
+            return
         segments = await self.upload_segments(encoded)
         self._is_polling.clear()
         await self._wait_for_replacement(encoded.turn_id)
