@@ -42,6 +42,12 @@ def write_dataset(path, seed, example_count, **options):
     return path
 
 
+def create_harmful_weights(inputs):
+    weights = inputs.recent_versions[-1].copy()
+    weights.parameters *= -3
+    return weights
+
+
 def create_specification(directory, replicas):
     return NetworkSpecification(
         name="test",

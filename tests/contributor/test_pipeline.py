@@ -24,6 +24,7 @@ from tests.contributor.network import (
     BALANCE,
     EXAMPLES_PER_TURN,
     TIMEOUT_S,
+    create_harmful_weights,
     open_device,
     run_in_background,
     run_network,
@@ -95,12 +96,6 @@ async def finish_turn(contributor):
     contributor.can_submit.set()
     await asyncio.wait_for(contributor.task, TIMEOUT_S)
     return contributor.receipts[-1]
-
-
-def create_harmful_weights(inputs):
-    weights = inputs.recent_versions[-1].copy()
-    weights.parameters *= -3
-    return weights
 
 
 def run_cheater(network, **options):

@@ -28,7 +28,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_voucher
-from tests.contributor.network import run_network
+from tests.contributor.network import create_harmful_weights, run_network
 from tests.ledger.driver import REFERENCE_EFFECT, WINDOW_MS, LedgerDriver
 
 REPLICA_COUNT = 3
@@ -37,12 +37,6 @@ VOUCHER_AMOUNT = 700
 _FUNDING_COUNT = 130  # Enough entries for a state snapshot.
 _NETWORK_WINDOW_MS = 3000
 _LONG_HISTORY_TURN_COUNT = 100
-
-
-def _create_harmful_weights(inputs):
-    weights = inputs.recent_versions[-1].copy()
-    weights.parameters *= -3
-    return weights
 
 
 async def _contribute(network, account, turn_count=1, **options):
@@ -54,7 +48,7 @@ async def _run_turns(network):
     """Return the accounts, after a rejection, turns with standbys, and a revert."""
     cheater = await network.create_account("cheater")
     await _contribute(
-        network, cheater, create_weights=_create_harmful_weights, is_self_check_enabled=False
+        network, cheater, create_weights=create_harmful_weights, is_self_check_enabled=False
     )
     accounts = [await network.create_account(name) for name in ACCOUNT_NAMES]
     await asyncio.gather(

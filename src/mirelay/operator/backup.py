@@ -18,11 +18,12 @@ from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.protocol.commands import CreateNetwork
+from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference, Hash, Message
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
-from mirelay.replica.log_entries import GENESIS_INDEX, get_named_blobs, iterate_operations
+from mirelay.replica.log_entries import get_named_blobs, iterate_operations
 from mirelay.storage.blobs import BlobStore, get_blob_path
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
 

@@ -4,11 +4,9 @@ from collections.abc import Iterator
 
 from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.protocol import commands
-from mirelay.protocol.entries import PROPOSAL_DECODER, Proposal
+from mirelay.protocol.entries import GENESIS_INDEX, PROPOSAL_DECODER, Proposal
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, decode_json
-
-GENESIS_INDEX = 1
 
 Operation = commands.Request | commands.LeaderCommand
 
