@@ -1,4 +1,4 @@
-"""Losses that the classification tasks share."""
+"""Losses and metrics that the classification tasks share."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -7,10 +7,16 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from mirelay.tasks.task import Dataset, GroupedDataset, Indices, TaskError
+from mirelay.tasks.task import BatchMetrics, Dataset, GroupedDataset, Indices, TaskError
 
 _ASSUMED_LABEL_NOISE = 0.1
 _CLASS_PSEUDOCOUNT = 0.01
+
+
+def compute_class_metrics(logits: Tensor, labels: Tensor) -> BatchMetrics:
+    """Return the cross-entropy and the accuracy of each example."""
+    losses = functional.cross_entropy(logits, labels, reduction="none")
+    return losses, {"accuracy": logits.argmax(dim=1) == labels}
 
 
 def compute_scaled_cross_entropy(

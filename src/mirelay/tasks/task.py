@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 Indices: TypeAlias = NDArray[np.int64]
 ExampleIds: TypeAlias = NDArray[np.uint64]
 Batch: TypeAlias = Mapping[str, "Tensor"]
+BatchMetrics: TypeAlias = tuple["Tensor", Mapping[str, "Tensor"]]
 LossFunction: TypeAlias = Callable[["nn.Module", Batch, "Generator"], "Tensor"]
 
 _Options = TypeVar("_Options", bound=msgspec.Struct)
@@ -116,6 +117,14 @@ class GroupedDataset(Protocol):
 
 
 @runtime_checkable
+class SourcedDataset(Protocol):
+    """A dataset without groups, by whose sources a simulation can skew the collections."""
+
+    def get_sources(self, indices: Indices) -> Indices:
+        """Return a number for the source of each example, such as its directory or document."""
+
+
+@runtime_checkable
 class IdentifiedDataset(Protocol):
     """A dataset whose examples stay recognizable as used when others are added or removed."""
 
@@ -151,6 +160,14 @@ class LogitScaleTask(Protocol):
         self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
     ) -> Tensor:
         """Return losses of shape (examples, scales), with logits multiplied by each scale."""
+
+
+@runtime_checkable
+class MetricTask(Protocol):
+    """A task with measures of quality besides its loss, which simulations report."""
+
+    def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
+        """Return the result of `compute_losses`, and one value per example of each metric."""
 
 
 @runtime_checkable
@@ -200,7 +217,7 @@ class EvidenceTask(Protocol):
 
 @runtime_checkable
 class SyntheticTask(Protocol):
-    """A task that generates its own data, as simulations require."""
+    """A task that generates its own data, for simulations without a real dataset."""
 
     def write_synthetic_dataset(
         self,

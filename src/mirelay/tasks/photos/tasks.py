@@ -9,12 +9,17 @@ import torch
 from torch import Generator, Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.classification import compute_scaled_cross_entropy, create_robust_loss
+from mirelay.tasks.classification import (
+    compute_class_metrics,
+    compute_scaled_cross_entropy,
+    create_robust_loss,
+)
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
 from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
 from mirelay.tasks.task import (
     Batch,
+    BatchMetrics,
     Dataset,
     Indices,
     LossFunction,
@@ -88,6 +93,9 @@ class PhotoClassTask(_PhotoTask):
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         logits = model(_convert_images(batch))
         return functional.cross_entropy(logits, batch["labels"], reduction="none")
+
+    def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
+        return compute_class_metrics(model(_convert_images(batch)), batch["labels"])
 
     def compute_scaled_losses(
         self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]

@@ -11,12 +11,17 @@ import torch
 from torch import Generator, Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.classification import compute_scaled_cross_entropy, create_robust_loss
+from mirelay.tasks.classification import (
+    compute_class_metrics,
+    compute_scaled_cross_entropy,
+    create_robust_loss,
+)
 from mirelay.tasks.synthetic.image_data import COLOR_COUNT, SyntheticImageDataset
 from mirelay.tasks.synthetic.image_options import SyntheticImageOptions
 from mirelay.tasks.synthetic.sampling import DescriptionWriter, read_description
 from mirelay.tasks.task import (
     Batch,
+    BatchMetrics,
     Dataset,
     Indices,
     LossFunction,
@@ -78,6 +83,9 @@ class SyntheticImageTask(DescriptionWriter):
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return functional.cross_entropy(model(batch["images"]), batch["labels"], reduction="none")
+
+    def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
+        return compute_class_metrics(model(batch["images"]), batch["labels"])
 
     def compute_scaled_losses(
         self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
