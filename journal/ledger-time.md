@@ -21,6 +21,25 @@ A new leader resumes from the last entry and loses the time since then, which on
 While turns are open, the leader records the time eight times per window, so that frequent elections
 cannot postpone pay for ever. An idle network writes nothing.
 
+## A window starts at its commit
+
+With 400 ms of delay on the leader, removed after 50 s, 3 of 1,324 rewards were paid before their window
+had passed in real time. Two errors add up. An acceptance carries the time of its proposal, one round trip
+before anyone can see it. The clock also trails real time by a round trip, and so runs faster than real
+time while that round trip shrinks. The simulator compared payments only with ledger time, and allowed
+the clock 700 ms of lag, so it could see neither.
+
+| Option | Result |
+|---|---|
+| Add a margin to each window | Not built: no margin is right for every delay, and safety would depend on timing. |
+| Start the window at the next entry | Not built: it leaves the second error, and `version_accepted` could not state `window_end_ms`. |
+| Delay only the payment | Not built: a challenge in the delay would still be refused, and a new leader would not know the delay. |
+| **Count no time from the proposal of a verdict until its commit** | Chosen. Only quorum contacts sent after the commit advance the clock. A new leader starts in the same way. |
+
+The simulator now requires a whole window of simulated time between an acceptance's commit and the
+proposal of its payment. The old clock fails that on 150 of 1,000 seeds, and the new one on none. The cost
+is that ledger time loses about two round trips per version, which lengthens every deadline by as much.
+
 ## Abandoned or voided
 
 An expiry costs a fee only if the network was demonstrably working. The turn is voided instead if, since

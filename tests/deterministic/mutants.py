@@ -67,6 +67,10 @@ def pay_before_window_closes():
     return [patch.object(machine, "pay_due_turns", pay_due_turns)]
 
 
+def start_window_at_proposal():
+    return [patch.object(LedgerClock, "skip_until", lambda self, now_ms: None)]
+
+
 def refund_rejected_turns():
     def close_turn(state, turn, outcome, *arguments, forfeited=0):
         forfeited = 0 if outcome is Outcome.REJECTED else forfeited
@@ -188,6 +192,7 @@ MUTANTS = {
         ignore_disruptions,
         ignore_failed_repairs,
         pay_before_window_closes,
+        start_window_at_proposal,
         refund_rejected_turns,
         accept_sibling_versions,
         release_all_keys,

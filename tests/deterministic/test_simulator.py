@@ -20,6 +20,7 @@ EXPECTED_VIOLATIONS = {
     "ignore_disruptions": "honest_loss",
     "ignore_failed_repairs": "no_progress",
     "pay_before_window_closes": "early_payment",
+    "start_window_at_proposal": "short_window",
     "refund_rejected_turns": "wrong_settlement",
     "accept_sibling_versions": "lineage",
     "release_all_keys": "leaked_key",
@@ -35,7 +36,7 @@ EXPECTED_VIOLATIONS = {
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
     for seed in range(120):
-        result = run_seed(seed, has_frequent_snapshots=seed < 40)  # They add 30% of CPU time.
+        result = run_seed(seed)
         assert result.violation_kind is None, f"seed {seed} failed: {result.description}"
         coverage.update({".".join(name.split(".")[:2]) for name in result.coverage})
     faults = [name for name in vars(FaultInjector) if name.startswith("inject_")]

@@ -7,7 +7,7 @@ from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.commands import Command
+from mirelay.protocol.commands import Command, ReportGate
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
@@ -50,6 +50,8 @@ class Proposer:
         self._proposed_ids: list[str] = []
         self._progress_ms: int | None = None
         self._is_replicating = False  # Whether the last proposal names segments.
+        # Whether the last proposal can open a challenge window. So can those of an earlier leader.
+        self._can_open_window = True
 
     @property
     def unresolved_ids(self) -> list[str]:
@@ -74,6 +76,8 @@ class Proposer:
         if is_idle or self._progress_ms is None:
             self._progress_ms = now_ms
         can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
+        if self._can_open_window:
+            self._clock.skip_until(now_ms)  # A window starts at the commit, not at the proposal.
         self._clock.advance(
             self._node.quorum_contact_ms, can_commit=can_commit, is_replicating=self._is_replicating
         )
@@ -81,9 +85,9 @@ class Proposer:
             return []
         batch, refusals = self._take_batch()
         self._proposed_ids = list(batch)
-        self._is_replicating = any(
-            get_named_blobs(decode_operation(message)) for message in batch.values()
-        )
+        operations = [decode_operation(message) for message in batch.values()]
+        self._is_replicating = any(map(get_named_blobs, operations))
+        self._can_open_window = any(isinstance(item, ReportGate) for item in operations)
         commands: tuple[Command, ...] = (
             # First, because a disruption lowers the fee of a withdrawal in the batch.
             *self.scheduler.leases.find_disrupted_turns(),

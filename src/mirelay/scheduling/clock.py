@@ -17,6 +17,14 @@ class LedgerClock:
         # Taking over is a disruption for the turns that are already open.
         self.disrupted_ms = time_ms
         self._contact_ms = quorum_contact_ms
+        self._skipped_until_ms = quorum_contact_ms
+
+    def skip_until(self, now_ms: int) -> None:
+        """Count no further time before `now_ms`, to which the quorum contacts have yet to advance.
+
+        From then on, ledger time cannot advance by more than the real time since `now_ms`.
+        """
+        self._skipped_until_ms = now_ms
 
     def advance(
         self, quorum_contact_ms: int, *, can_commit: bool, is_replicating: bool = False
@@ -33,7 +41,8 @@ class LedgerClock:
         if elapsed_ms > DISRUPTION_MS or not (can_commit or is_replicating):
             self.record_disruption()
         elif can_commit:
-            self.time_ms += min(elapsed_ms, MAX_STEP_MS)
+            unskipped_ms = max(quorum_contact_ms - self._skipped_until_ms, 0)
+            self.time_ms += min(elapsed_ms, unskipped_ms, MAX_STEP_MS)
 
     def record_disruption(self) -> None:
         """Note that the network failed its holders at the current time."""

@@ -7,6 +7,7 @@ from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
 from tests.deterministic.checkers.lineage import LineageChecker
 from tests.deterministic.checkers.settlement import SettlementChecker
 from tests.deterministic.checkers.snapshots import SnapshotChecker
+from tests.deterministic.checkers.windows import WindowChecker
 
 
 class Checker:
@@ -18,6 +19,7 @@ class Checker:
         self.lineage = LineageChecker(world.genesis)
         self.settlement = SettlementChecker(world.genesis.parameters)
         self.snapshots = SnapshotChecker(world.genesis)
+        self.windows = WindowChecker(world.genesis.parameters)
         self.record_write = self.durability.record_write
         # The simulated time and the clock's allowance at each proposal, by (index, term).
         self._proposals = {}
@@ -57,6 +59,7 @@ class Checker:
             self.clock.check_entry(entry, allowance_ms)
         for event in entry.events:
             self.lineage.check_event(event)
+            self.windows.check_event(event, proposed_ms, world.now_ms)
             if not isinstance(event, events.Transfer | events.RequestApplied):
                 world.publish_event(process.machine, event)
         if entry.events:
