@@ -87,3 +87,10 @@ checks and no honest rejection, and 237 of 240 copies were rejected.
 
 A wrong guess: that honest siblings are strongly correlated, because both descend the same loss. Their
 residuals are almost orthogonal. Sampling noise dominates a delta's norm.
+
+## A standby that expires with the holder
+
+Both expiries shared one entry, and the promotion came between them, so the standby paid a holder's 100
+credits for 0 ms in that role. Reordering the commands would have fixed only that entry, and not a lease
+that ends one tick later. The fee now depends on when the heartbeats stopped: an expiry within a lease and
+one heartbeat interval of the promotion costs a standby's 10.

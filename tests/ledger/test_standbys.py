@@ -220,3 +220,20 @@ def test_committed_standby_outlasts_a_holder_with_longer_timeouts(name):
     assert driver.state.turns[turn_id].parameters_revision == 1
     driver.commit_result(STANDBY, turn_id)
     assert driver.state.turns[turn_id].deadline_ms > holder_turn.deadline_ms + terms.gate_timeout_ms
+
+
+def test_standby_that_expires_with_the_holder_pays_the_reduced_fee(driver):
+    expiries = [commands.ExpireTurn(turn_id, "") for turn_id in (1, 2)]
+    driver.apply(*expiries, elapsed_ms=driver.state.parameters.lease_ms + 1)
+    assert [driver.state.turns[turn_id].settlement.forfeited for turn_id in (1, 2)] == [100, 10]
+
+
+@pytest.mark.parametrize(("excess_ms", "expected_fee"), [(0, 10), (1, 100)])
+def test_promoted_standby_pays_the_full_fee_only_after_a_heartbeat_as_holder(
+    driver, excess_ms, expected_fee
+):
+    terms = driver.state.parameters
+    driver.apply(commands.ExpireTurn(1, ""))
+    elapsed_ms = terms.lease_ms + terms.heartbeat_interval_ms + excess_ms
+    driver.apply(commands.ExpireTurn(2, ""), elapsed_ms=elapsed_ms)
+    assert driver.state.turns[2].settlement.forfeited == expected_fee

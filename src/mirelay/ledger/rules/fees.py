@@ -27,6 +27,9 @@ def compute_expiry_fee(state: LedgerState, turn: Turn) -> Fee:
         return _compute_standby_penalty(parameters, turn)
     # The lease is the time that the network needs to detect a dropout, which is not her choice.
     held_ms = state.time_ms - turn.role_started_ms - parameters.lease_ms
+    if turn.role_changed_ms is not None and held_ms <= parameters.heartbeat_interval_ms:
+        # The heartbeats stopped, or the deadline was imminent, before the promotion was known.
+        return _compute_standby_penalty(parameters, turn)
     overtime_fee = _compute_overtime_fee(parameters, turn, held_ms)
     return overtime_fee or Fee(parameters.expiry_fee, "The fee is the price of one turn.")
 

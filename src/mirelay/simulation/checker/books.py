@@ -121,6 +121,7 @@ def _list_abandonment_fees(ledger: LedgerView, assigned: Event, closed: Event) -
         closed["reason_code"],
         end.time_ms - start.time_ms,
         is_disrupted=bool(disruptions),
+        is_promoted=start is not assigned,
     )
 
 

@@ -13,7 +13,12 @@ def compute_standby_penalty(parameters: Mapping[str, int], role: str, standby_ms
 
 
 def list_abandonment_fees(
-    parameters: Mapping[str, int], reason_code: str, held_ms: int, *, is_disrupted: bool
+    parameters: Mapping[str, int],
+    reason_code: str,
+    held_ms: int,
+    *,
+    is_disrupted: bool,
+    is_promoted: bool,
 ) -> list[int]:
     """`held_ms` runs from the start of the holder's role to the submission or the closing."""
     reduced_fee, turn_price = parameters["withdrawal_fee"], parameters["expiry_fee"]
@@ -22,6 +27,8 @@ def list_abandonment_fees(
         return [] if reason_code == "lease_expired" else [reduced_fee]
     if reason_code == "lease_expired":
         held_ms -= parameters["lease_ms"]
+        if is_promoted and held_ms <= parameters["lease_ms"] // 4:
+            return [reduced_fee]
     overtime_ms = held_ms - turn_ms - (parameters["turn_timeout_ms"] - turn_ms) // 4
     if overtime_ms > 0:
         return [min(turn_price + turn_price * overtime_ms // turn_ms, parameters["deposit"])]
