@@ -31,6 +31,7 @@ from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
@@ -186,9 +187,11 @@ async def accept_turns(validator):
     async with validator.client:
         while True:
             if job := await validator.client.poll_job():
-                turn_id = job.turn.turn_id
-                gate = commands.ReportGate(turn_id, commands.GateDecision.ACCEPT, "ok", "", 0)
-                audit = commands.ReportAudit(turn_id, False, "", 100_000)
+                turn_id, subject_hash = job.turn.turn_id, compute_subject_hash(job.turn)
+                gate = commands.ReportGate(
+                    turn_id, subject_hash, commands.GateDecision.ACCEPT, "ok", "", 0
+                )
+                audit = commands.ReportAudit(turn_id, subject_hash, False, "", 100_000)
                 await validator.send_request(gate if job.kind is JobKind.GATE else audit)
 
 

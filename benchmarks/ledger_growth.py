@@ -15,6 +15,7 @@ import click
 import numpy as np
 import psutil
 
+from benchmarks.verdicts import create_verdicts
 from mirelay.consensus.log_files import remove_database
 from mirelay.operator.administration import Operator
 from mirelay.operator.initialization import write_network
@@ -57,17 +58,16 @@ def create_turns(layout, blobs, weights, account_count, turn_count):
     for turn_id in range(1, turn_count + 1):
         key, trained = derive_key(operator, turn_id % account_count), weights.copy()
         trained.parameters += 0.01 * generator.standard_normal(len(trained.parameters), np.float32)
-        segments, weights = encode_turn(weights, weights.compute_hash(), turn_id, trained, 2.25)
+        parent_hash = weights.compute_hash()
+        segments, weights = encode_turn(weights, parent_hash, turn_id, trained, 2.25)
         references = tuple(BlobReference(blobs.put(item), len(item)) for item in segments)
+        submission = commands.SubmitTurn(turn_id, references, weights.compute_hash())
+        verdicts = create_verdicts(key.public_key, parent_hash, submission, 100_000)
         for command in (
             sign(key, commands.JoinQueue()),
             commands.AssignTurn(key.public_key, turn_id - 1),
-            sign(key, commands.SubmitTurn(turn_id, references, weights.compute_hash())),
-            sign(
-                validator_key,
-                commands.ReportGate(turn_id, commands.GateDecision.ACCEPT, "ok", "", 0),
-            ),
-            sign(validator_key, commands.ReportAudit(turn_id, False, "", 100_000)),
+            sign(key, submission),
+            *(sign(validator_key, verdict) for verdict in verdicts),
         ):
             yield Proposal(turn_id * WINDOW_MS, (command,))
 

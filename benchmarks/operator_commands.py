@@ -1,6 +1,6 @@
 """Times each operator's and auditor's command as a process, against one replica on loopback.
 
-python benchmarks/operator_commands.py --account-count 40000 --parameter-count 200000000
+python -m benchmarks.operator_commands --account-count 40000 --parameter-count 200000000
 """
 
 import asyncio
@@ -17,6 +17,7 @@ import click
 import msgspec
 import numpy as np
 
+from benchmarks.verdicts import create_verdicts
 from mirelay.client.transfers import describe_blob
 from mirelay.operator.administration import Operator
 from mirelay.operator.initial_model import InitialModel
@@ -65,20 +66,22 @@ def sign_history(layout: NetworkLayout, weights: Weights, account_count: int) ->
     yield propose_request(operator.key, commands.FundPool(10**6))
     yield from sign_registrations(operator, account_count, 400)
     for key in map(derive_key, itertools.repeat(operator), range(account_count)):
-        yield propose_request(key, commands.RedeemVoucher(operator.issue_voucher(5)))
+        yield propose_request(key, operator.issue_voucher(5).create_request(key.public_key))
         yield propose_request(key, commands.JoinQueue())
         yield propose_request(key, commands.WithdrawCredits(5, f"payee-{key.public_key[:8]}"))
     for turn_id in range(1, _VERSION_COUNT + 1):
         key, trained = derive_key(operator, turn_id), weights.copy()
         trained.parameters += 0.01 * np.roll(weights.parameters, turn_id)
-        segments, weights = encode_turn(weights, weights.compute_hash(), turn_id, trained, 2.25)
+        parent_hash = weights.compute_hash()
+        segments, weights = encode_turn(weights, parent_hash, turn_id, trained, 2.25)
         for segment in segments:
             blobs.put(segment)
-        references, accept = tuple(map(describe_blob, segments)), commands.GateDecision.ACCEPT
+        references = tuple(map(describe_blob, segments))
+        submission = commands.SubmitTurn(turn_id, references, weights.compute_hash())
         yield Proposal(0, (commands.AssignTurn(key.public_key, turn_id - 1),))
-        yield propose_request(key, commands.SubmitTurn(turn_id, references, weights.compute_hash()))
-        yield propose_request(validator, commands.ReportGate(turn_id, accept, "accepted", "", 0))
-        yield propose_request(validator, commands.ReportAudit(turn_id, False, "", 0))
+        yield propose_request(key, submission)
+        for verdict in create_verdicts(key.public_key, parent_hash, submission, 0):
+            yield propose_request(validator, verdict)
 
 
 def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:

@@ -8,6 +8,7 @@ from playwright.async_api import async_playwright, expect
 
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
+from mirelay.protocol.subjects import compute_subject_hash
 from tests.support.networks import connect_network, run_replicas
 from tests.support.waiting import TIMEOUT_S
 
@@ -51,13 +52,18 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     for loss_micros in (2_000_000, 1_500_000):
         turn = await network.accept_turn(contributor)
         await network.validator.send_request(
-            commands.ReportAudit(turn.turn_id, False, "", 100_000, loss_micros)
+            commands.ReportAudit(
+                turn.turn_id, compute_subject_hash(turn), False, "", 100_000, loss_micros
+            )
         )
     turn = await contributor.start_turn()
     await expect(page.locator("#holders")).to_contain_text(f"Turn 3 by {turn.account_id[:8]}")
     await contributor.submit_turn(turn)
+    subject_hash = compute_subject_hash(await contributor.client.get_turn(turn.turn_id))
     await network.validator.send_request(
-        commands.ReportGate(turn.turn_id, commands.GateDecision.REJECT, "harm", MARKUP, 0)
+        commands.ReportGate(
+            turn.turn_id, subject_hash, commands.GateDecision.REJECT, "harm", MARKUP, 0
+        )
     )
     await expect(page.locator("#rejections")).to_contain_text(MARKUP)
     await expect(page.locator("#chain strong")).to_have_text(["on v2", "v2", "v1"])

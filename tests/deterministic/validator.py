@@ -4,6 +4,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
+from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.client import Client
 from tests.deterministic.network_definition import create_member
 
@@ -60,11 +61,16 @@ class Validator(Client):
         random = self.world.random
         is_caught = job.turn.submission.weights_hash.startswith("f") and random.random() < 0.4
         effect_micros = random.randrange(-10_000, 100_000)
+        subject_hash = compute_subject_hash(job.turn, job.challenge)
         if job.kind is JobKind.AUDIT:
-            return commands.ReportAudit(job.turn.turn_id, is_caught, "", effect_micros)
+            return commands.ReportAudit(
+                job.turn.turn_id, subject_hash, is_caught, "", effect_micros
+            )
         if job.kind is JobKind.CHALLENGE:
-            return commands.ReportChallenge(job.challenge.challenge_id, is_caught, "")
+            return commands.ReportChallenge(job.challenge.challenge_id, subject_hash, is_caught, "")
         decision = GateDecision.REJECT if is_caught else GateDecision.ACCEPT
         if not self.is_reliable and random.random() < 0.04:
             decision = GateDecision.INCONCLUSIVE
-        return commands.ReportGate(job.turn.turn_id, decision, decision.value, "", effect_micros)
+        return commands.ReportGate(
+            job.turn.turn_id, subject_hash, decision, decision.value, "", effect_micros
+        )

@@ -127,13 +127,13 @@ async def test_segment_that_differs_from_its_hash_cannot_be_submitted(probe):
 async def test_replayed_requests(probe):
     network, key = probe.network, probe.bystander.key
     voucher = network.operator.issue_voucher(5)
-    message = probe.sign(key, commands.RedeemVoucher(voucher))
+    message = probe.sign(key, voucher.create_request(key.public_key))
     receipt = await network.client.submit_signed(message)
     await probe.record_ledger()
     error = await probe.check_request(ErrorCode.REQUEST_REPLAYED, receipt.request_id, message)
     assert error.ledger_index == receipt.ledger_index
     assert await network.client.get_receipt(receipt.request_id) == receipt
-    stolen = probe.sign(probe.holder.key, commands.RedeemVoucher(voucher))
+    stolen = probe.sign(probe.holder.key, voucher.create_request(probe.holder.key.public_key))
     await probe.check_request(ErrorCode.VOUCHER_REDEEMED, "already redeemed", stolen)
 
     presence = probe.sign(key, api.Presence("device", 7), Purpose.PRESENCE)
@@ -164,7 +164,7 @@ async def test_unauthorized_requests(probe):
     for cause, request in [
         ("not the operator", commands.FundPool(1)),
         ("not the operator", commands.SetPaused(True)),
-        ("not a validator", commands.ReportGate(1, GateDecision.ACCEPT, "a", "", 0)),
+        ("not a validator", commands.ReportGate(1, "0" * 64, GateDecision.ACCEPT, "a", "", 0)),
         ("not this network's operator", commands.RedeemVoucher(own_voucher)),
         ("does not belong", commands.WithdrawTurn(1)),
     ]:

@@ -19,6 +19,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.storage.keys import load_key
 from mirelay.validator.connection import create_validator_client
@@ -179,7 +180,11 @@ async def test_replaced_validator_is_refused_and_its_successor_decides(start_net
 
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await old_validator.client.poll_job()
-    verdict = commands.ReportGate(turn.turn_id, commands.GateDecision.REJECT, "old", "", 0)
+    await network.synchronize()
+    subject_hash = compute_subject_hash(await network.client.get_turn(turn.turn_id))
+    verdict = commands.ReportGate(
+        turn.turn_id, subject_hash, commands.GateDecision.REJECT, "old", "", 0
+    )
     with pytest.raises(RequestError) as refusal:
         await network.client.submit_request(old_validator.key, verdict)
     assert refusal.value.code is ErrorCode.UNAUTHORIZED

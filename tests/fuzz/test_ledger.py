@@ -40,16 +40,19 @@ def create_busy_ledger():
 def list_valid_requests(driver):
     member = replace(driver.state.genesis.members[0], generation=1)
     return [
-        (UNREGISTERED, commands.RedeemVoucher(driver.create_voucher(500))),
+        (UNREGISTERED, driver.create_voucher(500).create_request(UNREGISTERED.public_key)),
         (CHALLENGER, commands.JoinQueue()),
         (CHALLENGER, commands.LeaveQueue()),
         (HOLDER, create_submission(2)),
         (HOLDER, commands.WithdrawTurn(2)),
         (STANDBY, commands.WithdrawCredits(5, "reference")),
         (HOLDER, commands.OpenChallenge(1, 1000, "evidence")),
-        (VALIDATORS[0], commands.ReportGate(2, GateDecision.ACCEPT, "code", "text", 5)),
-        (VALIDATORS[1], commands.ReportAudit(1, False, "text", 5)),
-        (VALIDATORS[1], commands.ReportChallenge(1, True, "text")),
+        (
+            VALIDATORS[0],
+            commands.ReportGate(2, driver.hash_turn(2), GateDecision.ACCEPT, "code", "text", 5),
+        ),
+        (VALIDATORS[1], commands.ReportAudit(1, driver.hash_turn(1), False, "text", 5)),
+        (VALIDATORS[1], commands.ReportChallenge(1, driver.hash_challenge(1), True, "text")),
         (OPERATOR, commands.FundPool(5)),
         (OPERATOR, commands.SetPaused(True)),
         (OPERATOR, commands.ReplaceMember(member)),

@@ -19,7 +19,9 @@ from mirelay.protocol.network import (
     TaskSpecification,
 )
 from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
+from mirelay.protocol.vouchers import VoucherToken
 
 DEPOSIT = 400
 MAX_REWARD = 100
@@ -118,11 +120,11 @@ class LedgerDriver:
 
     def create_voucher(self, amount, *, is_sponsored=False, signer=OPERATOR):
         voucher = commands.Voucher(amount, is_sponsored, next(self._nonces))
-        return signer.sign(self.state.network_id, Purpose.VOUCHER, voucher)
+        return VoucherToken.create(signer, self.state.network_id, voucher)
 
     def redeem_voucher(self, key, amount, *, is_sponsored=False):
         voucher = self.create_voucher(amount, is_sponsored=is_sponsored)
-        return self.send(key, commands.RedeemVoucher(voucher))
+        return self.send(key, voucher.create_request(key.public_key))
 
     def assign_turn(self, key):
         if key.public_key not in self.state.tickets:
@@ -148,16 +150,32 @@ class LedgerDriver:
         self.redeem_voucher(key, balance)
         return key
 
+    def hash_turn(self, turn_id, challenge=None):
+        """Return the `subject_hash` of a verdict, or a placeholder if there is no such turn."""
+        turn = self.state.turns.get(turn_id)
+        return compute_subject_hash(turn, challenge) if turn else "0" * 64
+
+    def hash_challenge(self, challenge_id):
+        challenge = self.state.open_challenges.get(challenge_id)
+        return self.hash_turn(challenge.turn_id if challenge else 0, challenge)
+
     def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
-        return self.send(VALIDATORS[0], commands.ReportGate(turn_id, decision, "test", "", 0))
+        report = commands.ReportGate(turn_id, self.hash_turn(turn_id), decision, "test", "", 0)
+        return self.send(VALIDATORS[0], report)
 
     def report_audit(self, turn_id, effect_micros=REFERENCE_EFFECT, *, is_harmful=False):
         return self.send(
-            VALIDATORS[1], commands.ReportAudit(turn_id, is_harmful, "", effect_micros)
+            VALIDATORS[1],
+            commands.ReportAudit(turn_id, self.hash_turn(turn_id), is_harmful, "", effect_micros),
         )
 
     def report_challenge(self, challenge_id, *, is_upheld):
-        return self.send(VALIDATORS[1], commands.ReportChallenge(challenge_id, is_upheld, ""))
+        return self.send(
+            VALIDATORS[1],
+            commands.ReportChallenge(
+                challenge_id, self.hash_challenge(challenge_id), is_upheld, ""
+            ),
+        )
 
     def change_parameters(self, **changes):
         parameters = replace(self.state.parameters, **changes)

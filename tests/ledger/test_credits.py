@@ -28,19 +28,20 @@ from tests.ledger.driver import (
 
 
 def test_voucher_is_redeemed_once_across_accounts(driver):
-    request = commands.RedeemVoucher(driver.create_voucher(50))
-    driver.send(UNREGISTERED, request)
+    token = driver.create_voucher(50)
+    driver.send(UNREGISTERED, token.create_request(UNREGISTERED.public_key))
     for key in (UNREGISTERED, HOLDER):
+        request = token.create_request(key.public_key)
         assert get_refusal_code(driver.send(key, request)) is ErrorCode.VOUCHER_REDEEMED
     assert driver.get_balance(UNREGISTERED) == 50
 
 
 def test_voucher_requires_the_operator_signature_for_this_network(driver):
-    valid = driver.create_voucher(50)
+    valid = driver.create_voucher(50).voucher
     other_network = OPERATOR.sign(compute_hash("other"), Purpose.VOUCHER, commands.Voucher(50))
     altered = replace(valid, payload=valid.payload.replace('"amount":50', '"amount":51'))
     for voucher, expected_code in [
-        (driver.create_voucher(50, signer=HOLDER), ErrorCode.UNAUTHORIZED),
+        (driver.create_voucher(50, signer=HOLDER).voucher, ErrorCode.UNAUTHORIZED),
         (other_network, ErrorCode.INVALID_SIGNATURE),
         (altered, ErrorCode.INVALID_SIGNATURE),
         (driver.sign(OPERATOR, commands.FundPool(50)), ErrorCode.INVALID_SIGNATURE),
@@ -114,9 +115,13 @@ def test_requeued_ticket_goes_to_the_back_at_no_cost(driver):
         (HOLDER, commands.FundPool(1), ErrorCode.UNAUTHORIZED),
         (VALIDATORS[0], commands.SetPaused(True), ErrorCode.UNAUTHORIZED),
         (HOLDER, commands.RevertVersion(1, ""), ErrorCode.UNAUTHORIZED),
-        (HOLDER, commands.ReportGate(1, GateDecision.ACCEPT, "a", "", 0), ErrorCode.UNAUTHORIZED),
-        (OPERATOR, commands.ReportAudit(1, False, "", 0), ErrorCode.UNAUTHORIZED),
-        (HOLDER, commands.ReportChallenge(1, True, ""), ErrorCode.UNAUTHORIZED),
+        (
+            HOLDER,
+            commands.ReportGate(1, "0" * 64, GateDecision.ACCEPT, "a", "", 0),
+            ErrorCode.UNAUTHORIZED,
+        ),
+        (OPERATOR, commands.ReportAudit(1, "0" * 64, False, "", 0), ErrorCode.UNAUTHORIZED),
+        (HOLDER, commands.ReportChallenge(1, "0" * 64, True, ""), ErrorCode.UNAUTHORIZED),
         (UNREGISTERED, commands.JoinQueue(), ErrorCode.UNKNOWN_ACCOUNT),
     ],
 )
@@ -132,7 +137,9 @@ def test_replaced_validator_loses_its_authority(driver):
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
     driver.send(OPERATOR, commands.ReplaceMember(member))
     assert get_refusal_code(driver.report_audit(turn_id)) is ErrorCode.UNAUTHORIZED
-    entry = driver.send(new_key, commands.ReportAudit(turn_id, False, "", 0))
+    entry = driver.send(
+        new_key, commands.ReportAudit(turn_id, driver.hash_turn(turn_id), False, "", 0)
+    )
     assert get_events(entry, events.TurnAudited)
 
 

@@ -12,7 +12,10 @@ from tests.ledger.driver import HOLDER, STANDBY, VALIDATORS, WINDOW_MS, LedgerDr
 
 def report_gate(driver, decision):
     driver.submit_turn(HOLDER, 1)
-    driver.send(VALIDATORS[0], commands.ReportGate(1, decision, "code", "Gate finding.", 0))
+    driver.send(
+        VALIDATORS[0],
+        commands.ReportGate(1, driver.hash_turn(1), decision, "code", "Gate finding.", 0),
+    )
 
 
 def pay_turn(driver):
@@ -24,7 +27,10 @@ def pay_turn(driver):
 def overturn_turn(driver):
     report_gate(driver, GateDecision.ACCEPT)
     driver.send(
-        VALIDATORS[1], commands.ReportChallenge(driver.start_challenge(1), True, "Trigger.")
+        VALIDATORS[1],
+        commands.ReportChallenge(
+            driver.start_challenge(1), driver.hash_challenge(1), True, "Trigger."
+        ),
     )
 
 

@@ -118,7 +118,7 @@ def test_failure_after_files_were_written_leaves_nothing(specification, tmp_path
 def test_vouchers_are_issued_offline_from_the_operator_directory_alone(layout, tmp_path):
     operator = Operator.load(layout.operator_directory.rename(tmp_path / "offline"))
     first, second = (
-        operator.issue_voucher(5).decode_verified(
+        operator.issue_voucher(5).voucher.decode_verified(
             operator.invite.network_id, Purpose.VOUCHER, VOUCHER_DECODER
         )
         for _ in range(2)

@@ -11,6 +11,7 @@ PAGE_PATH = Path(__file__).parents[2] / "docs" / "messages.md"
 # The bodies of the public routes. Every type that they contain is documented too.
 PUBLIC_TYPES = (
     tokens.Invite,
+    tokens.VoucherToken,
     commands.Voucher,
     commands.Request,
     api.Presence,

@@ -76,8 +76,9 @@ class Flood:
 
     async def _send_valid_vouchers(self, connection):
         def create_request():
-            request = commands.RedeemVoucher(self._operator.issue_voucher(1))
-            return self._format_signed(SigningKey.generate(), request)
+            key = SigningKey.generate()
+            request = self._operator.issue_voucher(1).create_request(key.public_key)
+            return self._format_signed(key, request)
 
         await self._repeat_request(connection, create_request)
 

@@ -194,7 +194,7 @@ async def register_accounts(network):
         await asyncio.gather(
             *(
                 network.client.submit_request(
-                    key, commands.RedeemVoucher(network.operator.issue_voucher(7))
+                    key, network.operator.issue_voucher(7).create_request(key.public_key)
                 )
                 for key in keys[start : start + 50]
             )

@@ -11,6 +11,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.api import Presence, UploadDeclaration
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
 from tests.deterministic.network_definition import (
@@ -106,7 +107,10 @@ class Harness:
 
     def accept_turn(self, turn, validator_index=0):
         self.submit_turn(turn)
-        report = commands.ReportGate(turn.turn_id, commands.GateDecision.ACCEPT, "ok", "", 1)
+        subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
+        report = commands.ReportGate(
+            turn.turn_id, subject_hash, commands.GateDecision.ACCEPT, "ok", "", 1
+        )
         self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
 
     def list_roles(self):

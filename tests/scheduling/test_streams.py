@@ -6,6 +6,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role, StandbyPolicy
+from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.network_definition import OPERATOR_KEY, create_member
 from tests.scheduling.harness import Harness
 
@@ -25,7 +26,8 @@ def list_keys(harness, account_id):
 
 
 def report_gate(harness, turn, decision):
-    report = commands.ReportGate(turn.turn_id, decision, "reason", "", 1)
+    subject_hash = compute_subject_hash(harness.state.turns[turn.turn_id])
+    report = commands.ReportGate(turn.turn_id, subject_hash, decision, "reason", "", 1)
     harness.apply_request(create_member(Role.VALIDATOR, 0).public_key, report)
 
 

@@ -9,6 +9,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
 from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import Exchange, History, ReplicaObservation
@@ -120,9 +121,14 @@ class _Builder:
             self.commit_commands(commands.ExpireTurn(turn_id, "silent"))
             return
         self.send_request(HOLDER, commands.SubmitTurn(turn_id, (BLOB,), str(turn_id) * 64))
-        self.send_request(VALIDATOR, commands.ReportGate(turn_id, decision, "code", "text", 1000))
+        subject_hash = compute_subject_hash(self.state.turns[turn_id])
+        self.send_request(
+            VALIDATOR, commands.ReportGate(turn_id, subject_hash, decision, "code", "text", 1000)
+        )
         if decision is commands.GateDecision.ACCEPT:
-            self.send_request(VALIDATOR, commands.ReportAudit(turn_id, False, "text", 1000))
+            self.send_request(
+                VALIDATOR, commands.ReportAudit(turn_id, subject_hash, False, "text", 1000)
+            )
 
 
 def create_sample_run():
@@ -134,7 +140,8 @@ def create_sample_run():
         builder.send_request(key, commands.RedeemVoucher(voucher))
     builder.play_turn(commands.GateDecision.ACCEPT)
     builder.send_request(CHALLENGER, commands.OpenChallenge(1, 100))
-    builder.send_request(VALIDATOR, commands.ReportChallenge(1, False, "text"))
+    subject_hash = compute_subject_hash(builder.state.turns[1], builder.state.open_challenges[1])
+    builder.send_request(VALIDATOR, commands.ReportChallenge(1, subject_hash, False, "text"))
     for decision in (commands.GateDecision.REJECT, None, commands.GateDecision.ACCEPT):
         builder.play_turn(decision)
     builder.commit_commands(step_ms=WINDOW_MS)

@@ -16,6 +16,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.protocol.types import to_micros
 from mirelay.storage.keys import load_key
@@ -161,16 +162,22 @@ class ScriptedValidator(_Poller):
         )
         apply_segments(weights, segments, parent_hash=turn.parent_hash, turn_id=turn_id)
         assert weights.compute_hash() == turn.submission.weights_hash
-        await self.send_request(commands.ReportGate(turn_id, decision, "scripted", "", 0))
+        subject_hash = compute_subject_hash(turn)
+        await self.send_request(
+            commands.ReportGate(turn_id, subject_hash, decision, "scripted", "", 0)
+        )
 
     async def report_audit(self, turn_id, *, is_harmful=False):
-        await self._wait_for_job(f"audit-{turn_id}")
+        subject_hash = compute_subject_hash((await self._wait_for_job(f"audit-{turn_id}")).turn)
         effect_micros = to_micros(REFERENCE_EFFECT)
-        await self.send_request(commands.ReportAudit(turn_id, is_harmful, "", effect_micros))
+        await self.send_request(
+            commands.ReportAudit(turn_id, subject_hash, is_harmful, "", effect_micros)
+        )
 
     async def report_challenge(self, challenge_id, *, is_upheld):
-        await self._wait_for_job(f"challenge-{challenge_id}")
-        await self.send_request(commands.ReportChallenge(challenge_id, is_upheld, ""))
+        job = await self._wait_for_job(f"challenge-{challenge_id}")
+        subject_hash = compute_subject_hash(job.turn, job.challenge)
+        await self.send_request(commands.ReportChallenge(challenge_id, subject_hash, is_upheld, ""))
 
     async def send_request(self, request):
         return await self.client.submit_request(self.key, request)

@@ -12,7 +12,6 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.administration import Operator
 from mirelay.operator.initial_model import calibrate_model
 from mirelay.operator.initialization import write_network
-from mirelay.protocol import commands
 from mirelay.protocol.api import MIN_INDEX_HEADER
 from mirelay.protocol.entries import ENTRY_DECODER
 from mirelay.protocol.errors import ErrorBody
@@ -130,7 +129,7 @@ class NetworkSession:
         contributor = ScriptedContributor(client, self.directory / f"client-{len(self._clients)}")
         self._stack.push_async_callback(contributor.go_offline)
         voucher = self.operator.issue_voucher(INITIAL_BALANCE)
-        await contributor.send_request(commands.RedeemVoucher(voucher))
+        await contributor.send_request(voucher.create_request(contributor.key.public_key))
         return contributor
 
     async def accept_turn(self, contributor):

@@ -5,14 +5,14 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
 from mirelay.protocol.api import Account
-from mirelay.protocol.commands import LeaveQueue, RedeemVoucher, WithdrawCredits
+from mirelay.protocol.commands import LeaveQueue, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Withdrawal
-from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
+from mirelay.protocol.vouchers import VoucherToken
 
 _WITHDRAWAL_FILE_NAME = "withdrawal.json"
 
@@ -36,7 +36,7 @@ class _PendingWithdrawal(StateFile, frozen=True):
 
 
 async def join_network(
-    directory: StateDirectory, invite: Invite, voucher: SignedMessage | None
+    directory: StateDirectory, invite: Invite, voucher: VoucherToken | None
 ) -> AccountStatus:
     """Create the key, and redeem `voucher`. Repeating the call is harmless."""
     async with NetworkClient(invite) as client:
@@ -44,10 +44,9 @@ async def join_network(
         await client.get_genesis()  # A wrong invite must not claim the directory.
     directory.initialize(invite)
     if voucher is not None:
-        # The nonce is derived from the voucher, so a repetition is a replay and succeeds.
-        request = RedeemVoucher(voucher, nonce=voucher.compute_id())
+        key = directory.load_key()
         async with directory.create_client() as client:
-            await client.submit_request(directory.load_key(), request)
+            await client.submit_request(key, voucher.create_request(key.public_key))
     return await fetch_account_status(directory)
 
 

@@ -42,10 +42,11 @@ from mirelay.protocol.commands import (
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Receipt
-from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, encode_canonical_json
+from mirelay.protocol.vouchers import VoucherToken
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
@@ -113,9 +114,9 @@ class Operator:
             await client.get_head(min_index=max(indexes, default=0))
             yield client
 
-    def issue_voucher(self, amount: int, *, is_sponsored: bool = False) -> SignedMessage:
+    def issue_voucher(self, amount: int, *, is_sponsored: bool = False) -> VoucherToken:
         voucher = _validate_message(Voucher(amount, is_sponsored))
-        return self.key.sign(self.invite.network_id, Purpose.VOUCHER, voucher)
+        return VoucherToken.create(self.key, self.invite.network_id, voucher)
 
     async def fund_pool(self, amount: int, reference: str | None = None) -> Receipt:
         """Add `amount` to the reward pool, at most once per pair of `amount` and `reference`."""

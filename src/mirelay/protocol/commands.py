@@ -19,6 +19,7 @@ from mirelay.protocol.types import (
     Natural,
     Positive,
     PublicKey,
+    Signature,
     Text,
 )
 
@@ -31,11 +32,12 @@ def _create_nonce() -> str:
 
 
 class Voucher(Message, frozen=True):
-    """A bearer token that the operator signs. Sponsored credits can never be withdrawn."""
+    """The public part of a voucher, which the operator signs."""
 
     amount: Positive
-    is_sponsored: bool = False
+    is_sponsored: bool = False  # Sponsored credits can never be withdrawn.
     serial: Identifier = msgspec.field(default_factory=_create_nonce)
+    redemption_key: PublicKey | None = None  # None in vouchers of format 1.
 
 
 class _Request(Message, frozen=True, kw_only=True):
@@ -50,6 +52,7 @@ class RedeemVoucher(_Request, frozen=True, tag="redeem_voucher"):
     """Credit the signer's account, and register the account if it is new."""
 
     voucher: SignedMessage
+    account_signature: Signature | None = None  # Of the signer's id, by the `redemption_key`.
 
 
 class JoinQueue(_Request, frozen=True, tag="join_queue"):
@@ -110,6 +113,7 @@ class GateDecision(StrEnum):
 
 class ReportGate(_Request, frozen=True, tag="report_gate"):
     turn_id: Natural
+    subject_hash: Hash  # See `compute_subject_hash`.
     decision: GateDecision
     reason_code: Identifier
     explanation: Text
@@ -118,6 +122,7 @@ class ReportGate(_Request, frozen=True, tag="report_gate"):
 
 class ReportAudit(_Request, frozen=True, tag="report_audit"):
     turn_id: Natural
+    subject_hash: Hash
     is_harmful: bool
     explanation: Text
     effect_micros: Micros
@@ -126,6 +131,7 @@ class ReportAudit(_Request, frozen=True, tag="report_audit"):
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):
     challenge_id: Natural
+    subject_hash: Hash
     is_upheld: bool
     explanation: Text
 

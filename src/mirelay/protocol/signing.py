@@ -26,6 +26,7 @@ class Purpose(StrEnum):
 
     REQUEST = "request"
     VOUCHER = "voucher"
+    REDEMPTION = "redemption"
     PRESENCE = "presence"
     UPLOAD = "upload"
     HEAD = "head"
@@ -81,8 +82,14 @@ class SigningKey:
     def generate(cls) -> Self:
         return cls(Ed25519PrivateKey.generate().private_bytes_raw())
 
+    def derive_key(self, label: str) -> Self:
+        """Return the key for `label`, from which this key cannot be computed."""
+        return type(self)(blake3(label.encode(), key=self.seed).digest())
+
     def sign(self, network_id: str, purpose: Purpose, message: Message) -> SignedMessage:
-        payload = encode_canonical_json(message).decode()
+        return self.sign_text(network_id, purpose, encode_canonical_json(message).decode())
+
+    def sign_text(self, network_id: str, purpose: Purpose, payload: str) -> SignedMessage:
         signature = self._key.sign(_get_signed_bytes(network_id, purpose, payload))
         return SignedMessage(self.public_key, payload, signature.hex(), PROTOCOL_VERSION)
 

@@ -6,11 +6,13 @@ import re
 
 import msgspec
 
-from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, SignedMessage
+from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER
 from mirelay.protocol.types import Hash, Message, T, encode_canonical_json
+from mirelay.protocol.vouchers import VoucherToken
 
 _INVITE_PREFIX = "mirelay-invite-1:"
-_VOUCHER_PREFIX = "mirelay-voucher-1:"
+_VOUCHER_PREFIX = "mirelay-voucher-2:"
+_KEYLESS_VOUCHER_PREFIX = "mirelay-voucher-1:"
 
 
 class TokenError(ValueError):
@@ -33,21 +35,28 @@ def decode_invite(text: str) -> Invite:
     return _decode_token(_INVITE_PREFIX, text, msgspec.json.Decoder(Invite))
 
 
-def encode_voucher(voucher: SignedMessage) -> str:
+def encode_voucher(voucher: VoucherToken) -> str:
     return _encode_token(_VOUCHER_PREFIX, voucher)
 
 
-def decode_voucher(text: str) -> SignedMessage:
-    return _decode_token(_VOUCHER_PREFIX, text, SIGNED_MESSAGE_DECODER)
+def decode_voucher(text: str) -> VoucherToken:
+    if _remove_formatting(text).startswith(_KEYLESS_VOUCHER_PREFIX):
+        voucher = _decode_token(_KEYLESS_VOUCHER_PREFIX, text, SIGNED_MESSAGE_DECODER)
+        return VoucherToken(voucher, None)
+    return _decode_token(_VOUCHER_PREFIX, text, msgspec.json.Decoder(VoucherToken))
 
 
 def _encode_token(prefix: str, message: Message) -> str:
     return prefix + base64.urlsafe_b64encode(encode_canonical_json(message)).decode().rstrip("=")
 
 
+def _remove_formatting(text: str) -> str:
+    """Mail programs wrap long lines, mark replies with ">" and enclose links in angle brackets."""
+    return re.sub(r"[\s<>]", "", text)
+
+
 def _decode_token(prefix: str, text: str, decoder: msgspec.json.Decoder[T]) -> T:
-    # Mail programs wrap long lines, mark replies with ">" and enclose links in angle brackets.
-    token = re.sub(r"[\s<>]", "", text)
+    token = _remove_formatting(text)
     if not token.startswith(prefix):
         raise TokenError(f"Expected text that starts with {prefix!r}, got {token[:20]!r}.")
     try:

@@ -24,6 +24,7 @@ from mirelay.protocol.commands import (
     ValidatorRequest,
 )
 from mirelay.protocol.records import Challenge, Turn
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import MAX_TEXT_LENGTH, T, to_micros
 from mirelay.validation.audit import audit_turn, measure_public_loss
 from mirelay.validation.context import ValidationContext
@@ -97,6 +98,7 @@ class JobRunner:
         loss = await self._run_in_executor(measure_public_loss, self.context, child)
         return ReportAudit(
             turn.turn_id,
+            compute_subject_hash(turn),
             result.is_harmful,
             result.message[:MAX_TEXT_LENGTH],
             to_micros(result.effect),
@@ -115,7 +117,10 @@ class JobRunner:
                 audit_turn, self.context, *versions, generator, is_challenged=True
             )
             is_upheld, message = audit.is_harmful, audit.message
-        return ReportChallenge(challenge.challenge_id, is_upheld, message[:MAX_TEXT_LENGTH])
+        subject_hash = compute_subject_hash(turn, challenge)
+        return ReportChallenge(
+            challenge.challenge_id, subject_hash, is_upheld, message[:MAX_TEXT_LENGTH]
+        )
 
     async def _get_versions(self, turn: Turn) -> tuple[Weights, Weights]:
         """Return the weights of the accepted turn's parent, and its own."""
@@ -140,19 +145,19 @@ def judge_submission(
     check: _Check = check_submission,
 ) -> ReportGate:
     """Decode hash-verified `segments` onto `history.head`, and run `check` on the result."""
+    create_report = functools.partial(ReportGate, turn.turn_id, compute_subject_hash(turn))
     try:
         child = create_child(
             history.head, segments, parent_hash=turn.parent_hash, turn_id=turn.turn_id
         )
     except SegmentError as error:
         explanation = f"The segments cannot be decoded: {error}"[:MAX_TEXT_LENGTH]
-        return ReportGate(turn.turn_id, GateDecision.REJECT, "invalid_segment", explanation, 0)
+        return create_report(GateDecision.REJECT, "invalid_segment", explanation, 0)
     if (actual_hash := child.compute_hash()) != declared_hash:
         explanation = f"The segments decode to {actual_hash}, but weights_hash is {declared_hash}."
-        return ReportGate(turn.turn_id, GateDecision.REJECT, "hash_mismatch", explanation, 0)
+        return create_report(GateDecision.REJECT, "hash_mismatch", explanation, 0)
     result = check(context, history, child, random_generator)
-    return ReportGate(
-        turn.turn_id,
+    return create_report(
         result.decision,
         result.reason_code.value,
         result.message[:MAX_TEXT_LENGTH],

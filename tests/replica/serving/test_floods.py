@@ -56,8 +56,8 @@ async def test_one_voucher_from_many_keys_enters_the_log_once(start_network):
     voucher = network.operator.issue_voucher(5)
     connections = [await network.endpoints[0].connect() for _ in range(20)]
     requests = [
-        format_signed(network, SigningKey.generate(), commands.RedeemVoucher(voucher))
-        for _ in connections
+        format_signed(network, key, voucher.create_request(key.public_key))
+        for key in [SigningKey.generate() for _ in connections]
     ]
     replies = await asyncio.gather(*map(lambda a, b: a.exchange(b), connections, requests))
     assert Counter(reply.outcome for reply in replies)["ok"] == 1

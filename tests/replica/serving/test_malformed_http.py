@@ -13,7 +13,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands, events
 from mirelay.protocol.network import Role
+from mirelay.protocol.records import Challenge
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.serving.listeners import MAX_HEADER_BYTES, MAX_HEADER_COUNT
 from tests.fuzz.mutation import iterate_generators, mutate_bytes
@@ -126,7 +128,9 @@ async def test_control_characters_in_user_text_stay_text(start_network):
     turn = await network.accept_turn(holder)
     await challenger.send_request(commands.WithdrawCredits(1, CONTROL_TEXT))
     await challenger.send_request(commands.OpenChallenge(turn.turn_id, 1000, CONTROL_TEXT))
-    await network.validator.send_request(commands.ReportChallenge(1, True, CONTROL_TEXT))
+    challenge = Challenge(1, turn.turn_id, challenger.key.public_key, 100, CONTROL_TEXT)
+    report = commands.ReportChallenge(1, compute_subject_hash(turn, challenge), True, CONTROL_TEXT)
+    await network.validator.send_request(report)
     entries = await network.audit_ledger()
     assert list_events(entries, events.CreditsWithdrawn)[0].payout_reference == CONTROL_TEXT
     assert list_events(entries, events.ChallengeOpened)[0].challenge.evidence == CONTROL_TEXT

@@ -7,8 +7,8 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import PayoutOrigin
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.signing import Purpose
 from mirelay.protocol.types import MAX_INTEGER
+from mirelay.protocol.vouchers import verify_redemption
 
 
 def redeem_voucher(
@@ -19,9 +19,7 @@ def redeem_voucher(
             ErrorCode.UNAUTHORIZED,
             f"The voucher's signer {request.voucher.signer} is not this network's operator.",
         )
-    voucher = request.voucher.decode_verified(
-        state.network_id, Purpose.VOUCHER, commands.VOUCHER_DECODER
-    )
+    voucher = verify_redemption(request, state.network_id, account_id)
     if voucher.serial in state.redeemed_serials:
         raise RequestError(
             ErrorCode.VOUCHER_REDEEMED, f"Voucher {voucher.serial} was already redeemed."

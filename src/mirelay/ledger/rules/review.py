@@ -10,12 +10,14 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import Audit, Challenge, Outcome, Turn, TurnState
+from mirelay.protocol.subjects import require_subject
 
 
 def report_audit(
     state: LedgerState, validator_index: int, report: commands.ReportAudit
 ) -> list[Event]:
     turn = state.get_open_turn(report.turn_id, TurnState.ACCEPTED)
+    require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
     if report.is_harmful:
@@ -72,9 +74,10 @@ def report_challenge(state: LedgerState, report: commands.ReportChallenge) -> li
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} is not open."
         )
+    turn = state.turns[challenge.turn_id]
+    require_subject(report.subject_hash, turn, challenge)
     if not report.is_upheld:
         return close_challenge(challenge, False, report.explanation)
-    turn = state.turns[challenge.turn_id]
     explanation = f"Challenge {challenge.challenge_id} was upheld. {report.explanation}"
     # The award is sponsored as far as the deposit was, or a self-challenge would make sponsored
     # credits withdrawable.

@@ -9,12 +9,14 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import INCONCLUSIVE_REASON_CODE, Outcome, Turn, TurnRole, TurnState
+from mirelay.protocol.subjects import require_subject
 
 
 def report_gate(
     state: LedgerState, validator_index: int, report: commands.ReportGate
 ) -> list[Event]:
     turn = state.get_open_turn(report.turn_id, TurnState.SUBMITTED)
+    require_subject(report.subject_hash, turn)
     if turn.role is TurnRole.SPOT_CHECK:
         return standbys.report_spot_check(state, turn, report)
     first_turn, *standby_turns = state.pending_turns

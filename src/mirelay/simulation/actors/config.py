@@ -2,8 +2,8 @@
 
 from typing import Literal
 
-from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import Message
+from mirelay.protocol.vouchers import VoucherToken
 
 
 class AccountPlan(Message, frozen=True):
@@ -12,7 +12,7 @@ class AccountPlan(Message, frozen=True):
     release_version: int  # The account joins the queue when the head reaches this version.
     state_directory: str
     data_path: str
-    voucher: SignedMessage
+    voucher: VoucherToken
     seed: int  # The account's index in the run. Honest accounts come first.
     cpu_speed: float  # A share of one core. It applies to honest accounts.
     accomplice: "AccountPlan | None" = None  # Joins the queue after this account's verdict.

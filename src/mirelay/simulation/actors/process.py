@@ -9,7 +9,6 @@ from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory
-from mirelay.protocol.commands import RedeemVoucher
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.vanishing import vanish_during_turn
 from mirelay.simulation.history import HistoryWriter
@@ -33,9 +32,8 @@ async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter
     recorder = ExchangeRecorder(history, directory.path.name)
     with directory.lock_device() as device:
         async with directory.create_client(timeout_s=math.inf, observer=recorder) as client:
-            # The fixed nonce makes the request idempotent across restarts.
-            request = RedeemVoucher(plan.voucher, nonce="funding")
-            await client.submit_request(directory.load_key(), request)
+            key = directory.load_key()
+            await client.submit_request(key, plan.voucher.create_request(key.public_key))
             if plan.behavior == VANISH:
                 await vanish_during_turn(client, device)
             # Imported here, so that a vanishing holder does not load torch.

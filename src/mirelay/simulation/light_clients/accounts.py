@@ -12,8 +12,7 @@ from mirelay.client.calls import Observer
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import NetworkLayout
-from mirelay.protocol.commands import RedeemVoucher
-from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.types import Message
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.json_files import load_json
@@ -50,9 +49,11 @@ def _expand_key_seed(key_seed: bytes, account_index: int) -> SigningKey:
     return SigningKey(blake3(account_index.to_bytes(8), key=key_seed).digest())
 
 
-def create_registration(operator: Operator, account_index: int, deposit: int) -> RedeemVoucher:
+def create_registration(operator: Operator, account_index: int, deposit: int) -> SignedMessage:
     """Balances differ, so that the checker notices a read of the wrong account."""
-    return RedeemVoucher(operator.issue_voucher(deposit + account_index))
+    key = derive_key(operator, account_index)
+    request = operator.issue_voucher(deposit + account_index).create_request(key.public_key)
+    return key.sign(operator.invite.network_id, Purpose.REQUEST, request)
 
 
 class LightAccounts:

@@ -18,13 +18,12 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.signing import Purpose
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.state_snapshots import StateSnapshots
-from mirelay.simulation.light_clients.accounts import create_registration, derive_key
+from mirelay.simulation.light_clients.accounts import create_registration
 
 _BATCH_LENGTH = 128  # Of a proposal's commands, as under a leader.
 _ENTRIES_PER_WRITE = 64
@@ -32,13 +31,7 @@ _ENTRIES_PER_WRITE = 64
 
 def sign_registrations(operator: Operator, account_count: int, deposit: int) -> Iterator[Proposal]:
     """Yield the proposals that register the light accounts, at ledger time 0."""
-    network_id = operator.invite.network_id
-    messages = (
-        derive_key(operator, index).sign(
-            network_id, Purpose.REQUEST, create_registration(operator, index, deposit)
-        )
-        for index in range(account_count)
-    )
+    messages = (create_registration(operator, index, deposit) for index in range(account_count))
     while batch := tuple(itertools.islice(messages, _BATCH_LENGTH)):
         yield Proposal(0, batch)
 

@@ -11,7 +11,7 @@ from typing import NoReturn
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
-from mirelay.protocol.commands import RedeemVoucher, Request, WithdrawCredits
+from mirelay.protocol.commands import Request, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.tokens import Invite
@@ -112,7 +112,7 @@ class BackgroundLoad:
 
     async def _redeem_voucher(self, client: NetworkClient, key: SigningKey) -> None:
         voucher = self._operator.issue_voucher(_VOUCHER_AMOUNT)
-        await self._submit_request(client, key, RedeemVoucher(voucher))
+        await self._submit_request(client, key, voucher.create_request(key.public_key))
 
     async def _register_account(self, client: NetworkClient) -> None:
         key = SigningKey.generate()

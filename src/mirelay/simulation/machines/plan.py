@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import Literal, Self
 
 from mirelay.protocol.network import Role
-from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import Message
+from mirelay.protocol.vouchers import VoucherToken
 from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.json_files import load_json, save_json
@@ -26,7 +26,7 @@ class MachinePlan(Message, frozen=True, kw_only=True):
     name: str
     description: RunDescription
     accounts: tuple[AccountPlan, ...]
-    stage_vouchers: dict[Stage, SignedMessage]
+    stage_vouchers: dict[Stage, VoucherToken]
     light_key_seed: bytes | None  # Only on a machine that runs light clients.
     # The next two exist only on the machine of the ideal relay.
     honest_shards: tuple[str, ...]

@@ -13,9 +13,9 @@ from blake3 import blake3
 
 from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.commands import RedeemVoucher
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.signing import SignedMessage, SigningKey
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.vouchers import VoucherToken
 
 HARNESS_NAME = "harness"
 _POLL_INTERVAL_S = 0.5
@@ -30,15 +30,16 @@ class Stage(enum.StrEnum):
 
 class StageBarrier:
     def __init__(
-        self, client: NetworkClient, name: str, get_voucher: Callable[[Stage], SignedMessage]
+        self, client: NetworkClient, name: str, get_voucher: Callable[[Stage], VoucherToken]
     ) -> None:
         self._client = client
         self._name = name
         self._get_voucher = get_voucher
 
     async def announce_stage(self, stage: Stage) -> None:
-        request = RedeemVoucher(self._get_voucher(stage))
-        await self._client.submit_request(self._derive_key(self._name, stage), request)
+        key = self._derive_key(self._name, stage)
+        request = self._get_voucher(stage).create_request(key.public_key)
+        await self._client.submit_request(key, request)
 
     async def wait_for_stage(self, name: str, stage: Stage) -> None:
         account_id = self._derive_key(name, stage).public_key
