@@ -15,6 +15,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import describe_blob
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol import api
+from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
@@ -176,7 +177,8 @@ class MockNetwork:
             except RequestError as error:
                 response = create_json_response(error.body, error.code.http_status)
             if not response.prepared:
-                response.headers.setdefault(api.INDEX_HEADER, str(len(self.entries)))
+                index = response.headers.setdefault(api.INDEX_HEADER, str(len(self.entries)))
+                response.headers[HASH_HEADER] = self.entries[: int(index)][-1].hash
             return response
 
         return handle_request

@@ -4,21 +4,55 @@ import socket
 import msgspec
 import pytest
 
+from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.verification import verify_genesis, verify_head
 from mirelay.protocol.api import MIN_INDEX_HEADER
-from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, Checkpoint
+from mirelay.protocol.commands import FundPool
+from mirelay.protocol.signing import Purpose, SigningKey
 from tests.client.mock_network import create_json_response
 
 
-async def test_client_sends_and_reports_its_highest_index(mock):
+async def test_client_sends_and_stores_its_newest_checkpoint(mock, tmp_path):
     mock.append_entries(4)
-    indexes = []
-    async with mock.create_client(min_index=3, on_index_advanced=indexes.append) as client:
+    file, expected = CheckpointFile(tmp_path, "accept"), Checkpoint(5, mock.entries[4].hash)
+    async with mock.create_client(min_index=3, checkpoint_file=file) as client:
         await client.get_versions(0)
+        assert file.load_checkpoint() == expected
         await client.get_versions(0)
-    sent = [request.headers[MIN_INDEX_HEADER] for request in mock.requests]
-    assert (sent[0], sent[-1], indexes) == ("3", "5", [5])
+    first, last = mock.requests[0].headers, mock.requests[-1].headers
+    assert (first[MIN_INDEX_HEADER], first.get(CHECKPOINT_HEADER)) == ("3", None)
+    assert (last[MIN_INDEX_HEADER], last[CHECKPOINT_HEADER]) == ("5", str(expected))
+
+
+async def test_client_also_sends_the_checkpoint_of_another_process(mock, tmp_path):
+    file = CheckpointFile(tmp_path, "accept")
+    async with mock.create_client(checkpoint_file=file) as client:
+        await client.get_versions(0)
+        mock.append_entries(1)
+        file.advance_checkpoint(Checkpoint(2, mock.entries[1].hash))
+        await client.get_versions(0)
+    sent = sorted(mock.requests[-1].headers[CHECKPOINT_HEADER].split(","))
+    assert sent == [f"{entry.index}:{entry.hash}" for entry in mock.entries]
+
+
+async def test_replica_status_does_not_move_the_checkpoint_to_another_history(mock, tmp_path):
+    mock.append_entries(4)
+    file, lost_checkpoint = CheckpointFile(tmp_path, "accept"), Checkpoint(2, "f" * 64)
+    file.advance_checkpoint(lost_checkpoint)
+    async with mock.create_client(checkpoint_file=file) as client:
+        await client.get_replica_status(0)
+    assert file.load_checkpoint() == lost_checkpoint
+
+
+async def test_retry_with_a_later_checkpoint_is_the_same_request(mock, client):
+    request = FundPool(1)
+    await client.get_versions(0)
+    receipts = [await client.submit_request(mock.keys[0], request) for _ in range(2)]
+    sent = {msgspec.json.decode(item.body)["checkpoint"] for item in mock.list_requests("requests")}
+    assert sent == {f"{entry.index}:{entry.hash}" for entry in mock.entries}
+    assert (receipts[0], len(mock.entries)) == (receipts[1], 2)
 
 
 async def test_response_below_the_minimum_index_is_discarded(mock):
@@ -53,12 +87,13 @@ async def test_response_that_a_concurrent_call_overtook_is_discarded(mock, clien
     assert (await slow_read).ledger_index == 2
 
 
-async def test_result_is_withheld_if_the_index_cannot_be_stored(mock):
-    def fail_to_store(index):
+async def test_result_is_withheld_if_the_index_cannot_be_stored(mock, tmp_path):
+    def fail_to_store(checkpoint):
         raise OSError("No space left on device")
 
-    seen = []
-    async with mock.create_client(on_index_advanced=fail_to_store, observer=seen.append) as client:
+    seen, file = [], CheckpointFile(tmp_path, "accept")
+    file.advance_checkpoint = fail_to_store
+    async with mock.create_client(checkpoint_file=file, observer=seen.append) as client:
         with pytest.raises(OSError, match="No space"):
             await client.get_versions(0)
         assert client.index == 0
@@ -81,7 +116,10 @@ async def test_forged_heads_are_refused(mock):
     head = mock.create_head(mock.keys[0])
     verify_head(head, mock.network_id, mock.members)
     bad_signature = msgspec.structs.replace(head.signed_head, signature="0" * 128)
+    payload = '{"version":9,' + head.signed_head.payload[1:]
+    ambiguous = mock.keys[0].sign_text(mock.network_id, Purpose.HEAD, payload)
     for forged, cause in (
+        (msgspec.structs.replace(head, signed_head=ambiguous), "duplicate key 'version'"),
         (mock.create_head(SigningKey(b"x" * 32)), "not a replica"),
         (msgspec.structs.replace(head, version=9), "differs from its signed statement"),
         (msgspec.structs.replace(head, signed_head=bad_signature), "signed_head is invalid"),

@@ -94,17 +94,17 @@ async def test_version_above_the_head_is_not_found(synchronizer):
 
 @pytest.mark.parametrize("new_version_count", [1, 2, 3])
 async def test_versions_lost_in_a_ledger_restore_are_forgotten(
-    mock, synchronizer, new_version_count
+    mock, client, synchronizer, tmp_path, new_version_count
 ):
     """Training on the lost version 3 would forfeit a deposit."""
     mock.append_turns(3)
     await synchronizer.get_weights(3)
+    (tmp_path / "weights" / f"{3:010d}-weights.safetensors").write_bytes(mock.encode_snapshot(3))
     del mock.versions[1:], mock.weights[1:]
     mock.append_restore(0)
     mock.append_turns(new_version_count)
-    head = mock.versions[-1]
-    await synchronizer.discard_lost_versions(head.version, head.weights_hash)
-    await check_version(mock, synchronizer, head.version)
+    restarted_synchronizer = WeightsSynchronizer(client, tmp_path / "weights")
+    await check_version(mock, restarted_synchronizer, mock.versions[-1].version)
 
 
 async def test_only_the_newest_version_records_are_kept(mock, synchronizer, monkeypatch):

@@ -8,6 +8,7 @@ from mirelay.client import failover, transfers
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
 from mirelay.protocol.api import INDEX_HEADER
+from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.signing import SigningKey
 from tests.client.mock_network import REPLICA_ID, withhold_response
 
@@ -80,7 +81,8 @@ async def test_hedge_is_cancelled_once_the_first_attempt_receives_data(mock, tmp
             await withhold_response(request, handler)
         await is_hedged.wait()
         response = await handler(request)
-        stream = web.StreamResponse(status=206, headers={**response.headers, INDEX_HEADER: "1"})
+        headers = {**response.headers, INDEX_HEADER: "1", HASH_HEADER: mock.network_id}
+        stream = web.StreamResponse(status=206, headers=headers)
         await stream.prepare(request)
         await stream.write(response.body[:10])
         await is_cancelled.wait()

@@ -1,11 +1,13 @@
 import pytest
 
+from mirelay.client.checkpoint_file import CheckpointFileError
 from mirelay.contributor.state import MAX_UPLINK_AGE_S, StateDirectory, StateError
 from mirelay.contributor.submission import (
     EncodedTurn,
     load_encoded_turn,
     save_encoded_turn,
 )
+from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.tokens import Invite
 from mirelay.storage.files import DirectoryLockedError
 
@@ -40,14 +42,21 @@ def test_missing_invite_names_the_next_command(tmp_path):
 @pytest.mark.parametrize("content", ['{"format_version": 2}', '{"ledger_ind', ""])
 def test_unreadable_file_is_named(state, content):
     (state.path / "index.json").write_text(content)
-    with pytest.raises(StateError, match=r"index\.json"):
+    with pytest.raises(CheckpointFileError, match=r"index\.json"):
         state.load_index()
 
 
 def test_index_never_decreases_with_two_writers(state):
-    state.save_index(9)
-    StateDirectory(state.path).save_index(7)
-    assert state.load_index() == 9
+    state.checkpoint_file.advance_checkpoint(Checkpoint(9, "9" * 64))
+    StateDirectory(state.path).checkpoint_file.advance_checkpoint(Checkpoint(7, "7" * 64))
+    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, "9" * 64)
+
+
+def test_file_with_only_an_index_gains_the_hash_of_that_index(state):
+    (state.path / "index.json").write_text('{"ledger_index":9,"format_version":1}\n')
+    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, None)
+    state.checkpoint_file.advance_checkpoint(Checkpoint(9, "9" * 64))
+    assert state.checkpoint_file.load_checkpoint() == Checkpoint(9, "9" * 64)
 
 
 def test_second_device_lock_is_refused(state):

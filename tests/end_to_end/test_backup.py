@@ -83,6 +83,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     assert "The log is empty" in get_error_message(*arguments)
     cluster.start_node(Role.REPLICA, 2)
 
+    assert (await network.operator.accept_restore()).version == 2
     async with connect_network(cluster, tmp_path) as restored:
         async with NetworkClient(network.invite, min_index=holder.client.index, timeout_s=3) as old:
             with pytest.raises(NetworkUnavailableError):

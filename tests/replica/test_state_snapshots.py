@@ -26,6 +26,7 @@ from mirelay.consensus.messages import Entry
 from mirelay.ledger import paging
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol import commands
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
@@ -228,6 +229,8 @@ async def test_replica_restarts_from_its_snapshot_and_replaces_an_unusable_one(
     turn = await network.pay_turn(await network.add_contributor())
     blob_path = get_blob_path(directory.blob_directory, turn.submission.segments[0].hash)
     await asyncio.to_thread(backup_log, directory.log_path, old_log_path)
+    head = await network.client.get_head()
+    headers = {CHECKPOINT_HEADER: f"{head.ledger_index}:{head.ledger_hash}"}
     keys = await register_accounts(network)
     paths = [f"/v1/accounts/{key.public_key}" for key in keys[::10]]
     paths += [f"/v1/turns/{turn.turn_id}", f"/v1/ledger?count={network.client.index}"]
@@ -253,6 +256,7 @@ async def test_replica_restarts_from_its_snapshot_and_replaces_an_unusable_one(
         cluster.start_node(Role.REPLICA, 0)
         await cluster.wait_until_serving()
         assert [await fetch_across_restart(network, path) for path in paths] == expected
+        assert (await network.send_raw(0, "GET", "/v1/head", headers)).status == 200
         log = cluster.get_log_path(Role.REPLICA, 0).read_text()
         assert message in log if message else "state snapshot" not in log
         await wait_until(lambda: asyncio.to_thread(blob_path.exists))

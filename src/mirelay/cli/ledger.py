@@ -1,4 +1,4 @@
-"""`mirelay ledger`: export the ledger, and audit an export offline."""
+"""`mirelay ledger`: export the ledger, audit an export offline, and accept a restore."""
 
 from pathlib import Path
 from typing import BinaryIO
@@ -12,7 +12,9 @@ from mirelay.cli.client_options import (
     invite_option,
 )
 from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.restore_text import print_restore
 from mirelay.client.exports import export_ledger
+from mirelay.contributor.restores import accept_restore
 from mirelay.contributor.state import StateDirectory
 from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol.api import Head
@@ -39,6 +41,15 @@ def export_entries(
     head = run_command(download_ledger())
     text = f"Wrote {head.ledger_index} entries, up to version {head.version}, to {output}."
     print_result(head, as_json, text)
+
+
+@ledger.command("accept-restore")
+@directory_option
+@json_option
+def accept_restored_ledger(directory: StateDirectory, as_json: bool) -> None:
+    """Continue on a ledger that has lost entries which this directory saw."""
+    advice = "`mirelay status` shows the balance and the turns that remain."
+    print_restore(run_command(accept_restore(directory)), as_json, advice)
 
 
 @ledger.command("verify")

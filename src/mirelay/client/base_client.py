@@ -10,12 +10,14 @@ from typing import Self
 import msgspec
 
 from mirelay.client.calls import Call, Observer, Response
+from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.connection_pool import ConnectionPool
-from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.failover import (
     SILENCE_TIMEOUT_S,
     CallExecution,
 )
+from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.link import Link
 from mirelay.client.membership import Membership
 from mirelay.client.replica_selector import ReplicaSelector
@@ -39,10 +41,11 @@ class BaseClient:
 
     Every method retries across replicas. It raises `RequestError` for a final refusal, and
     `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
-    No result is older than an earlier result, or than `min_index`. To extend that across restarts,
-    store the argument of `on_index_advanced` and pass it as `min_index`. Likewise, store the
-    argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas. With `is_internal`,
-    `invite.urls` are the mutual TLS ports and `ssl_context` holds the client certificate.
+    No result is older than an earlier result, or than `min_index`, and a ledger that lacks an
+    entry that the client saw causes `HistoryDivergedError`. `checkpoint_file` extends both across
+    restarts. Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
+    With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
+    certificate.
     """
 
     def __init__(
@@ -50,7 +53,7 @@ class BaseClient:
         invite: Invite,
         *,
         min_index: int = 0,
-        on_index_advanced: Callable[[int], None] | None = None,
+        checkpoint_file: CheckpointFile | None = None,
         on_urls_changed: Callable[[tuple[str, ...]], None] = lambda urls: None,
         ssl_context: ssl.SSLContext | None = None,
         observer: Observer | None = None,
@@ -68,12 +71,12 @@ class BaseClient:
         self._parameters: dict[int, Parameters] = {}  # By revision.
         self._selector = ReplicaSelector(self.replica_count)
         self.retry_policy = RetryPolicy(is_internal)
+        self._history = HistoryTracker(min_index, checkpoint_file)
         self._transport = Transport(
             invite.urls,
             ConnectionPool(invite.ca_pem, ssl_context),
             self.retry_policy,
-            min_index,
-            on_index_advanced,
+            self._history,
             observer,
             self._check_replacement_count,
         )
@@ -143,7 +146,9 @@ class BaseClient:
             await self._selector.failure_event.wait()
             # Without hedging, only a replica's announcement justifies another request.
             if self.retry_policy.is_hedging_allowed or self._membership.is_outdated:
-                with contextlib.suppress(NetworkUnavailableError, RequestError):
+                with contextlib.suppress(
+                    NetworkUnavailableError, RequestError, HistoryDivergedError
+                ):
                     await self.get_network()
             self._selector.failure_event.clear()
             await asyncio.sleep(_MEMBER_REFRESH_INTERVAL_S)

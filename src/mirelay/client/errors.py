@@ -5,5 +5,12 @@ class NetworkUnavailableError(ConnectionError):
     """No replica gave a usable response in time. A write may or may not have been applied."""
 
 
+class HistoryDivergedError(ValueError):
+    """The ledger lacks an entry that the client saw.
+
+    It is no `RequestError`, because no handler of an ordinary refusal may continue after it.
+    """
+
+
 class InvalidResponseError(ValueError):
     """A response is malformed, stale or fails verification, so another replica is asked."""

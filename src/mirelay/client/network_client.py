@@ -187,7 +187,7 @@ class NetworkClient(BaseClient):
         self, key: SigningKey, request: Request, *, timeout_s: float | None = None
     ) -> Receipt:
         """Sign and commit `request`. Submitting the same object again is also idempotent."""
-        message = key.sign(self.network_id, Purpose.REQUEST, request)
+        message = key.sign(self.network_id, Purpose.REQUEST, request, self._history.checkpoint)
         return await self.submit_signed(message, timeout_s=timeout_s)
 
     async def submit_signed(

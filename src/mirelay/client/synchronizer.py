@@ -34,7 +34,8 @@ MIN_DISK_SNAPSHOT_COUNT = 2
 class WeightsSynchronizer:
     """Keeps the last `cache_size` results in memory, and recent downloads in `directory`.
 
-    The directory is a cache that one synchronizer owns. It may be deleted while none runs.
+    The directory is a cache that one synchronizer owns. It may be deleted while none runs. Its
+    files are verified on every use, since a restored ledger reuses version numbers.
     """
 
     def __init__(
@@ -106,22 +107,6 @@ class WeightsSynchronizer:
         """Return the verified segments of `version`, which may still await the gate."""
         async with self._lock:
             return await self._download_segments(version, references)
-
-    async def discard_lost_versions(self, version: int, weights_hash: str) -> None:
-        """Discard records that conflict with a current one: a restored ledger reuses versions."""
-        if version in self._records:
-            is_consistent = self._records[version].weights_hash == weights_hash
-        elif self._records:
-            # One request verifies the newest known version, and fetches its successors.
-            newest = self._records[max(self._records)]
-            count = min(max(version - newest.version, 0) + 1, _MAX_REPLAY_LENGTH)
-            page = await self._client.get_versions(newest.version, count)
-            if is_consistent := newest in page:
-                self._records.update((record.version, record) for record in page)
-        else:
-            return
-        if not is_consistent:
-            self._records.clear()
 
     async def _fetch_records(self, version: int) -> None:
         is_successor = version - 1 in self._records

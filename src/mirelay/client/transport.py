@@ -1,4 +1,4 @@
-"""Single HTTP exchanges with one replica, and the client's monotonic ledger index."""
+"""Single HTTP exchanges with one replica."""
 
 import asyncio
 import os
@@ -6,6 +6,7 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
+from dataclasses import replace
 
 import aiohttp
 import msgspec
@@ -13,10 +14,12 @@ import msgspec
 from mirelay.client.calls import Attempt, Call, Observer, Response
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import InvalidResponseError
+from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, REPLACEMENTS_HEADER
-from mirelay.protocol.errors import ErrorBody, RequestError
-from mirelay.protocol.types import T
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
+from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
+from mirelay.protocol.types import Hash, Positive, T
 
 # Upload progress is not observable, so a request body extends the timeout at this rate.
 _MIN_UPLOAD_BYTES_PER_S = 64 * 1024
@@ -41,18 +44,20 @@ class Transport:
         urls: Sequence[str],
         connections: ConnectionPool,
         policy: RetryPolicy,
-        min_index: int,
-        on_index_advanced: Callable[[int], None] | None,
+        history: HistoryTracker,
         observer: Observer | None,
         on_replacement_count: Callable[[int], None],
     ) -> None:
         self.urls = list(urls)
-        self.index = min_index
-        self._on_index_advanced = on_index_advanced
+        self._history = history
         self._observer = observer
         self._on_replacement_count = on_replacement_count
         self.connections = connections
         self.policy = policy
+
+    @property
+    def index(self) -> int:
+        return self._history.index
 
     async def send_attempt(
         self,
@@ -61,7 +66,13 @@ class Transport:
         silence_timeout_s: float,
         on_progress: Callable[[int], None] = lambda byte_count: None,
     ) -> T:
-        """Return the decoded response, or raise `RequestError` or `AttemptError`."""
+        """Return the decoded response, or raise `RequestError` or `AttemptError`.
+
+        `HistoryDivergedError` means that no replica will ever answer this client.
+        """
+        if not call.is_local and (checkpoints := self._history.load_checkpoints()):
+            headers = {**call.headers, CHECKPOINT_HEADER: ",".join(map(str, checkpoints))}
+            call = replace(call, headers=headers)
         attempt = Attempt(
             method=call.method,
             path=call.path,
@@ -80,11 +91,15 @@ class Transport:
                     await self.connections.discard_connections()
                 raise AttemptError(attempt.failure) from error
             try:
-                self._advance_index(attempt.index or 0)
+                if attempt.index is not None:
+                    checkpoint = Checkpoint(attempt.index, response.headers[HASH_HEADER])
+                    self._history.record_checkpoint(checkpoint)
             except OSError as error:
                 attempt.failure = str(error)  # The caller never sees this response.
                 raise
             if isinstance(result, ErrorBody):
+                if result.code is ErrorCode.HISTORY_DIVERGED:
+                    raise self._history.create_divergence_error(result.message)
                 raise RequestError.from_body(result)
             return result
         except asyncio.CancelledError:
@@ -122,8 +137,11 @@ class Transport:
             ) as response,
         ):
             attempt.status = response.status
-            if INDEX_HEADER in response.headers:
-                attempt.index = int(response.headers[INDEX_HEADER])
+            # Without the hash, the index may belong to another history.
+            if HASH_HEADER in response.headers and not call.is_local:
+                msgspec.convert(response.headers[HASH_HEADER], Hash)
+                index_text = response.headers.get(INDEX_HEADER)
+                attempt.index = msgspec.convert(index_text, Positive, strict=False)
             self._on_replacement_count(int(response.headers.get(REPLACEMENTS_HEADER, 0)))
             async for block in iterate_blocks(response):
                 body += block
@@ -152,16 +170,9 @@ class Transport:
     def _check_index(self, call: Call[T], attempt: Attempt) -> None:
         required = attempt.min_index if call.is_immutable else max(attempt.min_index, self.index)
         if attempt.index is None:
-            raise InvalidResponseError(f"response has no {INDEX_HEADER} header")
+            raise InvalidResponseError(f"response has no {HASH_HEADER} header")
         if attempt.index < required:
             raise InvalidResponseError(f"ledger index {attempt.index} is below {required}")
-
-    def _advance_index(self, index: int) -> None:
-        if index > self.index:
-            # The callback persists the index before any caller sees the response.
-            if self._on_index_advanced is not None:
-                self._on_index_advanced(index)
-            self.index = index
 
 
 def _describe_error(error: Exception) -> str:

@@ -11,6 +11,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.events import NetworkCreated
 from mirelay.protocol.network import Genesis, Member, Role
 from mirelay.protocol.signing import Purpose
+from mirelay.protocol.unambiguous_json import require_unambiguous_json
 
 
 def verify_genesis(entry: LedgerEntry, network_id: str) -> Genesis:
@@ -34,6 +35,7 @@ def verify_head(head: Head, network_id: str, members: Iterable[Member]) -> None:
         statement = head.signed_head.decode_verified(
             network_id, Purpose.HEAD, HEAD_STATEMENT_DECODER
         )
+        require_unambiguous_json(head.signed_head.payload)
     except RequestError as error:
         raise InvalidResponseError(f"signed_head is invalid: {error}") from error
     if Head(**msgspec.structs.asdict(statement), signed_head=head.signed_head) != head:

@@ -164,7 +164,6 @@ class Follower:
         self._on_milestone(Milestone.ANNOUNCED, weights_hash)
         self.head = self._resident_copy = None  # The synchronizer's cache keeps the head as a base.
         synchronizer = self._synchronizer
-        await synchronizer.discard_lost_versions(version, weights_hash)
         lineage = await synchronizer.get_lineage(version, self._version_count)
         versions = [await synchronizer.get_weights(item.version) for item in reversed(lineage)]
         self._on_milestone(Milestone.APPLIED, weights_hash)

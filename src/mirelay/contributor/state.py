@@ -1,6 +1,5 @@
 """The files of one installation: its key, its invite and what must survive a restart."""
 
-import fcntl
 import math
 import os
 import secrets
@@ -15,12 +14,18 @@ import platformdirs
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.calls import Observer
+from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.learned_urls import LearnedUrls
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Identifier, Message, Natural, Positive
-from mirelay.storage.files import create_directory, lock_directory, write_file_atomically
+from mirelay.storage.files import (
+    create_directory,
+    lock_directory,
+    lock_files,
+    write_file_atomically,
+)
 from mirelay.storage.keys import KeyFileError, load_key, save_key
 
 # Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
@@ -39,10 +44,6 @@ class StateFile(Message, frozen=True, kw_only=True):
 
 class _InviteFile(StateFile, frozen=True):
     invite: Invite
-
-
-class _IndexFile(StateFile, frozen=True):
-    ledger_index: Natural = 0
 
 
 class _DeviceFile(StateFile, frozen=True):
@@ -69,6 +70,7 @@ class StateDirectory:
         self.submission_path = path / "submission.msgpack"
         self.used_examples_path = path / "used-examples.msgpack"
         self.key_path = path / "key.json"
+        self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
 
     def initialize(self, invite: Invite) -> None:
         """Store `invite`, and create a key unless this directory has, or ever had, one."""
@@ -128,19 +130,14 @@ class StateDirectory:
         return NetworkClient(
             self.load_current_invite(),
             on_urls_changed=self._get_learned_urls().save_urls,
-            min_index=self.load_index(),
-            on_index_advanced=self.save_index,
+            checkpoint_file=self.checkpoint_file,
             observer=observer,
             timeout_s=timeout_s,
         )
 
     def load_index(self) -> int:
-        return (self.read_file("index.json", _IndexFile) or _IndexFile()).ledger_index
-
-    def save_index(self, ledger_index: int) -> None:
-        with self._lock_files():
-            if ledger_index > self.load_index():
-                self.write_file("index.json", _IndexFile(ledger_index))
+        checkpoint = self.checkpoint_file.load_checkpoint()
+        return checkpoint.ledger_index if checkpoint else 0
 
     @contextmanager
     def lock_device(self) -> Iterator["Device"]:
@@ -169,19 +166,13 @@ class StateDirectory:
     @contextmanager
     def _claim_directory(self, invite: Invite) -> Iterator[None]:
         create_directory(self.path)
-        with self._lock_files():
+        with lock_files(self.path):
             existing = self.find_invite()
             if existing is not None and existing.network_id != invite.network_id:
                 raise StateError(
                     f"{self.path} belongs to network {existing.network_id}, not to "
                     f"{invite.network_id}. Select another directory with --directory."
                 )
-            yield
-
-    @contextmanager
-    def _lock_files(self) -> Iterator[None]:
-        with (self.path / "files.lock").open("ab") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
             yield
 
 

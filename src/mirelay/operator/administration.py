@@ -9,8 +9,10 @@ from typing import Self, TypeVar
 import msgspec
 from msgspec.structs import asdict
 
+from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.restores import Restore, detect_restore
 from mirelay.operator.health import fetch_replica_health
 from mirelay.operator.layout import (
     CA_KEY_FILE,
@@ -78,6 +80,7 @@ class Operator:
         self.invite = invite
         self.key = key
         self.config = config
+        self._checkpoint_file = CheckpointFile(directory, "mirelay network accept-restore")
 
     @classmethod
     def load(cls, directory: Path) -> Self:
@@ -108,11 +111,17 @@ class Operator:
     @asynccontextmanager
     async def connect(self) -> AsyncIterator[NetworkClient]:
         """Yield a client that reads nothing older than the most advanced replica's state."""
-        async with NetworkClient(self.invite) as client:
+        async with NetworkClient(self.invite, checkpoint_file=self._checkpoint_file) as client:
             replicas = await fetch_replica_health(client, range(client.replica_count))
             indexes = [item.status.applied_index for item in replicas if item.status]
             await client.get_head(min_index=max(indexes, default=0))
             yield client
+
+    async def accept_restore(self) -> Restore | None:
+        """Return None if the ledger contains the checkpoint of this directory."""
+        if restore := await detect_restore(self.invite, self._checkpoint_file):
+            self._checkpoint_file.replace_checkpoint(restore.checkpoint)
+        return restore
 
     def issue_voucher(self, amount: int, *, is_sponsored: bool = False) -> VoucherToken:
         voucher = _validate_message(Voucher(amount, is_sponsored))
@@ -187,7 +196,11 @@ class Operator:
 
     async def _submit_request(self, request: OperatorRequest) -> Receipt:
         _validate_message(request)
-        async with NetworkClient(self.invite, on_urls_changed=self.save_urls) as client:
+        async with NetworkClient(
+            self.invite, checkpoint_file=self._checkpoint_file, on_urls_changed=self.save_urls
+        ) as client:
+            # With the checkpoint of the previous command, a restored ledger would admit a replay.
+            await client.get_network()
             return await client.submit_request(self.key, request)
 
 

@@ -48,6 +48,7 @@ class ErrorCode(StrEnum):
     DEPOSIT_NOT_AGREED = "deposit_not_agreed"
     NETWORK_CLOSED = "network_closed"
     PAYOUTS_HELD = "payouts_held"
+    HISTORY_DIVERGED = "history_diverged"
     STATE_CONFLICT = "state_conflict"
 
     NOT_LEADER = "not_leader", 503

@@ -1,5 +1,6 @@
 """Ed25519 signatures, bound to one network and one purpose."""
 
+from collections.abc import Callable
 from enum import StrEnum
 from typing import Self
 
@@ -8,6 +9,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from mirelay.protocol.checkpoints import Checkpoint, CheckpointText
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import (
     Message,
@@ -32,6 +34,15 @@ class Purpose(StrEnum):
     HEAD = "head"
 
 
+def _is_signature_valid(public_key: bytes, signature: bytes, data: bytes) -> bool:
+    """The ledger's rule. It accepts keys of small order, which committed entries may have."""
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, data)
+    except InvalidSignature:
+        return False
+    return True
+
+
 class SignedMessage(Message, frozen=True, tag="signed"):
     """JSON text with a signature over exactly those bytes, so that nobody re-encodes it."""
 
@@ -39,27 +50,32 @@ class SignedMessage(Message, frozen=True, tag="signed"):
     payload: str
     signature: Signature
     format_version: int
+    # Only a ledger with this entry admits the message. The signature covers it and the id does not,
+    # so that a retry with a later checkpoint is the same request.
+    checkpoint: CheckpointText | msgspec.UnsetType = msgspec.UNSET
 
     def compute_id(self) -> str:
         """Return the request id. It excludes the signature, so re-signing is still a replay."""
         return blake3((self.signer + self.payload).encode()).hexdigest()
 
-    def verify_signature(self, network_id: str, purpose: Purpose) -> None:
+    def verify_signature(
+        self,
+        network_id: str,
+        purpose: Purpose,
+        is_valid: Callable[[bytes, bytes, bytes], bool] = _is_signature_valid,
+    ) -> None:
         if self.format_version != PROTOCOL_VERSION:
             raise RequestError(
                 ErrorCode.UNSUPPORTED_VERSION,
                 f"format_version is {self.format_version}; only {PROTOCOL_VERSION} is supported.",
             )
-        try:
-            Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.signer)).verify(
-                bytes.fromhex(self.signature), _get_signed_bytes(network_id, purpose, self.payload)
-            )
-        except InvalidSignature as error:
+        data = _get_signed_bytes(network_id, purpose, self.payload, self.checkpoint)
+        if not is_valid(bytes.fromhex(self.signer), bytes.fromhex(self.signature), data):
             raise RequestError(
                 ErrorCode.INVALID_SIGNATURE,
                 f"The {purpose} signature is not valid for signer {self.signer} "
                 f"on network {network_id}.",
-            ) from error
+            )
 
     def decode_verified(
         self, network_id: str, purpose: Purpose, decoder: msgspec.json.Decoder[T]
@@ -86,16 +102,29 @@ class SigningKey:
         """Return the key for `label`, from which this key cannot be computed."""
         return type(self)(blake3(label.encode(), key=self.seed).digest())
 
-    def sign(self, network_id: str, purpose: Purpose, message: Message) -> SignedMessage:
-        return self.sign_text(network_id, purpose, encode_canonical_json(message).decode())
+    def sign(
+        self,
+        network_id: str,
+        purpose: Purpose,
+        message: Message,
+        checkpoint: Checkpoint | None = None,
+    ) -> SignedMessage:
+        payload = encode_canonical_json(message).decode()
+        return self.sign_text(network_id, purpose, payload, checkpoint)
 
-    def sign_text(self, network_id: str, purpose: Purpose, payload: str) -> SignedMessage:
-        signature = self._key.sign(_get_signed_bytes(network_id, purpose, payload))
-        return SignedMessage(self.public_key, payload, signature.hex(), PROTOCOL_VERSION)
+    def sign_text(
+        self, network_id: str, purpose: Purpose, payload: str, checkpoint: Checkpoint | None = None
+    ) -> SignedMessage:
+        text = msgspec.UNSET if checkpoint is None else str(checkpoint)
+        signature = self._key.sign(_get_signed_bytes(network_id, purpose, payload, text))
+        return SignedMessage(self.public_key, payload, signature.hex(), PROTOCOL_VERSION, text)
 
 
-def _get_signed_bytes(network_id: str, purpose: Purpose, payload: str) -> bytes:
-    return f"mirelay/{PROTOCOL_VERSION}\n{purpose}\n{network_id}\n{payload}".encode()
+def _get_signed_bytes(
+    network_id: str, purpose: Purpose, payload: str, checkpoint: str | msgspec.UnsetType
+) -> bytes:
+    scope = network_id if checkpoint is msgspec.UNSET else f"{network_id} {checkpoint}"
+    return f"mirelay/{PROTOCOL_VERSION}\n{purpose}\n{scope}\n{payload}".encode()
 
 
 SIGNED_MESSAGE_DECODER = msgspec.json.Decoder(SignedMessage)

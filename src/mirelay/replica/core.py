@@ -55,6 +55,7 @@ class AppliedState(msgspec.Struct):
     last_entry: LedgerEntry
     last_term: int
     named_blobs: PagedList[NamedBlob]
+    entry_hashes: PagedList[str] = msgspec.field(default_factory=PagedList)
 
 
 class ReplicaCore:
@@ -80,6 +81,7 @@ class ReplicaCore:
         self._first_request: AppendRequest | None = None
         self._append_filter = AppendFilter(inventory)
         self._applied_blobs: PagedList[NamedBlob] = PagedList()
+        self._entry_hashes: PagedList[str] = PagedList()
         if restored_state is not None:
             self._restore_state(restored_state)
         index = self.applied_index
@@ -115,8 +117,16 @@ class ReplicaCore:
         if (ledger := self._ledger) is None:
             raise LedgerInvariantError("No entry has been applied.")
         return AppliedState(
-            ledger.state, ledger.last_entry, self._applied_term, self._applied_blobs
+            ledger.state,
+            ledger.last_entry,
+            self._applied_term,
+            self._applied_blobs,
+            self._entry_hashes,
         )
+
+    def get_entry_hash(self, index: int) -> str:
+        """`index` must be from 1 to `applied_index`."""
+        return self._entry_hashes[index - 1]
 
     def get_proposer(self) -> Proposer:
         self.get_ledger()
@@ -179,6 +189,7 @@ class ReplicaCore:
     def _restore_state(self, restored: AppliedState) -> None:
         self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
         self._applied_term, self._applied_blobs = restored.last_term, restored.named_blobs
+        self._entry_hashes = restored.entry_hashes
         for first_index, blob in restored.named_blobs:
             self.inventory.add_names(first_index, (blob,))
         for member in restored.ledger_state.members.values():
@@ -222,6 +233,7 @@ class ReplicaCore:
         for entry in node.get_entries(self.applied_index + 1, stop_index):
             applied.append(self._apply_entry(entry))
             self._applied_term = entry.term
+            self._entry_hashes.append(applied[-1].hash)
             self._record_applied_blobs(applied[-1])
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:

@@ -97,6 +97,14 @@ def remove_temporary_files(directory: Path) -> None:
 
 
 @contextmanager
+def lock_files(directory: Path) -> Iterator[None]:
+    """Serialize short updates of files in `directory`, independently of `lock_directory`."""
+    with (directory / "files.lock").open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        yield
+
+
+@contextmanager
 def lock_directory(path: Path) -> Iterator[None]:
     """Hold an exclusive lock on the directory `path`, which is created if it is missing.
 

@@ -11,6 +11,7 @@ from mirelay.cli.network.options import (
     explanation_option,
     print_receipt,
 )
+from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
 
 
@@ -112,6 +113,15 @@ def revert_version(version: int, explanation: str, directory: Path, as_json: boo
     print_receipt(f"Reverted version {version}", receipt, as_json)
 
 
+@click.command("accept-restore")
+@directory_option
+@json_option
+def accept_restore(directory: Path, as_json: bool) -> None:
+    """Continue on a ledger that has lost entries which this directory saw."""
+    advice = "Repeat the lost fundings, parameter changes, exclusions, rotations and replacements."
+    print_restore(run_command(Operator.load(directory).accept_restore()), as_json, advice)
+
+
 COMMANDS = (
     pause_assignment,
     resume_assignment,
@@ -121,4 +131,5 @@ COMMANDS = (
     readmit_account,
     close_network,
     revert_version,
+    accept_restore,
 )

@@ -14,6 +14,7 @@ from mirelay.replica.routes.metrics import ReplicaMetrics
 from mirelay.replica.routes.middleware import ProtocolMiddleware
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
+from mirelay.replica.routes.roles import create_role_middleware
 from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.routes.streams import StreamApi
 from mirelay.replica.routes.uploads import UploadApi
@@ -56,7 +57,12 @@ def create_applications(
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(
-        middlewares=[middleware, internal_api.refuse_replaced_nodes, status_api.observe_validators]
+        middlewares=[
+            middleware,
+            create_role_middleware(public_app),
+            internal_api.refuse_replaced_nodes,
+            status_api.observe_validators,
+        ]
     )
     internal_app.add_routes(
         [

@@ -6,12 +6,13 @@ import aiohttp
 from aiohttp import web
 
 from mirelay.protocol import api
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import CONNECTION, parse_integer, wait_until
 
 _TIMEOUT_MS = api.MAX_WAIT_MS + 1500  # Below the client's silence timeout.
-_FORWARDED_HEADERS = (api.MIN_INDEX_HEADER, api.UPLOAD_HEADER)
+_FORWARDED_HEADERS = (api.MIN_INDEX_HEADER, CHECKPOINT_HEADER, api.UPLOAD_HEADER)
 
 
 class Forwarder:
@@ -70,6 +71,7 @@ class Forwarder:
                 )
         except (aiohttp.ClientError, OSError):
             return None
-        if api.INDEX_HEADER in reply.headers:
-            response.headers[api.INDEX_HEADER] = reply.headers[api.INDEX_HEADER]
+        for name in (api.INDEX_HEADER, HASH_HEADER):
+            if name in reply.headers:
+                response.headers[name] = reply.headers[name]
         return response

@@ -1,4 +1,4 @@
-"""Routes for operator processes, which mutual TLS identifies."""
+"""Routes for operator processes, which mutual TLS identifies and `roles.py` authorizes."""
 
 import asyncio
 import contextlib
@@ -44,7 +44,7 @@ class InternalApi:
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post(JOBS_PATH, self.poll_jobs),
             web.post(SHARDS_PATH, self.exchange_shards),
-            web.post(POLLS_PATH, self.post_polls),
+            web.post(POLLS_PATH, functools.partial(answer_poll_batch, self._runtime)),
             web.post(UPLOADS_PATH, functools.partial(answer_upload_poll, self._runtime)),
         ]
 
@@ -52,7 +52,7 @@ class InternalApi:
     async def refuse_replaced_nodes(
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
-        identity = _get_identity(request)
+        identity = get_caller_identity(request)
         generation = self._get_current_generation(identity)
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
@@ -65,15 +65,11 @@ class InternalApi:
         return await handler(request)
 
     async def accept_peer(self, request: web.Request) -> web.StreamResponse:
-        return await self._runtime.transport.accept_connection(request, _get_identity(request))
-
-    async def post_polls(self, request: web.Request) -> web.Response:
-        if (identity := _get_identity(request)).role != "replica":
-            raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a replica.")
-        return await answer_poll_batch(self._runtime, request)
+        return await self._runtime.transport.accept_connection(
+            request, get_caller_identity(request)
+        )
 
     async def exchange_shards(self, request: web.Request) -> web.Response:
-        get_validator_identity(request)
         body = await read_body(request, MAX_SHARD_EXCHANGE_BYTES)
         exchange = decode_json(body, _SHARD_EXCHANGE_DECODER)
         scheduler = self._core.get_proposer().scheduler
@@ -93,7 +89,7 @@ class InternalApi:
         return create_json_response(pool.create_reply(exchange.needed_keys))
 
     async def poll_jobs(self, request: web.Request) -> web.Response:
-        identity = get_validator_identity(request)
+        identity = get_caller_identity(request)
         poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
         scheduler = self._core.get_proposer().scheduler
         # A job that began before a rotation may end on the old dataset.
@@ -123,14 +119,7 @@ class InternalApi:
         return None if member is None else member.generation
 
 
-def get_validator_identity(request: web.Request) -> NodeIdentity:
-    identity = _get_identity(request)
-    if identity.role != "validator":
-        raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a validator.")
-    return identity
-
-
-def _get_identity(request: web.Request) -> NodeIdentity:
+def get_caller_identity(request: web.Request) -> NodeIdentity:
     try:
         return get_peer_identity(request.get_extra_info("peercert"))
     except ValueError as error:

@@ -6,9 +6,11 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
 from mirelay.replica.serving.http import (
     CONNECTION,
@@ -33,10 +35,12 @@ class ProtocolMiddleware:
 
     @web.middleware
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        is_verified = False
         try:
             if request.path != "/v1/replica":
-                await self._wait_for_client_index(request)
-            response = self._add_index(_stream_if_large(await handler(request)))
+                await self._require_client_history(request)
+                is_verified = True
+            response = self._add_index(_stream_if_large(await handler(request)), is_verified)
             if isinstance(response, Download):
                 with _acquire_client_quota(request, self._quotas.downloads):
                     await response.send(request)
@@ -53,28 +57,49 @@ class ProtocolMiddleware:
             code = _ROUTING_ERROR_CODES.get(error.status, ErrorCode.MALFORMED_REQUEST)
             message = f"{request.method} {request.path[:200]}: {error.reason}."
             response = create_error_response(RequestError(code, message))
-        return self._add_index(self._limit_invalid_requests(request, response))
+        return self._add_index(self._limit_invalid_requests(request, response), is_verified)
 
-    def _add_index(self, response: web.StreamResponse) -> web.StreamResponse:
-        """A forwarded response keeps the leader's index."""
-        if self._core.is_serving and not response.prepared:
-            response.headers.setdefault(INDEX_HEADER, str(self._core.applied_index))
+    def _add_index(self, response: web.StreamResponse, is_verified: bool) -> web.StreamResponse:
+        """A forwarded response keeps the leader's index and hash.
+
+        Clients store the hash, so it is sent only if their checkpoints have been verified.
+        """
+        core = self._core
+        if core.is_serving and not response.prepared and INDEX_HEADER not in response.headers:
+            response.headers[INDEX_HEADER] = str(core.applied_index)
+            if is_verified:
+                response.headers[HASH_HEADER] = core.get_entry_hash(core.applied_index)
         return response
 
-    async def _wait_for_client_index(self, request: web.Request) -> None:
+    async def _require_client_history(self, request: web.Request) -> None:
+        """Return once the ledger has reached the client's index and contains its checkpoints."""
         core = self._core
         min_index = parse_integer(MIN_INDEX_HEADER, request.headers.get(MIN_INDEX_HEADER, "0"))
-        if core.applied_index >= min_index or not core.is_serving:
+        checkpoints = parse_checkpoint_header(request.headers.get(CHECKPOINT_HEADER, ""))
+        if not (core.is_serving or checkpoints):
             return  # The handlers that need the ledger refuse during recovery.
+        applied_index = core.get_ledger().state.index
+        pending_checkpoints = []
+        for checkpoint in checkpoints:
+            if checkpoint.ledger_index <= applied_index:
+                require_checkpoint(core, checkpoint)
+            else:
+                pending_checkpoints.append(checkpoint)
+                min_index = max(min_index, checkpoint.ledger_index)
+        if applied_index >= min_index:
+            return
+        arrival_ms = get_monotonic_ms()
+        await self._wait_for_index(request, min_index)
+        for checkpoint in pending_checkpoints:
+            refuse_lost_checkpoint(core, checkpoint, arrival_ms)
+            require_checkpoint(core, checkpoint)
+        require_index(core, min_index)
+
+    async def _wait_for_index(self, request: web.Request, min_index: int) -> None:
         with _acquire_client_quota(request, self._quotas.long_polls):
-            await wait_until(self._runtime, lambda: core.applied_index >= min_index)
+            await wait_until(self._runtime, lambda: self._core.applied_index >= min_index)
         if connection := request.get(CONNECTION):
             await connection.wait_for_dispatch()  # One entry wakes all long polls at once.
-        if core.applied_index < min_index:
-            raise RequestError(
-                ErrorCode.REPLICA_BEHIND,
-                f"This replica is at ledger index {core.applied_index}, below {min_index}.",
-            )
 
     def _limit_invalid_requests(
         self, request: web.Request, response: web.StreamResponse

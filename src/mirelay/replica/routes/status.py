@@ -15,7 +15,7 @@ from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.routes.internal import get_validator_identity
+from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.serving.http import create_json_response, read_body
 
 _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
@@ -49,7 +49,7 @@ class StatusApi:
         return create_json_response(self.describe_scheduler())
 
     async def post_problem(self, request: web.Request) -> web.Response:
-        index = get_validator_identity(request).index
+        index = get_caller_identity(request).index
         problem = decode_json(await read_body(request, api.MAX_REQUEST_BYTES), _PROBLEM_DECODER)
         self._core.get_proposer()
         self._validator_problems[index] = problem.message
@@ -60,7 +60,7 @@ class StatusApi:
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
         if request.path in (JOBS_PATH, PROBLEMS_PATH):
-            index = get_validator_identity(request).index
+            index = get_caller_identity(request).index
             not_after = request.get_extra_info("peercert")["notAfter"]
             self._validator_expiries_s[index] = ssl.cert_time_to_seconds(not_after)
             self._validator_problems.pop(index, None)

@@ -10,8 +10,8 @@ from aiohttp import web
 from mirelay.ledger.rules.turns import get_own_training_turn
 from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose
-from mirelay.protocol.types import BlobReference, decode_json
+from mirelay.protocol.signing import Purpose
+from mirelay.protocol.types import BlobReference
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import (
@@ -21,6 +21,7 @@ from mirelay.replica.serving.http import (
     read_body,
 )
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.signed_messages import admit_message
 from mirelay.scheduling.leases import get_partial_name
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
@@ -50,9 +51,8 @@ class UploadApi:
             raise RequestError(
                 ErrorCode.MALFORMED_REQUEST, f"The header {api.UPLOAD_HEADER} is missing."
             )
-        message = decode_json(request.headers[api.UPLOAD_HEADER], SIGNED_MESSAGE_DECODER)
-        declaration = message.decode_verified(
-            self._core.network_id, Purpose.UPLOAD, _DECLARATION_DECODER
+        message, declaration = admit_message(
+            self._core, request.headers[api.UPLOAD_HEADER], Purpose.UPLOAD, _DECLARATION_DECODER
         )
         account_id, segment = message.signer, declaration.segment
         offset = parse_integer("offset", request.query.get("offset", "0"), 0, segment.size_bytes)

@@ -8,11 +8,11 @@ from aiohttp import web
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import api, commands
+from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.records import Receipt
-from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
+from mirelay.protocol.signing import Purpose, SignedMessage
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.protocol.types import decode_json
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.connections import Connection
@@ -32,6 +32,7 @@ from mirelay.replica.serving.poll_batches import (
     answer_poll,
 )
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.signed_messages import admit_message
 from mirelay.scheduling.scheduler import Scheduler
 
 # Clients reuse a connection for this long. Idle ones lengthen every full garbage collection.
@@ -71,22 +72,20 @@ class WriteApi:
 
     async def post_request(self, request: web.Request) -> web.Response:
         body = await read_body(request, api.MAX_REQUEST_BYTES)
-        message = decode_json(body, SIGNED_MESSAGE_DECODER)
-        message.verify_signature(self._core.network_id, Purpose.REQUEST)
+        message, operation = admit_message(
+            self._core, body, Purpose.REQUEST, commands.REQUEST_DECODER
+        )
         if (leader_id := self._forwarder.find_target(request)) is not None:
             # Replays are public, so they must not use up their signer's quota of forwards.
             if message.compute_id() in self._state.receipts:
                 decide_command(self._state, message)
             return await self._forward_with_quota(leader_id, request, message.signer, body)
-        return create_json_response(await self._commit_request(message))
+        return create_json_response(await self._commit_request(message, operation))
 
     async def post_presence(self, request: web.Request) -> web.Response:
         body = await read_body(request, api.MAX_REQUEST_BYTES)
-        message = decode_json(body, SIGNED_MESSAGE_DECODER)
+        message, presence = admit_message(self._core, body, Purpose.PRESENCE, _PRESENCE_DECODER)
         account_id = message.signer
-        presence = message.decode_verified(
-            self._core.network_id, Purpose.PRESENCE, _PRESENCE_DECODER
-        )
         if (leader_id := self._forwarder.find_target(request)) is not None:
             return await self._forward_with_quota(leader_id, request, account_id, body)
         connection = request.get(CONNECTION)
@@ -134,11 +133,10 @@ class WriteApi:
             grant_priority(request, account_id)
         return response
 
-    async def _commit_request(self, message: SignedMessage) -> Receipt:
+    async def _commit_request(self, message: SignedMessage, request: commands.Request) -> Receipt:
         """Apply the limits that keep the log from growing for free."""
         self._core.get_proposer()
         state, signer = self._state, message.signer
-        request = decode_json(message.payload, commands.REQUEST_DECODER)
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
@@ -174,4 +172,5 @@ def _create_batched_response(result: PollResult) -> web.Response:
     else:
         response = _create_poll_response(result.reply)
     response.headers[api.INDEX_HEADER] = str(result.ledger_index)
+    response.headers[HASH_HEADER] = result.ledger_hash
     return response

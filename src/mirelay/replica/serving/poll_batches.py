@@ -15,6 +15,7 @@ import msgspec
 from aiohttp import web
 
 from mirelay.protocol import api
+from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, Checkpoint
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
@@ -37,11 +38,13 @@ class VerifiedPoll(Message, frozen=True):
 class AnsweredPoll(Message, frozen=True, tag="answered"):
     reply: api.PresenceReply
     ledger_index: int
+    ledger_hash: str
 
 
 class RefusedPoll(Message, frozen=True, tag="refused"):
     error: ErrorBody
     ledger_index: int
+    ledger_hash: str
 
 
 PollResult = AnsweredPoll | RefusedPoll
@@ -64,12 +67,13 @@ async def answer_poll_batch(runtime: ReplicaRuntime, request: web.Request) -> we
     polls = decode_json(await read_body(request, _MAX_BATCH_BYTES), _POLLS_DECODER)
     runtime.core.get_proposer()
     index = runtime.core.applied_index
+    entry_hash = runtime.core.get_entry_hash(index)
     results: list[PollResult] = []
     for poll in polls:
         try:
-            results.append(AnsweredPoll(answer_poll(runtime, poll), index))
+            results.append(AnsweredPoll(answer_poll(runtime, poll), index, entry_hash))
         except RequestError as error:
-            results.append(RefusedPoll(error.body, index))
+            results.append(RefusedPoll(error.body, index, entry_hash))
     return create_json_response(results)
 
 
@@ -118,8 +122,9 @@ class PollBatcher:
         if not polls or node.leader_id is None:
             return []
         url = self._core.peers.get_peer(node.leader_id).internal_url + POLLS_PATH
-        # This index is at least that of each poll's client.
-        headers = {api.MIN_INDEX_HEADER: str(self._core.applied_index)}
+        # This replica's history contains the checkpoints of each poll's client.
+        index = self._core.applied_index
+        headers = {CHECKPOINT_HEADER: str(Checkpoint(index, self._core.get_entry_hash(index)))}
         with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with (
                 asyncio.timeout(_TIMEOUT_S),

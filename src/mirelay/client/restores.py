@@ -1,0 +1,30 @@
+"""Detects that a ledger lacks a stored checkpoint, and finds the checkpoint to replace it."""
+
+import contextlib
+
+import msgspec
+
+from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.errors import HistoryDivergedError
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.tokens import Invite
+
+
+class Restore(msgspec.Struct, frozen=True):
+    lost_checkpoint: Checkpoint
+    checkpoint: Checkpoint  # The head of the restored ledger.
+    version: int
+
+
+async def detect_restore(invite: Invite, checkpoint_file: CheckpointFile) -> Restore | None:
+    """Return None if the ledger contains the stored checkpoint."""
+    if (stored_checkpoint := checkpoint_file.load_checkpoint()) is None:
+        return None
+    with contextlib.suppress(HistoryDivergedError):
+        async with NetworkClient(invite, checkpoint_file=checkpoint_file) as client:
+            await client.get_network()
+            return None
+    async with NetworkClient(invite) as client:
+        head = await client.get_head()
+    return Restore(stored_checkpoint, Checkpoint(head.ledger_index, head.ledger_hash), head.version)
