@@ -1,14 +1,18 @@
 """The dashboard of real replicas, in Chromium with a phone's screen."""
 
+import asyncio
+import json
 import os
 import shutil
 
 import pytest
 from playwright.async_api import async_playwright, expect
 
+from mirelay.contributor.state import StateDirectory
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
 from mirelay.protocol.subjects import compute_subject_hash
+from tests.support.commands import run_mirelay_process
 from tests.support.networks import connect_network, run_replicas
 from tests.support.waiting import TIMEOUT_S
 
@@ -38,6 +42,21 @@ async def network(tmp_path):
             yield session
 
 
+async def check_commands(network, page, code, status_exit_code, network_exit_code):
+    """Require `status`, `network status` and the page to give the same cause."""
+    await expect(page.locator("#notice")).to_contain_text(f"[{code}]")
+    state = StateDirectory(network.directory / "state")
+    state.initialize(network.invite)
+    account_result, network_result = await asyncio.gather(
+        run_mirelay_process("status", "--json", "--directory", state.path),
+        run_mirelay_process("network", "status", "--directory", network.cluster.layout.directory),
+    )
+    assert (account_result[0], network_result[0]) == (status_exit_code, network_exit_code)
+    text = f"{json.loads(account_result[1])['stall']['cause']} [{code}]"
+    assert network_result[1].splitlines()[0] == f"Stalled: {text}"
+    await expect(page.locator("#notice")).to_have_text(text)
+
+
 async def test_page_follows_the_chain_and_reports_its_own_staleness(network, page):
     leader_id = await network.cluster.wait_until_serving()
     viewed_id, other_id = (index for index in range(3) if index != leader_id)
@@ -45,7 +64,8 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     page.on("request", lambda request: requested_urls.append(request.url))
     page.on("pageerror", lambda error: errors.append(error))
     await page.goto(url)
-    await expect(page.locator("#freshness")).to_have_text("Live")
+    await expect(page.locator("#freshness")).to_have_text("Waiting for contributors")
+    await expect(page.locator("#notice")).to_have_text("Nobody has a ticket. [queue_empty]")
     await expect(page.locator("#chain")).to_have_text("No turn yet")
 
     contributor = await network.add_contributor()
@@ -58,6 +78,8 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
         )
     turn = await contributor.start_turn()
     await expect(page.locator("#holders")).to_contain_text(f"Turn 3 by {turn.account_id[:8]}")
+    await expect(page.locator("#freshness")).to_have_text("Live")
+    await expect(page.locator("#notice")).to_be_hidden()
     await contributor.submit_turn(turn)
     subject_hash = compute_subject_hash(await contributor.client.get_turn(turn.turn_id))
     await network.validator.send_request(
@@ -83,11 +105,29 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
         await expect(page.locator("#statement")).to_contain_text(expected)
     assert await page.evaluate("document.documentElement.scrollWidth") <= 360
 
+    await expect(page.locator("#figures")).to_contain_text("Loss of version 21.500")
+    await network.operator.revert_version(2, "Backdoor")
+    await expect(page.locator("#figures")).to_contain_text("Version3Loss of version 12.000")
+    await expect(page.locator("#chain strong")).to_have_text(["on v2", "v2 undone", "v1"])
+
+    await network.validator.go_offline()
+    await expect(page.locator("#freshness")).to_have_text("Stalled")
+    await expect(page.locator("#queue td").last).to_have_text("unknown")
+    await check_commands(network, page, "no_validator", status_exit_code=3, network_exit_code=0)
+    network.validator.go_online()
+    await contributor.start_turn()
+
     await network.operator.set_paused(True)
     await expect(page.locator("#notice")).to_contain_text("Paused.")
+    await expect(page.locator("progress[value]")).to_have_count(1)
+    await expect(page.locator("#windows td").last).to_contain_text("min")
     for replica_id in (other_id, leader_id):
         network.cluster.kill_node(Role.REPLICA, replica_id)
-    await expect(page.locator("#freshness")).to_contain_text("this view may lag")
+    await check_commands(network, page, "no_majority", status_exit_code=1, network_exit_code=1)
+    await expect(page.locator("#freshness")).to_have_text("This view may be outdated")
+    await expect(page.locator("progress")).to_have_count(0)
+    await expect(page.locator("#holders .badge")).to_have_text("assigned")
+    await expect(page.locator("#windows td").last).to_have_text("unknown")
     await expect(page.locator("#replicas .bad")).to_have_text(["unreachable"] * 2)
     network.cluster.kill_node(Role.REPLICA, viewed_id)
     await expect(page.locator("#freshness")).to_contain_text("Not updated for")

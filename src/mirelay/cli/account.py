@@ -6,9 +6,10 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.cli.contributor_text import format_statement, format_status
+from mirelay.cli.contributor_text import format_stall, format_statement, format_status
 from mirelay.contributor.account import (
     fetch_account_status,
+    fetch_stall,
     fetch_statement,
     join_network,
     leave_queue,
@@ -20,6 +21,7 @@ from mirelay.protocol.types import MAX_INTEGER
 
 # A read needs no leader, and is hedged across the replicas well within this time.
 _READ_TIMEOUT_S = 5.0
+_STALLED_EXIT_CODE = 3  # Click uses 1 for a failure and 2 for a usage error.
 
 
 @click.command()
@@ -46,18 +48,30 @@ def join(
 @directory_option
 @json_option
 def status(directory: StateDirectory, as_json: bool) -> None:
-    """Show the balance, the queue ticket and the latest turns."""
+    """Show the balance, the queue ticket, the latest turns and whether the chain advances.
+
+    The exit code is 1 if the values may be outdated, and 3 if they are current but the network
+    can start no turn.
+    """
     result = run_command(fetch_account_status(directory, _READ_TIMEOUT_S))
     print_result(result, as_json, format_status(result))
+    if (stall := result.stall) is not None and stall.blocks_assignment:
+        raise click.exceptions.Exit(_STALLED_EXIT_CODE if stall.is_view_current else 1)
 
 
 @click.command()
 @directory_option
 @json_option
 def statement(directory: StateDirectory, as_json: bool) -> None:
-    """Show where all of the account's credits came from and went."""
+    """Show where all of the account's credits came from and went.
+
+    The exit code is 1 if the values may be outdated.
+    """
+    stall = run_command(fetch_stall(directory, _READ_TIMEOUT_S))
     result = run_command(fetch_statement(directory, _READ_TIMEOUT_S))
     print_result(result, as_json, format_statement(result))
+    if stall is not None and not stall.is_view_current:
+        raise click.ClickException(format_stall(stall))
 
 
 def _parse_amount(context: click.Context, parameter: click.Parameter, text: str) -> int | None:

@@ -3,18 +3,22 @@
 import asyncio
 from typing import NoReturn
 
-from mirelay.cli.contributor_text import format_wait
+from mirelay.cli.contributor_text import format_stall, format_wait
 from mirelay.cli.progress import Activity, Bar, DownloadTracker, create_transfer_bar
+from mirelay.client.overviews import fetch_best_overview
 from mirelay.contributor.check.readiness import ReadinessCheck
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.training import Training
-from mirelay.contributor.waiting import estimate_wait, find_stall_reason
 from mirelay.protocol.api import PresenceReply, QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.records import Turn, TurnRole, TurnState
+from mirelay.protocol.stalls import NO_VALIDATOR, Stall, StallScope
+from mirelay.scheduling.waiting import estimate_wait
 
-_OVERVIEW_INTERVAL_S = 30.0
+_MIN_OVERVIEW_INTERVAL_S = 5.0
+_MAX_OVERVIEW_INTERVAL_S = 30.0
+_OVERVIEW_TIMEOUT_S = 30.0
 _SILENCE_MS = 10_000  # Beyond the poll interval, and longer than an election.
 _ROLE_DESCRIPTIONS = {
     TurnRole.HOLDER: "it is your turn, and its deposit is locked.",
@@ -51,18 +55,33 @@ class ContributorActivity:
         self._contributor = contributor
         self._download = DownloadTracker()
         self._overview: Overview | None = None
+        self._is_leader_pending = False
 
     async def refresh_overview(self) -> NoReturn:
-        """Read only after a poll and outside of handoffs, so that a long queue adds little load."""
-        reply = None
+        """Read rarely behind the front of the queue, and not while streams and turns change."""
+        presence, revision = self._contributor.presence, None
         while True:
-            reply = await self._contributor.presence.wait_for_reply(reply)
-            if reply.state in (QueueState.WAITING, QueueState.CALLED) and not reply.streams:
-                try:
-                    self._overview = await self._contributor.client.get_overview()
-                except RequestError:
-                    self._overview = None
-                await asyncio.sleep(_OVERVIEW_INTERVAL_S)
+            reply = await presence.wait_for_reply(None)
+            was_stalled = self._overview is not None and self._overview.stall is not None
+            if was_stalled or reply.revision in (None, revision):
+                await self._update_overview()
+            else:  # A turn or stream has changed since the last iteration.
+                self._overview = None
+            revision = reply.revision
+            await asyncio.sleep(_compute_overview_interval_s(reply))
+
+    async def _update_overview(self) -> None:
+        try:
+            async with asyncio.timeout(_OVERVIEW_TIMEOUT_S):
+                overview = await fetch_best_overview(self._contributor.client)
+        except (RequestError, TimeoutError):
+            self._overview = None
+            return
+        was_pending = self._is_leader_pending
+        stall = overview.stall
+        self._is_leader_pending = stall is not None and stall.scope is StallScope.UNKNOWN
+        if was_pending or not self._is_leader_pending:
+            self._overview = overview
 
     def get_activity(self) -> Activity:
         contributor = self._contributor
@@ -73,8 +92,13 @@ class ContributorActivity:
             contributor.worker.count_missing_bytes() + contributor.follower.count_missing_bytes()
         )
         bars += _list_training_bars(contributor.worker.training)
-        if presence.estimate_time_ms() - reply.time_ms > reply.poll_interval_ms + _SILENCE_MS:
+        stall = self._overview.stall if self._overview else None
+        silence_ms = presence.estimate_time_ms() - reply.time_ms - reply.poll_interval_ms
+        if silence_ms > _SILENCE_MS and (stall is None or stall.scope is not StallScope.LEDGER):
             return Activity("The network does not answer. Retrying.", bars=bars)
+        if stall is not None and _is_blocked(reply, stall):
+            prefix = "Waiting" if reply.turn is None else f"Turn {reply.turn.turn_id} is waiting"
+            return Activity(f"{prefix} for the network: {format_stall(stall)}", bars=bars)
         if reply.turn is not None:
             return self._describe_turn(reply.turn, bars)
         if not presence.is_available:
@@ -86,14 +110,18 @@ class ContributorActivity:
             return Activity(headline, bars=bars)
         if reply.state is QueueState.CALLED:
             headline = "You were drawn: getting the model and following the turns before yours."
-            return Activity(headline, "" if reply.streams else self._describe_stall(), bars)
+            return Activity(headline, bars=bars)
         if reply.state is QueueState.WAITING:
             return Activity("Waiting in the queue, at no cost.", self._describe_position(reply))
         return Activity("Joining the queue as soon as the balance covers a deposit.")
 
     def _describe_turn(self, turn: Turn, bars: tuple[Bar, ...]) -> Activity:
         if turn.state is TurnState.SUBMITTED:
-            return Activity(f"Turn {turn.turn_id}: submitted. The validators are checking it.")
+            scheduler = self._overview.scheduler if self._overview else None
+            state = "The validators are checking it."
+            if scheduler and not (scheduler.has_online_validator or scheduler.is_new_leader):
+                state = format_stall(NO_VALIDATOR)  # Also if a pause is the first cause.
+            return Activity(f"Turn {turn.turn_id}: submitted. {state}")
         if (upload := self._contributor.upload).total_bytes:
             stored_bytes = min(upload.stored_bytes, upload.total_bytes)
             bars += (create_transfer_bar("Upload", stored_bytes, upload.total_bytes),)
@@ -101,13 +129,23 @@ class ContributorActivity:
 
     def _describe_position(self, reply: PresenceReply) -> str:
         text = f"Position {(reply.position or 0) + 1:,}."
-        if self._overview is None:
+        if (overview := self._overview) is None:
             return text
-        return f"{text} Wait: {format_wait(estimate_wait(self._overview, reply.position))}."
+        wait = estimate_wait(overview.ledger, overview.scheduler, overview.stall, reply.position)
+        return f"{text} Wait: {format_wait(wait)}."
 
-    def _describe_stall(self) -> str:
-        reason = self._overview and find_stall_reason(self._overview)
-        return f"Wait: unknown, because {reason}." if reason else ""
+
+def _compute_overview_interval_s(reply: PresenceReply) -> float:
+    """One second per position, within the limits, and never shorter than the poll interval."""
+    interval_s = min(reply.position or 0, _MAX_OVERVIEW_INTERVAL_S)
+    return max(interval_s, _MIN_OVERVIEW_INTERVAL_S, reply.poll_interval_ms / 1000)
+
+
+def _is_blocked(reply: PresenceReply, stall: Stall) -> bool:
+    """An assigned turn continues while no other can start."""
+    if stall.scope is StallScope.ASSIGNMENT:
+        return reply.turn is None
+    return stall.scope is StallScope.LEDGER
 
 
 def _list_training_bars(training: Training | None) -> tuple[Bar, ...]:

@@ -3,7 +3,7 @@
 import click
 from rich.filesize import decimal as format_size
 
-from mirelay.cli.contributor_text import format_wait, wrap_text
+from mirelay.cli.contributor_text import format_stall, format_wait, wrap_text
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
 from mirelay.protocol.network import Parameters, StandbyPolicy
@@ -22,12 +22,18 @@ def format_report(report: ReadinessReport) -> str:
     if report.practice is None:
         conclusion += " The practice turn did not run."
     wait = f"The wait for a new ticket: {format_wait(report.wait)}. Waiting is free."
+    stall = report.stall
     sections = [
         "\n".join(map(_format_finding, report.findings)),
         _format_section(
             "What you can earn and lose", [*_list_payment_terms(report.parameters), wait]
         ),
         _format_section("What leaves this machine", _list_disclosures(report.turn_bytes)),
+        *(
+            [_format_section("Why the chain is not advancing", [format_stall(stall)])]
+            if stall
+            else []
+        ),
         click.style(conclusion, bold=True),
     ]
     return "\n\n".join(sections)

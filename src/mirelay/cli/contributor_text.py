@@ -1,11 +1,8 @@
 """The text that the contributor commands print."""
 
-from __future__ import annotations
-
 import shutil
 import sys
 import textwrap
-from typing import TYPE_CHECKING
 
 from mirelay.contributor.account import AccountStatus
 from mirelay.contributor.terms import (
@@ -14,11 +11,10 @@ from mirelay.contributor.terms import (
     describe_outdated_client,
 )
 from mirelay.protocol.network import CLIENT_VERSION
+from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
 from mirelay.protocol.records import Turn
-
-if TYPE_CHECKING:
-    from mirelay.contributor.waiting import WaitEstimate
+from mirelay.protocol.stalls import Stall
 
 _MIN_WIDTH = 40
 _MAX_WIDTH = 100
@@ -64,24 +60,33 @@ def _format_release(receipt: TurnReceipt, time_ms: int | None) -> str:
     release = f"ledger time {receipt.release_ms / 1000:.1f} s"
     if receipt.is_final:
         return f"settled at {release}"
+    if time_ms is not None and time_ms >= receipt.release_ms:
+        return "when its remaining checks end, also while you are offline"
     if time_ms is not None:
-        release += f" (in {max(receipt.release_ms - time_ms, 0) / 1000:.1f} s)"
+        release += f" (in {(receipt.release_ms - time_ms) / 1000:.1f} s)"
     return f"not before {release}, also while you are offline"
+
+
+def format_stall(stall: Stall) -> str:
+    warning = "" if stall.is_view_current else " The values shown may be outdated."
+    return f"{stall.cause}{warning} [{stall.code}]"
 
 
 def format_status(status: AccountStatus) -> str:
     """The summary is last, because the receipts fill more than a screen."""
     account, deposit = status.account, status.parameters.deposit
-    is_paused = status.pause_reason is not None and status.close_reason is None
+    time_ms = status.time_ms if status.stall is None or status.stall.is_view_current else None
     queue = "no ticket" if account.ticket is None else f"ticket {account.ticket.number}"
     lines = [
-        *(f"{_format_receipt(receipt, status.time_ms)}\n" for receipt in status.receipts),
-        f"Network: {status.network_name}, version {status.version}"
-        + (f", paused. {status.pause_reason}" if is_paused else ""),
+        *(f"{_format_receipt(receipt, time_ms)}\n" for receipt in status.receipts),
+        f"Network: {status.network_name}, version {status.version}",
+        f"Chain:   {format_stall(status.stall) if status.stall else 'Advancing.'}",
         f"Account: {account.account_id}",
         f"Balance: {account.balance} credits, and {account.sponsored_balance} sponsored credits",
         f"Queue:   {queue}; {status.ticket_count} tickets in total",
     ]
+    if turn_ids := ", ".join(map(str, status.undone_turn_ids)):
+        lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
     if account.owed_fee:
@@ -122,7 +127,7 @@ def format_wait(wait: WaitEstimate) -> str:
     if wait.low_s is None or wait.high_s is None:
         return f"unknown, because {wait.unknown_reason}"
     if not wait.high_s:
-        return "none, as nobody else is in the queue"
+        return "none, as nobody else in the queue is online"
     if not wait.low_s:
         return f"probably under {_format_duration(wait.high_s)}"
     return f"probably {_format_duration(wait.low_s)} to {_format_duration(wait.high_s)}"

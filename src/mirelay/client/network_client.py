@@ -75,10 +75,12 @@ class NetworkClient(BaseClient):
     async def get_lenient_status(self) -> LenientStatus:
         return await self._read("/v1/status", LenientStatus)
 
-    async def get_overview(self) -> Overview:
-        return await self._execute(
-            Call("GET", "/v1/overview", create_json_decoder(Overview), is_local=True)
+    async def get_overview(self, preferred_replica_id: int | None = None) -> Overview:
+        decode = create_json_decoder(Overview)
+        call = Call(
+            "GET", "/v1/overview", decode, is_local=True, preferred_replica_id=preferred_replica_id
         )
+        return await self._execute(call)
 
     async def send_upload_probe(self, replica_id: int, data: bytes) -> None:
         """Make one attempt, because a hedged copy would share the link that is measured."""

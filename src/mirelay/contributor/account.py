@@ -2,14 +2,17 @@
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.overviews import fetch_best_overview, fetch_conclusive_overview
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
 from mirelay.protocol.api import Account
 from mirelay.protocol.commands import LeaveQueue, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.overview import Overview
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Withdrawal
+from mirelay.protocol.stalls import Stall
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
 from mirelay.protocol.vouchers import VoucherToken
@@ -28,6 +31,8 @@ class AccountStatus(Message, frozen=True):
     parameters: Parameters
     account: Account
     receipts: tuple[TurnReceipt, ...]  # Of the recent turns, oldest first.
+    undone_turn_ids: tuple[int, ...]  # The account's open turns whose version left the lineage.
+    stall: Stall | None  # None while the chain advances.
 
 
 class _PendingWithdrawal(StateFile, frozen=True):
@@ -48,6 +53,13 @@ async def join_network(
         async with directory.create_client() as client:
             await client.submit_request(key, voucher.create_request(key.public_key))
     return await fetch_account_status(directory)
+    async with directory.create_client() as client:
+        return await _fetch_status(client, directory, await fetch_best_overview(client))
+
+
+async def fetch_stall(directory: StateDirectory, timeout_s: float) -> Stall | None:
+    async with directory.create_client(timeout_s=timeout_s) as client:
+        return (await fetch_conclusive_overview(client)).stall
 
 
 async def fetch_statement(
@@ -67,24 +79,33 @@ async def fetch_account_status(
     directory: StateDirectory, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> AccountStatus:
     async with directory.create_client(timeout_s=timeout_s) as client:
-        account_id = directory.load_key().public_key
-        genesis, status = await client.get_genesis(), await client.get_status()
-        account = await client.get_account_or_empty(account_id)
-        receipts = (
-            (await client.get_statement(account_id)).recent_receipts if account.turn_ids else ()
-        )
-        return AccountStatus(
-            network_name=genesis.name,
-            network_id=client.network_id,
-            version=status.version,
-            time_ms=status.time_ms,
-            pause_reason=status.pause_reason,
-            close_reason=status.close_reason,
-            ticket_count=status.ticket_count,
-            parameters=status.parameters,
-            account=account,
-            receipts=receipts[::-1],
-        )
+        return await _fetch_status(client, directory, await fetch_conclusive_overview(client))
+
+
+async def _fetch_status(
+    client: NetworkClient, directory: StateDirectory, overview: Overview
+) -> AccountStatus:
+    account_id = directory.load_key().public_key
+    genesis, status = await client.get_genesis(), await client.get_status()
+    account = await client.get_account_or_empty(account_id)
+    receipts = (await client.get_statement(account_id)).recent_receipts if account.turn_ids else ()
+    open_turn_ids = {receipt.turn_id for receipt in receipts if not receipt.is_final}
+    undone_turn_ids = overview.ledger.undone_turn_ids if overview.ledger else ()
+    return AccountStatus(
+        network_name=genesis.name,
+        network_id=client.network_id,
+        version=status.version,
+        # An idle ledger has no new entries, so only the leader's clock gives a countdown.
+        time_ms=max(status.time_ms, overview.scheduler.time_ms if overview.scheduler else 0),
+        pause_reason=status.pause_reason,
+        close_reason=status.close_reason,
+        ticket_count=status.ticket_count,
+        parameters=status.parameters,
+        account=account,
+        receipts=receipts[::-1],
+        undone_turn_ids=tuple(sorted(open_turn_ids.intersection(undone_turn_ids))),
+        stall=overview.stall,
+    )
 
 
 async def leave_queue(directory: StateDirectory) -> None:

@@ -1,16 +1,37 @@
 """Summaries of the ledger for readers, at a cost that does not grow with it."""
 
+import bisect
 import itertools
+from collections.abc import Sequence
 
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview, LossPoint
+from mirelay.protocol.records import Version
 
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
 _LOSS_POINT_COUNT = 100
+
+
+class LineageIndex:
+    """The head's lineage with random access. Each version record is read once."""
+
+    def __init__(self) -> None:
+        self.versions: list[int] = []  # Ascending.
+        self.record_count = 0
+
+    def add_records(self, records: Sequence[Version]) -> None:
+        """`records` are consecutive, and start at version `record_count`."""
+        for record in records:
+            del self.versions[bisect.bisect_left(self.versions, record.source_version) :]
+            self.versions.append(record.source_version)
+        self.record_count += len(records)
+
+    def __contains__(self, version: int) -> bool:
+        return self.versions[bisect.bisect_right(self.versions, version) - 1] == version
 
 
 def create_network_status(state: LedgerState) -> NetworkStatus:
@@ -34,25 +55,31 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
     )
 
 
-def create_ledger_overview(state: LedgerState) -> LedgerOverview:
+def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerOverview:
+    lineage.add_records(state.versions[lineage.record_count :])
     turn_ids = range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT]
     turns = [state.get_turn(turn_id) for turn_id in turn_ids]
     rejected_turns = (
         turn for turn in turns if turn.settlement and turn.settlement.outcome.is_forfeiture
     )
+    undone_turn_ids = {
+        turn.turn_id
+        for turn in (*turns[:_RECENT_TURN_COUNT], *state.open_turns)
+        if turn.version is not None and turn.version not in lineage
+    }
     return LedgerOverview(
         status=create_network_status(state),
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),
         rejected_turns=tuple(itertools.islice(rejected_turns, _REJECTED_TURN_COUNT)),
-        losses=tuple(_list_loss_points(state)),
+        losses=tuple(_list_loss_points(state, lineage.versions)),
+        undone_turn_ids=tuple(sorted(undone_turn_ids)),
     )
 
 
-def _list_loss_points(state: LedgerState) -> list[LossPoint]:
+def _list_loss_points(state: LedgerState, lineage: list[int]) -> list[LossPoint]:
     """Sample the whole lineage, and always include the newest versions."""
-    head_version = state.head.version
-    step = head_version // _LOSS_POINT_COUNT + 1
-    versions = {*range(1, head_version, step), *range(head_version + 1)[-_RECENT_TURN_COUNT:]}
+    step = len(lineage) // _LOSS_POINT_COUNT + 1
+    versions = {*lineage[1::step], *lineage[-_RECENT_TURN_COUNT:]}
     points = []
     for version in sorted(versions):
         turn_id = state.versions[version].turn_id

@@ -5,12 +5,38 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.estimates import compute_daily_turn_count
-from mirelay.operator.health import NetworkHealth
+from mirelay.operator.health import NetworkHealth, fetch_network_health
 from mirelay.protocol.api import NetworkStatus, SchedulerStatus
+from mirelay.protocol.stalls import Stall, list_stalls
+from mirelay.protocol.tokens import Invite
 
 CERTIFICATE_WARNING_S = 30 * 86_400
 _RENEWAL = "Run `mirelay network renew` on its certificate.pem, and restart it."
+_REMEDIES = {
+    "leader_pending": "Try again. If this recurs, check the leader's load and its public port.",
+    "no_majority": "Check the replicas' logs and internal ports.",
+    "not_committing": "Check the replicas' disks, and the links between their internal ports.",
+    "closed": "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
+    "paused": "Run `mirelay network resume`.",
+    "pool_empty": "Run `mirelay network fund AMOUNT`.",
+    "no_validator": "Start one.",
+    "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",
+    "holder_silent": (
+        "None is needed: the turn expires after its lease. If the account repeats this, run "
+        "`mirelay network exclude`."
+    ),
+    "queue_empty": "Give contributors the output of `mirelay network invite` and `voucher`.",
+    "nobody_online": (
+        "Contributors must run `mirelay contribute`, reach the public ports, agree to "
+        "deposit={network.parameters.deposit} and have "
+        "min_client_version={network.parameters.min_client_version}."
+    ),
+    "all_downloading": (
+        "Wait for their downloads. If this recurs, raise call_count with `network set`."
+    ),
+}
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -20,20 +46,40 @@ class Finding(msgspec.Struct, frozen=True):
     remedy: str
 
 
+async def fetch_conclusive_health(invite: Invite) -> NetworkHealth:
+    return await fetch_conclusive_result(lambda: fetch_network_health(invite), find_stall)
+
+
+def find_stall(health: NetworkHealth) -> Stall | None:
+    return next(iter(_list_health_stalls(health)), None)
+
+
 def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
     """Return every finding, blocking ones first. `wall_time_s` only dates certificates."""
-    findings = list(_check_replicas(health, wall_time_s))
-    if (status := health.network) is not None:
-        findings += _check_ledger(status)
-        if (scheduler := health.scheduler) is not None:
-            findings += _check_validators(status, scheduler, wall_time_s)
-            findings += _check_contributors(status, scheduler)
+    findings = [
+        Finding(stall.code, True, stall.cause, _describe_remedy(stall, health))
+        for stall in _list_health_stalls(health)
+    ]
+    findings += _check_replicas(health, wall_time_s)
+    if health.network is not None:
+        findings += _check_pool(health.network)
+    if health.scheduler is not None:
+        findings += _check_validators(health.scheduler, wall_time_s)
     return sorted(findings, key=lambda finding: not finding.is_blocking)
 
 
+def _list_health_stalls(health: NetworkHealth) -> list[Stall]:
+    replicas = [replica.status for replica in health.replicas]
+    return list_stalls(replicas, health.network, health.scheduler)
+
+
+def _describe_remedy(stall: Stall, health: NetworkHealth) -> str:
+    if stall.code == "no_majority" and health.stop is not None:
+        return health.stop.remedy
+    return _REMEDIES[stall.code].format(network=health.network)
+
+
 def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Finding]:
-    if health.stop is not None:
-        yield Finding("no_majority", True, health.stop.cause, health.stop.remedy)
     for replica in health.replicas:
         name = f"Replica {replica.replica_id}"
         if replica.status is not None:
@@ -67,43 +113,15 @@ def _check_disk(name: str, free_bytes: int | None, status: NetworkStatus) -> Ite
         )
 
 
-def _check_ledger(status: NetworkStatus) -> Iterator[Finding]:
+def _check_pool(status: NetworkStatus) -> Iterator[Finding]:
     parameters, pool = status.parameters, status.books.reward_pool
-    if status.close_reason is not None:
-        yield Finding(
-            "closed",
-            True,
-            f"The network is closed, with {len(status.open_turns)} turns to settle. "
-            f"{status.close_reason}",
-            "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
-        )
-        return
-    if status.pause_reason is not None:
-        yield Finding("paused", True, status.pause_reason, "Run `mirelay network resume`.")
     turn_count = pool // parameters.max_reward
-    if turn_count < compute_daily_turn_count(parameters):
-        yield Finding(
-            "pool_low" if turn_count else "pool_empty",
-            not turn_count,
-            f"The reward pool has {pool:,} credits, which pay for {turn_count:,} turns.",
-            "Run `mirelay network fund AMOUNT`.",
-        )
-    if status.audit_backlog >= parameters.max_audit_backlog:
-        yield Finding(
-            "audit_backlog",
-            True,
-            f"{status.audit_backlog} accepted turns await their audit, and "
-            f"max_audit_backlog={parameters.max_audit_backlog}.",
-            "Start every validator, or give them more cores. Assignment resumes by itself.",
-        )
+    if status.close_reason is None and 0 < turn_count < compute_daily_turn_count(parameters):
+        cause = f"The reward pool has {pool:,} credits, which pay for {turn_count:,} turns."
+        yield Finding("pool_low", False, cause, _REMEDIES["pool_empty"])
 
 
-def _check_validators(
-    status: NetworkStatus, scheduler: SchedulerStatus, wall_time_s: float
-) -> Iterator[Finding]:
-    if not any(validator.is_online for validator in scheduler.validators):
-        is_blocking = status.close_reason is None or bool(status.open_turns)
-        yield Finding("no_validator", is_blocking, "No validator takes jobs.", "Start one.")
+def _check_validators(scheduler: SchedulerStatus, wall_time_s: float) -> Iterator[Finding]:
     for validator in scheduler.validators:
         name = f"Validator {validator.index}"
         yield from _check_certificate(name, validator.certificate_expiry_s, wall_time_s)
@@ -116,37 +134,3 @@ def _check_validators(
         else:
             remedy = "Start it. If it runs, its log names the cause, such as its certificate."
             yield Finding("validator_offline", False, f"{name} does not poll for jobs.", remedy)
-
-
-def _check_contributors(status: NetworkStatus, scheduler: SchedulerStatus) -> Iterator[Finding]:
-    if scheduler.silent_turn_id is not None:
-        yield Finding(
-            "holder_silent",
-            True,
-            f"The holder of turn {scheduler.silent_turn_id} has missed her heartbeats.",
-            "None is needed: the turn expires after its lease. If the account repeats this, run "
-            "`mirelay network exclude`.",
-        )
-    if scheduler.pending_turn_count or status.close_reason is not None:
-        return
-    if not status.ticket_count:
-        remedy = "Give contributors the output of `mirelay network invite` and `voucher`."
-        yield Finding("queue_empty", True, "Nobody has a ticket.", remedy)
-    elif not scheduler.online_ticket_count:
-        parameters = status.parameters
-        yield Finding(
-            "nobody_online",
-            True,
-            f"None of the {status.ticket_count} tickets has an eligible device online.",
-            "Contributors must run `mirelay contribute`, reach the public ports, agree to "
-            f"deposit={parameters.deposit} and have min_client_version="
-            f"{parameters.min_client_version}.",
-        )
-    elif not scheduler.ready_count:
-        yield Finding(
-            "all_downloading",
-            True,
-            f"{scheduler.online_ticket_count} queued devices are online, and none has version "
-            f"{status.version} yet.",
-            "Wait for their downloads. If this recurs, raise call_count with `network set`.",
-        )

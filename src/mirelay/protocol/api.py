@@ -127,6 +127,7 @@ class ReplicaStatus(Message, frozen=True):
     repair_error: str | None = None  # Why a blob that the replica needs is not arriving.
     free_disk_bytes: int | None = None
     certificate_expiry_s: int | None = None  # Unix time.
+    has_recent_leader: bool = True  # False once it has lacked a leader for longer than an election.
 
 
 class ValidatorStatus(Message, frozen=True):
@@ -151,6 +152,14 @@ class SchedulerStatus(Message, frozen=True):
     ready_count: int  # Called devices that hold the head.
     time_ms: int = 0  # The leader's clock, which is ahead of the last entry.
     turn_progress: tuple[TurnProgress, ...] = ()
+    is_new_leader: bool = False  # Validators and called devices may not have polled it yet.
+    is_clock_stopped: bool = False  # `time_ms` has been constant for longer than an election.
+    has_recent_turn: bool = False  # A turn is pending, or was within an ordinary handoff.
+    start_ms: int = 0  # The ledger time at which this leader took over.
+
+    @property
+    def has_online_validator(self) -> bool:
+        return any(validator.is_online for validator in self.validators)
 
 
 class Presence(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.records import Turn
+from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
 
 
@@ -14,7 +15,16 @@ class LedgerOverview(Message, frozen=True):
     status: NetworkStatus
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
-    losses: tuple[LossPoint, ...]  # Of evenly spaced audited versions, oldest first.
+    losses: tuple[LossPoint, ...]  # Of evenly spaced audited versions of the lineage, oldest first.
+    undone_turn_ids: tuple[int, ...]  # Recent and open turns whose version left the lineage.
+
+
+class WaitEstimate(Message, frozen=True):
+    """The time until the next turn starts. Both bounds are None if `unknown_reason` is set."""
+
+    low_s: float | None = None
+    high_s: float | None = None
+    unknown_reason: str | None = None
 
 
 class Overview(Message, frozen=True):
@@ -25,3 +35,5 @@ class Overview(Message, frozen=True):
     scheduler: SchedulerStatus | None  # None without a reachable leader, like the lag.
     lag_entry_count: int | None  # Entries that the leader has applied and this replica has not.
     ledger: LedgerOverview | None  # None during recovery.
+    stall: Stall | None  # The most fundamental cause, or None while the chain advances.
+    wait: WaitEstimate  # For a new ticket.

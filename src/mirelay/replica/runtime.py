@@ -21,6 +21,7 @@ from mirelay.protocol.tls import NodeIdentity
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.core import Effects, ReplicaCore
 from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.leadership import LeadershipMonitor
 
 _TICK_INTERVAL_S = 0.02
 
@@ -43,6 +44,7 @@ class ReplicaRuntime:
     ) -> None:
         self.core = core
         self.snapshots = snapshots
+        self.leadership = LeadershipMonitor()
         # They see new entries, and not those that are replayed at start.
         self.entry_observers: list[Callable[[Sequence[LedgerEntry]], None]] = []
         self.transport = PeerTransport(core.peers, ssl_context, self._enqueue_message)
@@ -150,6 +152,7 @@ class ReplicaRuntime:
                 future.set_result(outcome)
         if core.has_needed_blobs:
             self.are_blobs_needed.set()
+        self._update_leadership()
         if self._update_role() or effects.entries:
             self.announce_change()
             self.wake()  # More entries may be committed than one step applies.
@@ -161,6 +164,16 @@ class ReplicaRuntime:
     def _announce_scheduler_change(self) -> None:
         self.next_scheduler_change.set()
         self.next_scheduler_change = asyncio.Event()
+
+    def _update_leadership(self) -> None:
+        core, now_ms = self.core, get_monotonic_ms()
+        self.leadership.record_state(
+            now_ms,
+            core.proposer.scheduler.clock if core.proposer else None,
+            is_following=core.node.leader_id is not None and not core.node.is_leader,
+        )
+        if core.is_serving:
+            self.leadership.record_turns(now_ms, len(core.get_ledger().state.pending_turns))
 
     def _update_role(self) -> bool:
         core = self.core

@@ -13,8 +13,7 @@ from mirelay.cli.network import control, credits, members
 from mirelay.cli.network.options import directory_option
 from mirelay.cli.network.text import format_estimate, format_health
 from mirelay.operator.administration import Operator
-from mirelay.operator.diagnosis import list_findings
-from mirelay.operator.health import fetch_network_health
+from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
@@ -93,11 +92,11 @@ def print_invite(directory: Path, as_json: bool) -> None:
 def print_status(directory: Path, as_json: bool) -> None:
     """Explain a stalled chain, and show the replicas, the validators and the books.
 
-    Exits with 1 unless all replicas are current and have a leader.
+    Exits with 1 unless all replicas are current and have a leader that commits.
     """
-    health = run_command(fetch_network_health(Operator.load(directory).invite))
-    findings = list_findings(health, time.time())
-    result = {"findings": findings, **asdict(health)}
+    health = run_command(fetch_conclusive_health(Operator.load(directory).invite))
+    stall, findings = find_stall(health), list_findings(health, time.time())
+    result = {"stall": stall, "findings": findings, **asdict(health)}
     print_result(result, as_json, "\n".join(format_health(health, findings)))
-    if not health.is_healthy:
+    if not health.is_healthy or (stall is not None and not stall.is_view_current):
         sys.exit(1)

@@ -27,8 +27,7 @@ def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]
 
 def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterator[str]:
     if not any(finding.is_blocking for finding in findings):
-        is_known = health.network is not None and health.scheduler is not None
-        yield "The chain is advancing." if is_known else "The leader did not answer. Try again."
+        yield "The chain is advancing."
     for finding in findings:
         yield f"{'Stalled' if finding.is_blocking else 'Warning'}: {finding.cause} [{finding.code}]"
         yield f"  Remedy: {finding.remedy}"

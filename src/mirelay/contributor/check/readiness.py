@@ -7,6 +7,7 @@ import sys
 import psutil
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.battery import is_on_battery
 from mirelay.contributor.check import findings
 from mirelay.contributor.check.findings import Finding, Verdict
@@ -14,9 +15,10 @@ from mirelay.contributor.check.link_probe import measure_link
 from mirelay.contributor.check.practice import PracticeResult, PracticeTurn
 from mirelay.contributor.requirements import Limits, Requirements
 from mirelay.contributor.state import Device, StateDirectory
-from mirelay.contributor.waiting import WaitEstimate, estimate_wait
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.overview import WaitEstimate
+from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
 
 # The weights, their gradients, the optimizer's state and the published weights.
@@ -28,6 +30,7 @@ class ReadinessReport(Message, frozen=True):
     findings: tuple[Finding, ...]
     practice: PracticeResult | None  # None if a finding ruled the practice turn out.
     wait: WaitEstimate  # For a new ticket.
+    stall: Stall | None  # Of the network, so it does not affect `has_passed`.
     turn_bytes: int
     parameters: Parameters
 
@@ -69,11 +72,13 @@ class ReadinessCheck:
             findings.assess_power(is_on_battery()),
             findings.assess_credits(account, parameters),
         ]
+        overview = await fetch_conclusive_overview(client)
         return ReadinessReport(
             has_passed=all(item.verdict is not Verdict.FAILED for item in all_findings),
             findings=tuple(all_findings),
             practice=self._result,
-            wait=estimate_wait(await client.get_overview(), None),
+            wait=overview.wait,
+            stall=overview.stall,
             turn_bytes=requirements.turn_bytes,
             parameters=parameters,
         )

@@ -7,6 +7,14 @@ import * as panels from "./panels.js";
 const POLL_INTERVAL_MS = 1000;
 const TIMEOUT_MS = 5000;
 const MAX_CURRENT_LAG = 3; // Entries. A follower learns of a commit one message after the leader.
+const LEADER_CHANGE_TIMEOUT_MS = 12_000;
+// By the scope of the stall.
+const STALL_BADGES = {
+  unknown: ["Waiting for the leader", "warning"],
+  ledger: ["This view may be outdated", "bad"],
+  assignment: ["Stalled", "warning"],
+  contributors: ["Waiting for contributors", ""],
+};
 const LEDGER_PANELS = {
   figures: panels.createFigures,
   chain: panels.createChain,
@@ -20,6 +28,8 @@ const LEDGER_PANELS = {
 const getElement = (id) => document.getElementById(id);
 let ledgerIndex = 0;
 let updatedMs = performance.now();
+let conclusiveMs = -Infinity;
+let shownOverview = null;
 
 async function fetchJson(path) {
   // Behind a load balancer, this header keeps the page from moving backward.
@@ -39,26 +49,50 @@ function showFreshness(text, tone) {
   document.querySelector("main").classList.toggle("stale", tone === "bad");
 }
 
-function describeFreshness({ ledger, lag_entry_count }) {
-  if (!ledger) return ["This replica is recovering", "bad"];
-  if (lag_entry_count === null) return ["No leader is reachable, so this view may lag", "warning"];
+function describeFreshness({ stall, lag_entry_count }) {
+  if (stall) return STALL_BADGES[stall.scope];
   if (lag_entry_count <= MAX_CURRENT_LAG) return ["Live", "good"];
   return [`This view lags by ${formatNumber(lag_entry_count)} entries`, "warning"];
 }
 
-function showOverview(overview) {
-  const { ledger, scheduler } = overview;
+function showNotice(stall) {
+  const notice = getElement("notice");
+  const text = stall ? `${stall.cause} [${stall.code}]` : "";
+  if (notice.textContent !== text) notice.textContent = text;
+  notice.hidden = !stall;
+}
+
+// During an ordinary election, the page keeps the last conclusive state.
+function receiveOverview(overview) {
+  if (overview.stall?.scope !== "unknown") conclusiveMs = performance.now();
+  else if (performance.now() - conclusiveMs < LEADER_CHANGE_TIMEOUT_MS) return;
   showFreshness(...describeFreshness(overview));
+  showOverview(overview);
+}
+
+function showFailure() {
+  showFreshness(`Not updated for ${formatDuration(performance.now() - updatedMs)}`, "bad");
+  if (!shownOverview) return;
+  showOverview({
+    ...shownOverview,
+    replicas: [],
+    scheduler: null,
+    stall: { code: "replica_unreachable", scope: "ledger", cause: "This replica does not answer." },
+    wait: { high_s: null },
+  });
+}
+
+function showOverview(overview) {
+  // A recovering replica sends no ledger, and the previous one must lose its countdowns.
+  const ledger = overview.ledger ?? shownOverview?.ledger;
+  shownOverview = { ...overview, ledger };
+  showNotice(overview.stall);
   updateChildren("replicas", panels.createReplicas(overview));
   if (!ledger) return;
-  const { name, pause_reason, close_reason } = ledger.status;
-  document.title = `${name} · Mirelay`;
-  getElement("name").textContent = name;
-  getElement("notice").hidden = pause_reason === null && close_reason === null;
-  getElement("notice").textContent =
-    close_reason === null ? `Paused. ${pause_reason}` : `Closed. ${close_reason}`;
+  document.title = `${ledger.status.name} · Mirelay`;
+  getElement("name").textContent = ledger.status.name;
   for (const [id, createPanel] of Object.entries(LEDGER_PANELS)) {
-    updateChildren(id, createPanel(ledger, scheduler));
+    updateChildren(id, createPanel(ledger, overview));
   }
   updateChildren("loss", [createLossChart(ledger.losses, getElement("loss").clientWidth)]);
 }
@@ -87,11 +121,11 @@ async function selectAccount() {
 
 async function updatePage() {
   try {
-    showOverview(await fetchJson("v1/overview"));
+    receiveOverview(await fetchJson("v1/overview"));
     updatedMs = performance.now();
     await updateStatement();
   } catch (error) {
-    showFreshness(`Not updated for ${formatDuration(performance.now() - updatedMs)}`, "bad");
+    showFailure();
     console.warn(error);
   }
 }

@@ -28,8 +28,13 @@ const BOOK_LABELS = {
   withdrawn: "Withdrawn",
 };
 
-function getStatus(turn) {
+function isViewCurrent(stall) {
+  return !["unknown", "ledger"].includes(stall?.scope);
+}
+
+function getStatus(turn, stall) {
   if (turn.settlement) return turn.settlement.outcome;
+  if (turn.state === "training" && !isViewCurrent(stall)) return "assigned";
   return turn.state === "training" && turn.role !== "holder" ? turn.role : turn.state;
 }
 
@@ -37,8 +42,8 @@ function createItem(heading, ...details) {
   return createElement("div", { class: "item" }, createElement("p", {}, ...heading), ...details);
 }
 
-function createTurnHeading(turn) {
-  const status = getStatus(turn);
+function createTurnHeading(turn, stall) {
+  const status = getStatus(turn, stall);
   const badge = createBadge(status.replace("_", " "), TONES[status] ?? "");
   return [badge, ` Turn ${turn.turn_id} by `, createAccountLink(turn.account_id)];
 }
@@ -54,9 +59,11 @@ function createSum(terms, totalLabel, total) {
 }
 
 export function createFigures({ status, losses }) {
+  const point = losses.at(-1);
+  const lossLabel = point ? `Loss of version ${formatNumber(point.version)}` : "Loss";
   const figures = {
     Version: formatNumber(status.version),
-    Loss: losses.length ? (losses.at(-1).loss_micros / 1e6).toFixed(3) : "–",
+    [lossLabel]: point ? (point.loss_micros / 1e6).toFixed(3) : "–",
     "In the queue": formatNumber(status.ticket_count),
     Accounts: formatNumber(status.account_count),
   };
@@ -65,57 +72,82 @@ export function createFigures({ status, losses }) {
   );
 }
 
-export function createChain({ recent_turns }) {
-  if (!recent_turns.length) return [createElement("li", {}, "No turn yet")];
-  return recent_turns.map((turn) =>
-    createElement(
-      "li",
-      { class: TONES[getStatus(turn)] ?? "", title: turn.settlement?.explanation ?? "" },
-      createElement("strong", {}, turn.version ? `v${turn.version}` : `on v${turn.parent_version}`),
-      createElement("span", {}, getStatus(turn).replace("_", " ")),
-      createAccountLink(turn.account_id),
-    ),
-  );
+function createVersionLabel(turn, { undone_turn_ids }) {
+  if (!undone_turn_ids.includes(turn.turn_id)) return `v${turn.version}`;
+  return createElement("span", {}, createElement("s", {}, `v${turn.version}`), " undone");
 }
 
-export function createHolders({ status }, scheduler) {
-  const turns = status.open_turns.filter((turn) => turn.version === null);
-  if (!turns.length) return [createNote("Nobody holds a turn.")];
-  return turns.map((turn) => {
-    const report = scheduler?.turn_progress.find((item) => item.turn_id === turn.turn_id);
-    const value = turn.state === "submitted" ? 1 : report?.progress;
-    const label = { "aria-label": `Progress of turn ${turn.turn_id}` };
-    return createItem(
-      [...createTurnHeading(turn), ` on version ${turn.parent_version}`],
-      createElement("progress", value === undefined ? label : { ...label, value }),
+export function createChain(ledger, { stall }) {
+  if (!ledger.recent_turns.length) return [createElement("li", {}, "No turn yet")];
+  return ledger.recent_turns.map((turn) => {
+    const status = getStatus(turn, stall);
+    const isReverted = status !== "overturned" && ledger.undone_turn_ids.includes(turn.turn_id);
+    const label = turn.version ? createVersionLabel(turn, ledger) : `on v${turn.parent_version}`;
+    return createElement(
+      "li",
+      { class: isReverted ? "" : (TONES[status] ?? ""), title: turn.settlement?.explanation ?? "" },
+      createElement("strong", {}, label),
+      createElement("span", {}, status.replace("_", " ")),
+      createAccountLink(turn.account_id),
     );
   });
 }
 
-export function createQueue({ status }, scheduler) {
+// A progress element without a value would animate, although nothing is known to advance.
+function createProgress(turn, { scheduler, stall }) {
+  const report = scheduler?.turn_progress.find((item) => item.turn_id === turn.turn_id);
+  const isReported = report && isViewCurrent(stall) && scheduler.silent_turn_id !== turn.turn_id;
+  if (turn.state !== "submitted" && !isReported) return createNote("No current progress report.");
+  const value = turn.state === "submitted" ? 1 : report.progress;
+  return createElement("progress", { "aria-label": `Progress of turn ${turn.turn_id}`, value });
+}
+
+export function createHolders({ status }, overview) {
+  const turns = status.open_turns.filter((turn) => turn.version === null);
+  if (!turns.length) return [createNote("Nobody holds a turn.")];
+  return turns.map((turn) =>
+    createItem(
+      [...createTurnHeading(turn, overview.stall), ` on version ${turn.parent_version}`],
+      createProgress(turn, overview),
+    ),
+  );
+}
+
+function formatWait({ low_s, high_s }) {
+  if (high_s === null) return "unknown";
+  if (!high_s) return "none";
+  const high = formatDuration(1000 * high_s);
+  return low_s ? `${formatDuration(1000 * low_s)} to ${high}` : `under ${high}`;
+}
+
+export function createQueue({ status }, { scheduler, wait }) {
   const rows = [["Tickets", formatNumber(status.ticket_count)]];
   if (scheduler) {
-    const waitMs = scheduler.online_ticket_count * status.parameters.turn_duration_ms;
     rows.push(
       ["Online", formatNumber(scheduler.online_ticket_count)],
       ["Ready to start", formatNumber(scheduler.ready_count)],
-      ["Wait for a new ticket, which is free", `about ${formatDuration(waitMs)}`],
     );
   }
-  return [createTable([], rows)];
+  return [createTable([], [...rows, ["Wait for a new ticket, which is free", formatWait(wait)]])];
 }
 
-export function createWindows({ status }, scheduler) {
+function formatCountdown(remainingMs, stall) {
+  if (remainingMs <= 0) return "ended";
+  return isViewCurrent(stall) ? formatDuration(remainingMs) : "unknown";
+}
+
+export function createWindows(ledger, { scheduler, stall }) {
+  const { status } = ledger;
   const turns = status.open_turns.filter((turn) => turn.version !== null).reverse();
   if (!turns.length) return [createNote("Every accepted turn is settled.")];
   const timeMs = Math.max(status.time_ms, scheduler?.time_ms ?? 0);
   const rows = turns.map((turn) => [
-    `v${turn.version}`,
+    createVersionLabel(turn, ledger),
     createAccountLink(turn.account_id),
     turn.audit ? formatNumber(turn.audit.reward) : "in audit",
     turn.open_challenge_count
       ? createBadge("challenged", "warning")
-      : formatDuration(turn.window_end_ms - timeMs),
+      : formatCountdown(turn.window_end_ms - timeMs, stall),
   ]);
   return [createTable(["Version", "Account", "Reward", "Closes in"], rows)];
 }
@@ -136,11 +168,13 @@ export function createBooks({ status: { books } }) {
 }
 
 export function createReplicas({ replica_id, replicas, scheduler }) {
+  if (!replicas.length) return [createNote("Unknown while this replica does not answer.")];
   const createRole = (replica) => {
     if (!replica) return createBadge("unreachable", "bad");
     if (replica.recovery_state !== "current") {
       return createBadge(replica.recovery_state.replace("_", " "), "warning");
     }
+    if (replica.leader_id === null) return createBadge("no leader", "warning");
     return replica.is_leader ? createBadge("leader", "active") : createBadge("follower", "good");
   };
   const rows = replicas.map((replica, index) => [

@@ -38,7 +38,7 @@ def create_applications(
 ) -> tuple[web.Application, web.Application]:
     """Return the applications of the public port and of the internal port."""
     forwarder = Forwarder(runtime, session)
-    status_api = StatusApi(config, runtime.core, repair)
+    status_api = StatusApi(config, runtime, repair)
     read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)

@@ -11,14 +11,17 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from mirelay.ledger.overview import create_ledger_overview
+from mirelay.ledger.overview import LineageIndex, create_ledger_overview
 from mirelay.protocol.api import ReplicaStatus, SchedulerStatus
 from mirelay.protocol.overview import LedgerOverview, Overview
+from mirelay.protocol.stalls import list_stalls
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.serving.http import create_json_response
+from mirelay.scheduling.waiting import estimate_wait
 
 _SURVEY_INTERVAL_S = 0.5
+_LINEAGE_BATCH_SIZE = 512
 _PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CONTENT_TYPES = {
     ".html": "text/html",
@@ -49,6 +52,7 @@ class DashboardApi:
         self._survey_time = -math.inf
         self._replicas: tuple[ReplicaStatus | None, ...] = ()
         self._scheduler: SchedulerStatus | None = None
+        self._lineage = LineageIndex()
         self._ledger_index = 0
         self._ledger: LedgerOverview | None = None
 
@@ -75,19 +79,35 @@ class DashboardApi:
     async def get_overview(self, request: web.Request) -> web.Response:
         """Answer during recovery too. All viewers share one survey of the other replicas."""
         async with self._survey_lock:
+            await self._index_lineage()
             if time.monotonic() - self._survey_time > _SURVEY_INTERVAL_S:
                 await self._survey_replicas()
         core = self._core
         leader_indexes = [item.applied_index for item in self._replicas if item and item.is_leader]
         lag = max(max(leader_indexes) - core.applied_index, 0) if leader_indexes else None
         ledger = self._describe_ledger() if core.is_serving else None
-        overview = Overview(core.peers.replica_id, self._replicas, self._scheduler, lag, ledger)
-        return create_json_response(overview)
+        scheduler, source = self._scheduler, self._status.describe_replica()
+        stalls = list_stalls(self._replicas, ledger.status if ledger else None, scheduler, source)
+        stall = stalls[0] if stalls else None
+        wait = estimate_wait(ledger, scheduler, stall)
+        return create_json_response(
+            Overview(source.replica_id, self._replicas, scheduler, lag, ledger, stall, wait)
+        )
+
+    async def _index_lineage(self) -> None:
+        """The first viewer causes a read of all version records, which must not delay consensus."""
+        while self._core.is_serving:
+            versions, start = self._core.get_ledger().state.versions, self._lineage.record_count
+            if len(versions) - start <= _LINEAGE_BATCH_SIZE:
+                return
+            self._lineage.add_records(versions[start : start + _LINEAGE_BATCH_SIZE])
+            await asyncio.sleep(0)
 
     def _describe_ledger(self) -> LedgerOverview | None:
         state = self._core.get_ledger().state
         if state.index != self._ledger_index:
-            self._ledger_index, self._ledger = state.index, create_ledger_overview(state)
+            self._ledger = create_ledger_overview(state, self._lineage)
+            self._ledger_index = state.index
         return self._ledger
 
     async def _survey_replicas(self) -> None:

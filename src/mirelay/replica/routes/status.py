@@ -14,18 +14,19 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
-from mirelay.replica.core import ReplicaCore
 from mirelay.replica.routes.internal import get_caller_identity
+from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body
 
 _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
 
 
 class StatusApi:
-    def __init__(self, config: ReplicaConfig, core: ReplicaCore, repair: BlobRepair) -> None:
+    def __init__(self, config: ReplicaConfig, runtime: ReplicaRuntime, repair: BlobRepair) -> None:
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
-        self._core = core
+        self._core = runtime.core
+        self._leadership = runtime.leadership
         self._repair = repair
         # By validator index.
         self._validator_problems: dict[int, str] = {}
@@ -85,6 +86,7 @@ class StatusApi:
             repair_error=self._repair.fetcher.fetch_error if core.has_needed_blobs else None,
             free_disk_bytes=self._measure_free_disk(),
             certificate_expiry_s=self._certificate_expiry_s,
+            has_recent_leader=self._leadership.has_recent_leader,
         )
 
     def describe_scheduler(self) -> api.SchedulerStatus:
@@ -112,6 +114,10 @@ class StatusApi:
                 for turn in state.unfinished_turns
                 if (device := scheduler.presence.find_online_device(turn.account_id, time_ms))
             ),
+            is_new_leader=self._leadership.is_new_leader,
+            is_clock_stopped=self._leadership.is_clock_stopped,
+            has_recent_turn=self._leadership.has_recent_turn,
+            start_ms=self._leadership.start_ms,
         )
 
     async def add_replacement_count(

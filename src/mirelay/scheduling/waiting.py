@@ -4,9 +4,10 @@ import itertools
 import math
 import statistics
 
-from mirelay.protocol.api import DRAW_SIZE
-from mirelay.protocol.overview import Overview
-from mirelay.protocol.types import Message
+from mirelay.protocol.api import DRAW_SIZE, SchedulerStatus
+from mirelay.protocol.overview import LedgerOverview, WaitEstimate
+from mirelay.protocol.stalls import Stall
+from mirelay.scheduling.scheduler import compute_waiting_interval_ms
 
 # Eight of ten waits end between these quantiles of the draw.
 _LOW_QUANTILE = 0.1
@@ -14,37 +15,22 @@ _HIGH_QUANTILE = 0.9
 _MIN_ACCEPTED_COUNT = 3
 
 
-class WaitEstimate(Message, frozen=True):
-    """The time until the next turn starts. Both bounds are None if `unknown_reason` is set."""
-
-    low_s: float | None = None
-    high_s: float | None = None
-    unknown_reason: str | None = None
-
-
-def find_stall_reason(overview: Overview) -> str | None:
-    """Return why no turn can start."""
-    ledger, scheduler = overview.ledger, overview.scheduler
-    if ledger is None or scheduler is None:
-        return "the network has no leader"
-    if ledger.status.close_reason is not None:
-        return "the network is closed"
-    if ledger.status.is_paused:
-        return "the network is paused"
-    if not any(validator.is_online for validator in scheduler.validators):
-        return "no validator is online"
-    if ledger.status.books.reward_pool < ledger.status.parameters.max_reward:
-        return "the reward pool is empty"
-    return None
-
-
-def estimate_wait(overview: Overview, position: int | None) -> WaitEstimate:
+def estimate_wait(
+    ledger: LedgerOverview | None,
+    scheduler: SchedulerStatus | None,
+    stall: Stall | None,
+    position: int | None = None,
+) -> WaitEstimate:
     """`position` counts the more senior online tickets. None stands for a new ticket."""
-    ledger, scheduler = overview.ledger, overview.scheduler
-    stall_reason = find_stall_reason(overview)
-    if stall_reason is not None or ledger is None or scheduler is None:
-        return WaitEstimate(unknown_reason=stall_reason)
-    parameters = ledger.status.parameters
+    if ledger is None or scheduler is None or (stall is not None and not stall.is_view_current):
+        return WaitEstimate(unknown_reason="the state of the queue is unavailable")
+    if stall is not None and stall.blocks_assignment:
+        return WaitEstimate(unknown_reason="no turn can start")
+    parameters, total_count = ledger.status.parameters, ledger.status.ticket_count
+    poll_timeout_ms = compute_waiting_interval_ms(parameters, total_count) + parameters.lease_ms
+    is_count_pending = scheduler.time_ms - scheduler.start_ms < poll_timeout_ms
+    if is_count_pending and scheduler.online_ticket_count < total_count:
+        return WaitEstimate(unknown_reason="a new leader is still counting the online tickets")
     position = scheduler.online_ticket_count if position is None else position
     ticket_count = max(scheduler.online_ticket_count, position + 1)
     if ticket_count == 1:

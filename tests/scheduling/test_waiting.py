@@ -3,11 +3,11 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from mirelay.contributor.waiting import count_turns_ahead, estimate_wait
-from mirelay.ledger.overview import create_ledger_overview
+from mirelay.ledger.overview import LineageIndex, create_ledger_overview
 from mirelay.protocol.api import DRAW_SIZE, SchedulerStatus, ValidatorStatus
-from mirelay.protocol.overview import Overview
 from mirelay.protocol.records import Turn
+from mirelay.protocol.stalls import list_stalls
+from mirelay.scheduling.waiting import count_turns_ahead, estimate_wait
 from tests.scheduling.harness import Harness
 
 CALL_COUNT = 3
@@ -35,33 +35,38 @@ def test_range_covers_about_eight_of_ten_waits(position, ticket_count):
     assert 0.72 < sum(low_count <= count <= high_count for count in counts) / len(counts) < 0.88
 
 
-def create_overview(accepted_count=4, idle_ms=0, is_validator_online=True, is_paused=False):
-    ledger = create_ledger_overview(Harness(call_count=CALL_COUNT).state)
+def compute_wait(accepted_count=4, idle_ms=0, is_validator_online=True, **status_fields):
+    ledger = create_ledger_overview(Harness(call_count=CALL_COUNT).state, LineageIndex())
     turns = tuple(
         Turn(index, "", 0, "", 400, 0, index, 0, 0, accepted_ms=index * INTERVAL_MS)
         for index in range(accepted_count, 0, -1)
     )
-    ledger = replace(ledger, recent_turns=turns, status=replace(ledger.status, is_paused=is_paused))
+    ledger = replace(ledger, recent_turns=turns, status=replace(ledger.status, **status_fields))
     validators = (ValidatorStatus(0, is_validator_online, None, None),)
     time_ms = accepted_count * INTERVAL_MS + idle_ms
-    return Overview(0, (), SchedulerStatus(validators, 1, None, 40, 0, time_ms), 0, ledger)
+    scheduler = SchedulerStatus(validators, 1, None, 40, 0, time_ms)
+    stall = next(iter(list_stalls((), ledger.status, scheduler)), None)
+    return estimate_wait(ledger, scheduler, stall, 10), stall and stall.code
 
 
 def test_wait_follows_the_observed_rate():
-    wait = estimate_wait(create_overview(), 10)
+    wait, _ = compute_wait()
     expected_counts = count_turns_ahead(10, 40, CALL_COUNT)
     assert (wait.low_s, wait.high_s) == tuple(2.0 * count for count in expected_counts)
 
 
 @pytest.mark.parametrize(
-    ("fields", "reason"),
+    ("fields", "expected_code", "reason"),
     [
-        ({"is_paused": True}, "paused"),
-        ({"idle_ms": 60_000}, "stalled"),
-        ({"accepted_count": 2}, "too few turns"),
-        ({"is_validator_online": False}, "no validator"),
+        ({"pause_reason": "Maintenance."}, "paused", "no turn can start"),
+        ({"is_validator_online": False}, "no_validator", "no turn can start"),
+        ({"audit_backlog": 5}, "audit_backlog", "no turn can start"),
+        ({"idle_ms": 60_000}, None, "stalled"),
+        ({"accepted_count": 2}, None, "too few turns"),
+        ({"ticket_count": 40_000}, None, "still counting"),
     ],
 )
-def test_wait_is_unknown_without_a_moving_chain(fields, reason):
-    wait = estimate_wait(create_overview(**fields), 10)
-    assert (wait.low_s, wait.high_s, reason in wait.unknown_reason) == (None, None, True)
+def test_wait_is_unknown_without_a_moving_chain(fields, expected_code, reason):
+    wait, code = compute_wait(**fields)
+    assert (wait.low_s, wait.high_s, code) == (None, None, expected_code)
+    assert reason in wait.unknown_reason
