@@ -57,6 +57,13 @@ async def check_commands(network, page, code, status_exit_code, network_exit_cod
     await expect(page.locator("#notice")).to_have_text(text)
 
 
+async def replace_checkpoint_hash(route):
+    """Make the request that of a page which showed an entry that a restore has discarded."""
+    index = route.request.headers["mirelay-checkpoint"].partition(":")[0]
+    headers = route.request.headers | {"mirelay-checkpoint": f"{index}:{'f' * 64}"}
+    await route.continue_(headers=headers)
+
+
 async def test_page_follows_the_chain_and_reports_its_own_staleness(network, page):
     leader_id = await network.cluster.wait_until_serving()
     viewed_id, other_id = (index for index in range(3) if index != leader_id)
@@ -109,6 +116,10 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await network.operator.revert_version(2, "Backdoor")
     await expect(page.locator("#figures")).to_contain_text("Version3Loss of version 12.000")
     await expect(page.locator("#chain strong")).to_have_text(["on v2", "v2 undone", "v1"])
+
+    await page.route("**/v1/overview", replace_checkpoint_hash)
+    await expect(page.locator("#notice")).to_contain_text("restored from a backup")
+    await page.unroute_all(behavior="wait")
 
     await network.validator.go_offline()
     await expect(page.locator("#freshness")).to_have_text("Stalled")

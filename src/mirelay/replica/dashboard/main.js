@@ -26,19 +26,21 @@ const LEDGER_PANELS = {
 };
 
 const getElement = (id) => document.getElementById(id);
-let ledgerIndex = 0;
+let checkpoint = null;
 let updatedMs = performance.now();
 let conclusiveMs = -Infinity;
 let shownOverview = null;
 
 async function fetchJson(path) {
-  // Behind a load balancer, this header keeps the page from moving backward.
-  const headers = { "Mirelay-Min-Index": ledgerIndex };
+  // This header keeps the page from moving backward, or on to a restored ledger without notice.
+  const headers = checkpoint ? { "Mirelay-Checkpoint": `${checkpoint.index}:${checkpoint.hash}` } : {};
   const signal = AbortSignal.timeout(TIMEOUT_MS);
   const response = await fetch(path, { headers, signal, cache: "no-store" });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  ledgerIndex = Math.max(ledgerIndex, Number(response.headers.get("Mirelay-Index")));
+  if (!response.ok) throw Object.assign(new Error(body.message), { refusal: body });
+  const index = Number(response.headers.get("Mirelay-Index"));
+  const hash = response.headers.get("Mirelay-Hash");
+  if (hash && index > (checkpoint?.index ?? 0)) checkpoint = { index, hash };
   return body;
 }
 
@@ -70,14 +72,21 @@ function receiveOverview(overview) {
   showOverview(overview);
 }
 
-function showFailure() {
+function describeFailure(refusal) {
+  if (!refusal) return { code: "replica_unreachable", cause: "This replica does not answer." };
+  const { code, message } = refusal;
+  if (code !== "history_diverged") return { code, cause: message };
+  return { code, cause: "The ledger was restored from a backup. Reload the page to see it." };
+}
+
+function showFailure(error) {
   showFreshness(`Not updated for ${formatDuration(performance.now() - updatedMs)}`, "bad");
   if (!shownOverview) return;
   showOverview({
     ...shownOverview,
     replicas: [],
     scheduler: null,
-    stall: { code: "replica_unreachable", scope: "ledger", cause: "This replica does not answer." },
+    stall: { ...describeFailure(error.refusal), scope: "ledger" },
     wait: { high_s: null },
   });
 }
@@ -125,7 +134,7 @@ async function updatePage() {
     updatedMs = performance.now();
     await updateStatement();
   } catch (error) {
-    showFailure();
+    showFailure(error);
     console.warn(error);
   }
 }
