@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
+from mirelay.cli.activities import ContributorActivity
 from mirelay.cli.check_text import format_report
 from mirelay.cli.sessions import Session
 from mirelay.client.errors import NetworkUnavailableError
@@ -138,6 +139,18 @@ async def test_no_turn_starts_on_battery_and_a_begun_turn_finishes(network, monk
         power.power_plugged = True
         (turn,) = await task
     assert (turn.ticket_number, turn.version) == (1, 2)
+
+
+async def test_exit_is_not_reported_as_battery_power(network):
+    headlines = []
+
+    class ObservedContributor(Contributor):
+        async def sign_off(self):
+            await super().sign_off()
+            headlines.append(ContributorActivity(self).get_activity().headline)
+
+    await network.contribute(await network.create_account(), None, ObservedContributor)
+    assert headlines == ["Stopping."]
 
 
 async def test_signals_lose_neither_the_ticket_nor_a_partial_download(tmp_path):

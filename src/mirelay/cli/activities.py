@@ -101,6 +101,8 @@ class ContributorActivity:
             return Activity(f"{prefix} for the network: {format_stall(stall)}", bars=bars)
         if reply.turn is not None:
             return self._describe_turn(reply.turn, bars)
+        if presence.is_stopping:
+            return Activity("Stopping.")
         if not presence.is_available:
             return Activity(
                 "On battery: no turn until you plug in. Your ticket keeps its position."

@@ -91,9 +91,7 @@ class Contributor(TurnRequests):
         """Retract readiness and withdraw an unfinished turn, which costs less than its expiry."""
         if self.presence.reply is None:
             return
-        self.presence.weights_hash = None
-        self.presence.set_availability(False)  # A call that nobody answers would count as missed.
-        self.presence.request_poll()
+        self.presence.announce_stop()
         turn = (await self.send_poll()).turn
         if turn is not None and turn.state is TurnState.TRAINING:
             _logger.warning(
@@ -116,7 +114,7 @@ class Contributor(TurnRequests):
                 continue
             # A ledger that was restored from a backup issues the same turn ids again.
             self.device.directory.submission_path.unlink(missing_ok=True)
-            if self.presence.is_available:
+            if self.presence.accepts_calls:
                 await successor.handle_reply(reply)
             else:
                 self.worker.discard_training()

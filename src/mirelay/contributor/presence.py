@@ -27,6 +27,7 @@ class PresenceLoop:
     def __init__(self, device: Device, send_poll: Callable[[], Awaitable[PresenceReply]]) -> None:
         self.weights_hash: str | None = None
         self.is_available = True
+        self.is_stopping = False
         self.get_progress: Callable[[], float] = lambda: 0.0
         self.estimate_ready_ms: Callable[[], int] = lambda: 0
         self.reply: PresenceReply | None = None
@@ -43,6 +44,10 @@ class PresenceLoop:
         return self.reply.turn.turn_id if self.reply and self.reply.turn else None
 
     @property
+    def accepts_calls(self) -> bool:
+        return self.is_available and not self.is_stopping
+
+    @property
     def reconnect_delay_s(self) -> float | None:
         """How long a poll may stay unanswered before a lease is at risk, if one is or may start."""
         if self.reply is None or self.reply.revision is None:
@@ -53,13 +58,13 @@ class PresenceLoop:
         return Presence(
             self._device.device_id,
             self._device.allocate_sequence(),
-            self.weights_hash,
+            None if self.is_stopping else self.weights_hash,
             self.turn_id,
             self.get_progress(),
             ready_in_ms=self.estimate_ready_ms(),
             seen_revision=self._seen_revision,
             client_version=CLIENT_VERSION,
-            is_available=self.is_available or self.turn_id is not None,
+            is_available=self.accepts_calls or self.turn_id is not None,
         )
 
     def request_poll(self) -> None:
@@ -72,6 +77,11 @@ class PresenceLoop:
         if is_available != self.is_available:
             self.is_available = is_available
             self.request_poll()
+
+    def announce_stop(self) -> None:
+        """Decline all further calls and turns. A call that nobody answers would count as missed."""
+        self.is_stopping = True
+        self.request_poll()
 
     def announce_weights(self, weights_hash: str | None) -> None:
         """Tell the leader that the device trains on these weights, or can start to at once."""
