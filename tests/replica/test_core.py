@@ -36,8 +36,8 @@ SUBMISSION = commands.SubmitTurn(1, (SEGMENT,), SEGMENT.hash)
 class Network(World):
     """A cluster in which `HOLDER` has turn 1 and has uploaded `SEGMENT` to `leader`."""
 
-    def __init__(self, replica_count=3):
-        parameters = replace(PARAMETERS, lease_ms=600_000, turn_timeout_ms=600_000)
+    def __init__(self, replica_count=3, lease_ms=600_000):
+        parameters = replace(PARAMETERS, lease_ms=lease_ms, turn_timeout_ms=600_000)
         super().__init__(replica_count, parameters=replace(parameters, gate_timeout_ms=600_000))
         for machine in self.machines:
             self.start_machine(machine)
@@ -106,6 +106,19 @@ def test_submission_commits_only_after_a_majority_stores_its_segment(network):
         assert (outcomes, network.find_leader(), clock.time_ms) == ([], network.leader, stalled_ms)
     network.run_until(lambda: outcomes)
     assert outcomes[0].refusal is None
+
+
+@pytest.mark.parametrize(("cut_count", "expected"), [(0, ("abandoned", 100)), (2, ("voided", 0))])
+def test_holder_who_is_cut_off_with_a_minority_pays_nothing(cut_count, expected):
+    network = Network(replica_count=5, lease_ms=4000)
+    core = network.leader.process.core
+    for machine in network.followers[:cut_count]:
+        machine.process.core.receive_message = lambda message, now_ms: None
+    for _ in range(80):
+        core.proposer.scheduler.leases.record_poll()  # Of a contributor on the leader's side.
+        network.run_for(100)
+    settlement = core.get_ledger().state.turns[1].settlement
+    assert (settlement.outcome, settlement.forfeited) == expected
 
 
 def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(network):

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import msgspec
 
 from mirelay.consensus.log import LogWrite
-from mirelay.consensus.messages import AppendRequest, Entry, Message
+from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Message
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.books import LedgerInvariantError
@@ -145,6 +145,8 @@ class ReplicaCore:
                 self._first_request = message
             if message.entries:
                 message = self._append_filter.truncate_request(message, node.last_index)
+        if isinstance(message, AppendReply) and self.proposer is not None:
+            self.proposer.scheduler.leases.record_follower_reply(message.source)
         node.receive(message, now_ms)
 
     def record_stored_blob(self, blob: BlobReference, now_ms: int) -> None:

@@ -8,6 +8,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn, TurnRole, TurnState
 from mirelay.protocol.types import BlobReference
 from mirelay.scheduling.clock import MAX_STEP_MS, LedgerClock
+from mirelay.scheduling.partitions import FollowerContacts
 
 # A holder who restarts and trains again uploads a second set of segments.
 _UPLOAD_ATTEMPT_COUNT = 2
@@ -27,6 +28,7 @@ class _Lease:
     is_acknowledged: bool = False  # Whether a poll of the holder has named the turn.
     segments: list[BlobReference] = field(default_factory=list)
     gate_started_ms: int | None = None
+    partition_end_ms: int = -1  # The end of the last silence that began with a follower's outage.
 
 
 class LeaseTable:
@@ -36,6 +38,7 @@ class LeaseTable:
         self._leases: dict[int, _Lease] = {}
         self._last_poll_ms = clock.time_ms
         self._silence_end_ms = -1
+        self._followers = FollowerContacts()
 
     @property
     def reserved_hashes(self) -> set[str]:
@@ -51,6 +54,9 @@ class LeaseTable:
         """Note that some contributor reached the leader."""
         self._detect_silence()
         self._last_poll_ms = self._clock.time_ms
+
+    def record_follower_reply(self, replica_id: int) -> None:
+        self._followers.record_reply(replica_id, self._clock.time_ms)
 
     def record_holder_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
         """Until the holder has learned of her turn, her polls count without naming it."""
@@ -130,6 +136,19 @@ class LeaseTable:
         max_silence_ms = lease_ms // 2 - min(MAX_STEP_MS, lease_ms // 8)
         if self._clock.time_ms - self._last_poll_ms > max_silence_ms:
             self._silence_end_ms = self._clock.time_ms
+        self._detect_partitions(lease_ms, max_silence_ms)
+
+    def _detect_partitions(self, lease_ms: int, max_silence_ms: int) -> None:
+        """A turn that went silent with a follower may be on the minority side of a partition.
+
+        Only the start of the outage counts, so a dead replica excuses no later dropout.
+        """
+        time_ms = self._clock.time_ms
+        self._followers.detect_outages(time_ms, max_silence_ms)
+        for lease in self._leases.values():
+            is_silent = time_ms - lease.renewed_ms > max_silence_ms
+            if is_silent and self._followers.has_outage_start(lease.renewed_ms, lease_ms):
+                lease.partition_end_ms = time_ms
 
     def _check_lease(self, turn: Turn) -> ExpireTurn | VoidTurn | None:
         time_ms, lease_ms = self._clock.time_ms, self._state.get_terms(turn).lease_ms
@@ -151,6 +170,8 @@ class LeaseTable:
             return "a leader change or an outage"
         if self._silence_end_ms > start_ms:
             return "a period without any polls"
+        if self._get_lease(turn).partition_end_ms > start_ms:
+            return "the loss of a replica"
         return None
 
     def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:
