@@ -1,10 +1,11 @@
 """Admission of signed messages: unambiguous JSON, and keys that only their owner can sign for."""
 
+import hashlib
 from types import SimpleNamespace
 
 import msgspec
 import pytest
-from nacl.bindings import crypto_core_ed25519_add
+from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 
 from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import api, commands
@@ -22,6 +23,7 @@ IDENTITY_POINT = "01" + "00" * 31
 UNIVERSAL_SIGNATURE = IDENTITY_POINT + "00" * 32
 FIELD_PRIME = 2**255 - 19
 ORDER_8_Y = 2707385501144840649318225287225658788936804267575313519463743609750303402022
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 SMALL_ORDER_Y_VALUES = (0, 1, FIELD_PRIME - 1, ORDER_8_Y, FIELD_PRIME - ORDER_8_Y)
 WITHDRAWAL = '{"type":"withdraw_credits","payout_reference":"x",%s}'
 
@@ -106,6 +108,24 @@ def test_invalid_key_is_refused_wherever_it_enters():
         ):
             with pytest.raises(RequestError, match=f"{key} is not a valid Ed25519 public key"):
                 admit_request(message)
+
+
+def test_key_of_mixed_order_cannot_register_with_a_valid_signature():
+    """The key is the base point plus the point of order 2, so its private scalar is 1."""
+    base_point = crypto_scalarmult_ed25519_base_noclamp((1).to_bytes(32, "little"))
+    key = crypto_core_ed25519_add(base_point, encode_point(FIELD_PRIME - 1))
+    voucher = OPERATOR.sign(NETWORK_ID, Purpose.VOUCHER, commands.Voucher(1, False, "s"))
+    for nonce in range(64):
+        payload = sign_request(commands.RedeemVoucher(voucher, nonce=str(nonce))).payload
+        data = f"mirelay/1\nrequest\n{NETWORK_ID}\n{payload}".encode()
+        digest = hashlib.sha512(base_point + key + data).digest()
+        if (challenge := int.from_bytes(digest, "little") % GROUP_ORDER) % 2 == 0:
+            break
+    signature = base_point + (1 + challenge).to_bytes(32, "little")
+    message = SignedMessage(key.hex(), payload, signature.hex(), 1)
+    message.verify_signature(NETWORK_ID, Purpose.REQUEST)
+    with pytest.raises(RequestError, match="not a valid Ed25519 public key"):
+        admit_request(message)
 
 
 async def test_every_signed_route_applies_the_checks(start_network):

@@ -40,7 +40,7 @@ def admit_message(
 
 
 def _decode_unambiguous_json(data: bytes | str, decoder: msgspec.json.Decoder[T]) -> T:
-    value = decode_json(data, decoder)  # First, because the type bounds the number of JSON values.
+    value = decode_json(data, decoder)  # First, because its errors name the field.
     require_unambiguous_json(data)
     return value
 
