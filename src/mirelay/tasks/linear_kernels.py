@@ -4,6 +4,7 @@ The default matrix product is MKL's, which reaches a third of oneDNN's speed on 
 (journal/full-size-validation.md). Both compute in float32.
 """
 
+import functools
 import platform
 
 import torch
@@ -19,23 +20,27 @@ def use_onednn_kernels(model: nn.Module) -> None:
     if not is_available or platform.machine() not in ("x86_64", "AMD64"):
         return
     for module in model.modules():
-        # A subclass may apply operations that oneDNN's layout does not support.
-        if type(module) is nn.Linear and module.weight.numel() >= MIN_WEIGHT_COUNT:
-            module.register_forward_pre_hook(_convert_input)
-            module.register_forward_hook(_convert_output, prepend=True)
+        # Another `forward` may apply operations that oneDNN's layout does not support.
+        if (
+            type(module) is nn.Linear
+            and "forward" not in vars(module)
+            and module.weight.numel() >= MIN_WEIGHT_COUNT
+        ):
+            # Unlike a pair of hooks, this hides the layout from the model's own hooks.
+            module.forward = functools.partial(_apply_linear, module)  # type: ignore[method-assign]
 
 
-def _convert_input(module: nn.Module, inputs: tuple[Tensor, ...]) -> tuple[Tensor, ...]:
+def _apply_linear(module: nn.Linear, input: Tensor) -> Tensor:  # Callers may pass `input=`.
     # oneDNN's layout supports neither autocast nor second derivatives. A task that needs the
     # latter uses torch's own switch.
-    if torch.is_autocast_enabled("cpu") or not torch.backends.mkldnn.enabled:
-        return inputs
-    return tuple(item.to_mkldnn() if _is_convertible(item) else item for item in inputs)
+    is_enabled = torch.backends.mkldnn.enabled and not torch.is_autocast_enabled("cpu")
+    if is_enabled and _is_convertible(input):
+        return nn.Linear.forward(module, input.to_mkldnn()).to_dense()
+    return nn.Linear.forward(module, input)
 
 
-def _is_convertible(item: Tensor) -> bool:
-    return item.layout is torch.strided and item.is_cpu and item.ndim > 1 and item.numel() > 0
-
-
-def _convert_output(module: nn.Module, inputs: tuple[Tensor, ...], output: Tensor) -> Tensor:
-    return output.to_dense()
+def _is_convertible(tensor: Tensor) -> bool:
+    # nn.TransformerEncoder turns a padded batch into a nested tensor, whose layout is strided.
+    is_dense = tensor.layout is torch.strided and not tensor.is_nested
+    is_float32 = tensor.dtype is torch.float32
+    return is_dense and is_float32 and tensor.is_cpu and tensor.ndim > 1 and tensor.numel() > 0

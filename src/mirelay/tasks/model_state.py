@@ -1,5 +1,6 @@
 """Converts between the state of a torch model and `Weights`."""
 
+import itertools
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -8,16 +9,23 @@ import torch
 from torch import Tensor, nn
 from torch.utils.dlpack import from_dlpack
 
+from mirelay.tasks.task import TaskError
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Array, Weights
 
 
 def create_manifest(model: nn.Module) -> Manifest:
     """Describe the state of `model`. A tied tensor is listed under its first name."""
-    state: dict[str, Tensor] = model.state_dict(keep_vars=True)
+    state = model.state_dict(keep_vars=True)
     names_by_identity: dict[int, list[str]] = {}
     for name, tensor in state.items():
+        if not isinstance(tensor, Tensor) or nn.parameter.is_lazy(tensor):
+            raise TaskError(
+                f"state_dict entry {name!r} has type {type(tensor).__name__}, expected an "
+                "initialized tensor"
+            )
         names_by_identity.setdefault(id(tensor), []).append(name)
+    _check_separate_memory({names[0]: state[names[0]] for names in names_by_identity.values()})
     return Manifest(
         tuple(
             _create_spec(state[name], name, tuple(aliases))
@@ -64,10 +72,37 @@ def refresh_weights(model: nn.Module, weights: Weights) -> None:
             np.copyto(values, views[name])
 
 
+def check_frozen_parameters(model: nn.Module, weights: Weights) -> None:
+    """A delta omits frozen parameters, so a change to one would be lost."""
+    views = _get_state_views(model)
+    for name, values in weights.frozen.items():
+        if not np.array_equal(views[name], values, equal_nan=True):
+            raise TaskError(
+                f"training changed the parameter {name!r}, which has requires_grad=False; "
+                "register it as a buffer"
+            )
+
+
 def release_parameters(model: nn.Module) -> None:
     """Free the trainable parameters. Afterwards `model` is usable only in `bind_weights`."""
     for parameter in _get_trainable_parameters(model).values():
         parameter.data = torch.zeros(()).expand(parameter.shape)
+
+
+def _check_separate_memory(tensors: dict[str, Tensor]) -> None:
+    """`bind_weights` gives each trainable parameter its own memory, which would untie these."""
+    names_by_address: dict[int, list[str]] = {}
+    for name, tensor in tensors.items():
+        names_by_address.setdefault(tensor.untyped_storage().data_ptr(), []).append(name)
+    for names in names_by_address.values():
+        for pair in itertools.combinations(names, 2):
+            first, second = (tensors[name] for name in pair)
+            is_trainable = first.requires_grad or second.requires_grad
+            if is_trainable and np.shares_memory(first.detach().numpy(), second.detach().numpy()):
+                raise TaskError(
+                    f"{pair[0]!r} and {pair[1]!r} are different tensors that share memory; "
+                    "to tie them, use one nn.Parameter in both modules"
+                )
 
 
 def _get_trainable_parameters(model: nn.Module) -> dict[str, nn.Parameter]:

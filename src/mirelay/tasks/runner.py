@@ -1,21 +1,25 @@
 """Evaluates and trains the model of a task."""
 
+import functools
 import itertools
 import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _NormBase
 
+from mirelay.tasks.early_updates import apply_gradients, backpropagate_mean_loss
 from mirelay.tasks.linear_kernels import use_onednn_kernels
 from mirelay.tasks.model_state import (
     bind_weights,
+    check_frozen_parameters,
     create_manifest,
     read_weights,
     refresh_weights,
@@ -31,9 +35,11 @@ from mirelay.tasks.task import (
     TaskError,
     TrainingLossTask,
 )
+from mirelay.tasks.write_guard import ParameterWriteGuard
 from mirelay.weights.model_weights import Weights
 
 Losses = NDArray[np.float64]
+_Result = TypeVar("_Result")
 
 # Smaller batches take longer per example (journal/checking-cost.md).
 _EVALUATION_BATCH_SIZE = 256
@@ -133,9 +139,18 @@ class ModelRunner:
     def compute_attack_scores(
         self, weights: Weights, batches: Iterable[Batch], evidence: Evidence
     ) -> NDArray[np.float64]:
-        with self._bind_read_only(weights):
-            scores = [evidence.compute_scores(self._model, batch) for batch in batches]
+        scores = self.map_batches(weights, batches, evidence.compute_scores)
         return torch.cat(scores).double().numpy()
+
+    def map_batches(
+        self,
+        weights: Weights,
+        batches: Iterable[Batch],
+        function: Callable[[torch.nn.Module, Batch], _Result],
+    ) -> list[_Result]:
+        """Call `function` for each batch, with the model in evaluation mode."""
+        with self._bind_read_only(weights):
+            return [function(self._model, batch) for batch in batches]
 
     def train_turn(
         self,
@@ -175,6 +190,7 @@ class ModelRunner:
                     dataset, indices, step_count, time_limit_s, seed, on_start, finish_step
                 )
                 refresh_weights(self._model, weights)
+                check_frozen_parameters(self._model, weights)
         finally:
             self._training_weights = None
             self._model.zero_grad()
@@ -208,22 +224,27 @@ class ModelRunner:
         )
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         optimizer = recipe.create_optimizer(parameters)
-        early_parameters = parameters if recipe.is_optimizer_per_tensor else []
+        early_parameters = [
+            parameter
+            for parameter in parameters
+            if recipe.is_optimizer_per_tensor and parameter.numel() >= _MIN_EARLY_UPDATE_SIZE
+        ]
         peak_rates = [group["lr"] for group in optimizer.param_groups]
         generator = torch.Generator().manual_seed(seed)
         on_start()
         # The clock starts here because the first optimizer of a process triggers slow imports.
         start_time = time.monotonic()
         progress = 0.0
-        with _seed_torch(seed + 1), _update_early(optimizer, early_parameters):
+        with _seed_torch(seed + 1):
             for step in itertools.count(1):
                 factor = _compute_rate_factor(progress, 1 / step_count, recipe.warmup_fraction)
                 for group, peak_rate in zip(optimizer.param_groups, peak_rates, strict=True):
                     group["lr"] = peak_rate * factor
                 offsets = np.arange((step - 1) * recipe.batch_size, step * recipe.batch_size)
                 batch = dataset.load_batch(indices[offsets % len(indices)])
-                torch.autograd.backward(compute_losses(model, batch, generator).mean())
-                _apply_gradients(optimizer)  # Frees them before `on_step` allocates memory.
+                compute_step_losses = functools.partial(compute_losses, model, batch, generator)
+                backpropagate_mean_loss(compute_step_losses, optimizer, early_parameters)
+                apply_gradients(optimizer)  # Frees them before `on_step` allocates memory.
                 elapsed_s = time.monotonic() - start_time
                 progress = min(1.0, max(step / step_count, elapsed_s / time_limit_s))
                 if finish_step(progress):
@@ -234,15 +255,8 @@ class ModelRunner:
     def _bind_read_only(self, weights: Weights) -> Iterator[None]:
         self._check_manifest(weights)
         self._model.eval()
-        with bind_weights(self._model, weights), torch.no_grad():
-            write_counts = {name: item._version for name, item in self._model.named_parameters()}
+        with bind_weights(self._model, weights), torch.no_grad(), ParameterWriteGuard(self._model):
             yield
-            for name, parameter in self._model.named_parameters():
-                if parameter._version != write_counts[name]:
-                    raise TaskError(
-                        f"the model changed its parameter {name!r} during evaluation, as "
-                        "nn.Embedding does with max_norm; only the optimizer may change parameters"
-                    )
 
     def _check_manifest(self, weights: Weights) -> None:
         if weights.manifest != self.manifest:
@@ -256,26 +270,6 @@ def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: fl
     warmup_factor = (progress + step_share) / warmup_fraction
     decay_factor = (1 - progress) / (1 - warmup_fraction)
     return min(warmup_factor, decay_factor, 1.0)
-
-
-def _apply_gradients(optimizer: torch.optim.Optimizer) -> None:
-    optimizer.step()  # Skips the parameters that have no gradient.
-    optimizer.zero_grad()
-
-
-@contextmanager
-def _update_early(
-    optimizer: torch.optim.Optimizer, parameters: Iterable[torch.nn.Parameter]
-) -> Iterator[None]:
-    """Apply and free the gradient of each large parameter as soon as it is complete."""
-    with ExitStack() as hooks:
-        for parameter in parameters:
-            if parameter.numel() >= _MIN_EARLY_UPDATE_SIZE:
-                hook = parameter.register_post_accumulate_grad_hook(  # type: ignore[no-untyped-call]
-                    lambda _: _apply_gradients(optimizer)
-                )
-                hooks.callback(hook.remove)
-        yield
 
 
 @contextmanager

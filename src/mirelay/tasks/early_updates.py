@@ -1,0 +1,64 @@
+"""Runs the optimizer during the backward pass, in the steps where that gives the same weights."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.optim import Optimizer
+from torch.overrides import TorchFunctionMode
+
+
+def apply_gradients(optimizer: Optimizer) -> None:
+    optimizer.step()  # Skips the parameters that have no gradient.
+    optimizer.zero_grad()
+
+
+def backpropagate_mean_loss(
+    compute_losses: Callable[[], Tensor], optimizer: Optimizer, early_parameters: list[nn.Parameter]
+) -> None:
+    """Apply and free the gradient of each of `early_parameters` as soon as it is complete.
+
+    Autograd orders only the reads of a parameter that its graph records. If the forward pass has
+    another one, as with reentrant checkpointing or `detach`, the backward pass may need the
+    parameter after its gradient has accumulated. All gradients are then left to the caller.
+    """
+    if not early_parameters:
+        torch.autograd.backward(compute_losses().mean())
+        return
+    detector = _UnrecordedReadDetector()
+    with detector:
+        loss = compute_losses().mean()
+    with ExitStack() as hooks:
+        for parameter in [] if detector.has_unrecorded_read else early_parameters:
+            hook = parameter.register_post_accumulate_grad_hook(  # type: ignore[no-untyped-call]
+                lambda _: apply_gradients(optimizer)
+            )
+            hooks.callback(hook.remove)
+        torch.autograd.backward(loss)
+
+
+class _UnrecordedReadDetector(TorchFunctionMode):
+    """Detects an operation with an input in the autograd graph and all outputs outside it."""
+
+    has_unrecorded_read = False
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        result = func(*args, **kwargs)
+        outputs = list(_iterate_tensors([result]))
+        if outputs and not any(output.requires_grad for output in outputs):
+            inputs = _iterate_tensors([*args, *kwargs.values()])
+            self.has_unrecorded_read |= any(tensor.requires_grad for tensor in inputs)
+        return result
+
+
+def _iterate_tensors(values: Iterable[object]) -> Iterator[Tensor]:
+    for value in values:
+        if isinstance(value, Tensor):
+            yield value
+        elif isinstance(value, list | tuple):
+            yield from _iterate_tensors(value)

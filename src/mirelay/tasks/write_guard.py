@@ -1,0 +1,54 @@
+"""Refuses an in-place write to a parameter before it takes effect."""
+
+import functools
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from mirelay.tasks.task import TaskError
+
+
+class ParameterWriteGuard(TorchDispatchMode):
+    """Compares storages, so it also covers writes through `data`, `detach`, views and `out`."""
+
+    def __init__(self, model: nn.Module) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._names_by_address = {
+            parameter.untyped_storage().data_ptr(): name
+            for name, parameter in model.named_parameters()
+            if parameter.numel()
+        }
+
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # The default imports torch's compiler, which a validator does not need.
+
+    def __torch_dispatch__(
+        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        for index, name in _list_written_arguments(func):
+            value = args[index] if index < len(args) else kwargs.get(name)
+            for tensor in value if isinstance(value, list | tuple) else [value]:
+                if isinstance(tensor, Tensor) and tensor.layout is torch.strided:
+                    self._check_write(tensor, func)
+        return func(*args, **kwargs)
+
+    def _check_write(self, tensor: Tensor, operator: object) -> None:
+        if name := self._names_by_address.get(tensor.untyped_storage().data_ptr()):
+            raise TaskError(
+                f"the model would have changed its parameter {name!r} with {operator} during "
+                "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
+                "model.training is true"
+            )
+
+
+@functools.cache
+def _list_written_arguments(operator: Any) -> list[tuple[int, str]]:
+    return [
+        (index, argument.name)
+        for index, argument in enumerate(operator._schema.arguments)
+        if argument.alias_info is not None and argument.alias_info.is_write
+    ]

@@ -1,0 +1,237 @@
+"""The runner equals a plain PyTorch loop or refuses the model, and never alters a parent."""
+
+import functools
+import math
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn.utils import parametrizations, prune
+from torch.utils.checkpoint import checkpoint
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError, TrainingRecipe
+
+WIDTH = 8
+INPUTS = torch.randn(12, 4, WIDTH, generator=torch.Generator().manual_seed(0))
+INDICES = np.arange(len(INPUTS))
+RATE_FACTORS = (1, 20 / 27, 10 / 27)  # The schedule of a turn of three steps.
+
+pytestmark = pytest.mark.filterwarnings(
+    "ignore:The PyTorch API of nested tensors", "ignore:None of the inputs have requires_grad"
+)
+
+
+@pytest.fixture(autouse=True)
+def optimize_small_tensors(monkeypatch):
+    monkeypatch.setattr("mirelay.tasks.runner._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
+
+
+class SequenceDataset:
+    def load_batch(self, indices):
+        return {"inputs": INPUTS[indices]}
+
+
+class Model(nn.Module):
+    def __init__(self, layer, apply_layer=lambda layer, inputs: layer(inputs)):
+        super().__init__()
+        self.stem, self.layer, self.apply_layer = create_linear(), layer, apply_layer
+
+    def forward(self, inputs):
+        return self.apply_layer(self.layer, self.stem(inputs))
+
+
+class RegressionTask:
+    def __init__(self, create_model):
+        self.create_model = create_model
+        create_optimizer = functools.partial(torch.optim.AdamW, lr=0.05, eps=1e-2, fused=True)
+        self.recipe = TrainingRecipe(create_optimizer, batch_size=4, is_optimizer_per_tensor=True)
+
+    def compute_losses(self, model, batch, generator=None):
+        return (model(batch["inputs"]) - batch["inputs"]).square().mean((1, 2))
+
+
+def create_linear():
+    return nn.Linear(WIDTH, WIDTH)
+
+
+def create_block():
+    return nn.Sequential(create_linear(), nn.ReLU(inplace=True), create_linear())
+
+
+def create_tied_block(get_weight):
+    block = create_block()
+    block[2].weight = get_weight(block[0].weight)
+    return block
+
+
+def create_encoder():
+    return nn.TransformerEncoder(nn.TransformerEncoderLayer(WIDTH, 2, WIDTH, batch_first=True), 2)
+
+
+def create_hooked_linear():
+    layer = create_linear()
+    layer.register_forward_hook(lambda _, inputs, outputs: outputs + inputs[0].sin())
+    return layer
+
+
+def apply_with_padding(layer, inputs):
+    lengths = torch.arange(len(inputs)) % 3 + 2
+    return layer(inputs, src_key_padding_mask=torch.arange(4) >= lengths[:, None])
+
+
+def apply_with_checkpoints(layer, inputs, is_reentrant=True):
+    for _ in range(3):
+        inputs = checkpoint(layer, inputs, use_reentrant=is_reentrant)
+    return inputs
+
+
+def apply_to_channels(layer, inputs):
+    return layer(inputs.transpose(1, 2)).transpose(1, 2)
+
+
+def apply_embedding(layer, inputs):
+    return inputs + layer(torch.arange(4))
+
+
+def assign_data(layer, inputs):
+    layer.weight.data = layer.weight.data.renorm(2, 0, 0.25)
+    return layer(inputs)
+
+
+def clamp_in_training(layer, inputs):
+    if layer.training:
+        layer.weight.data.clamp_(-0.1, 0.1)
+    return layer(inputs)
+
+
+MODELS = {
+    "perceptron": lambda: Model(create_block()),
+    "frozen": lambda: Model(create_block().requires_grad_(False)),
+    "tied": lambda: Model(create_tied_block(lambda weight: weight)),
+    "keyword_input": lambda: Model(create_linear(), lambda layer, inputs: layer(input=inputs)),
+    "forward_hook": lambda: Model(create_hooked_linear()),
+    "convolution": lambda: Model(nn.Conv1d(WIDTH, WIDTH, 3, padding=1), apply_to_channels),
+    "batch_norm": lambda: Model(nn.BatchNorm1d(WIDTH), apply_to_channels),
+    "embedding": lambda: Model(nn.Embedding(WIDTH, WIDTH), apply_embedding),
+    "lstm": lambda: Model(nn.LSTM(WIDTH, WIDTH), lambda layer, inputs: layer(inputs)[0]),
+    "gru": lambda: Model(nn.GRU(WIDTH, WIDTH), lambda layer, inputs: layer(inputs)[0]),
+    "weight_norm": lambda: Model(parametrizations.weight_norm(create_linear())),
+    "spectral_norm": lambda: Model(nn.utils.spectral_norm(create_linear())),
+    "pruned": lambda: Model(prune.l1_unstructured(create_linear(), "weight", 0.5)),
+    "transformer": lambda: Model(create_encoder()),
+    "padded_transformer": lambda: Model(create_encoder(), apply_with_padding),
+    "shared_checkpoint": lambda: Model(
+        create_block(), functools.partial(apply_with_checkpoints, is_reentrant=False)
+    ),
+    "shared_reentrant_checkpoint": lambda: Model(create_block(), apply_with_checkpoints),
+    "detached_weight": lambda: Model(
+        create_linear(), lambda layer, inputs: layer(inputs @ layer.weight.T.detach())
+    ),
+    "weight_data_read": lambda: Model(
+        create_linear(), lambda layer, inputs: layer(inputs @ layer.weight.data)
+    ),
+    "weight_data_assignment": lambda: Model(create_linear(), assign_data),
+    "write_in_training": lambda: Model(create_linear(), clamp_in_training),
+}
+
+WRITES = {
+    "direct": lambda weight: weight.zero_(),
+    "data": lambda weight: weight.data.clamp_(-0.01, 0.01),
+    "view": lambda weight: weight.detach().T[1:].mul_(2),
+    "mask": lambda weight: weight.data.__setitem__(weight > 0, 0),
+    "out": lambda weight: torch.neg(weight, out=weight.data),
+    "list": lambda weight: torch._foreach_mul_([weight.data], 2),
+    "max_norm": lambda weight: nn.functional.embedding(torch.arange(4), weight, max_norm=0.1),
+}
+
+
+def train_turn(runner, parent):
+    arguments = {"step_count": len(RATE_FACTORS), "time_limit_s": math.inf, "seed": 0}
+    return runner.train_turn(parent, SequenceDataset(), INDICES, **arguments).weights
+
+
+def create_state_dict(weights):
+    return {name: torch.tensor(values) for name, values in weights.get_tensors().items()}
+
+
+def create_plain_model(task, weights):
+    model = task.create_model()
+    model.load_state_dict(create_state_dict(weights), strict=False)  # Aliases are absent.
+    return model
+
+
+@pytest.mark.parametrize("name", MODELS)
+def test_training_and_evaluation_equal_a_plain_loop(name):
+    task = RegressionTask(MODELS[name])
+    runner = ModelRunner(task)
+    parent = runner.create_initial_weights(0)
+    parent_hash, model = parent.compute_hash(), create_plain_model(task, parent)
+    optimizer = task.recipe.create_optimizer(model.parameters())
+    torch.manual_seed(1)  # Dropout's seed in a turn with seed=0.
+    for inputs, factor in zip(INPUTS.split(4), RATE_FACTORS, strict=True):
+        optimizer.param_groups[0]["lr"] = optimizer.defaults["lr"] * factor
+        optimizer.zero_grad()
+        task.compute_losses(model, {"inputs": inputs}).mean().backward()
+        optimizer.step()
+    state = create_state_dict(train_turn(runner, parent))
+    torch.testing.assert_close(state, {key: model.state_dict()[key] for key in state})
+
+    with torch.no_grad():
+        expected = task.compute_losses(create_plain_model(task, parent).eval(), {"inputs": INPUTS})
+    losses = runner.compute_losses(parent, SequenceDataset(), INDICES)
+    np.testing.assert_allclose(losses, expected.numpy(), rtol=1e-5)
+    assert parent.compute_hash() == parent_hash
+
+
+@pytest.mark.parametrize("name", WRITES)
+def test_write_during_evaluation_is_refused_before_it_alters_the_weights(name):
+    def write_weight(layer, inputs):
+        WRITES[name](layer.weight)
+        return layer(inputs)
+
+    runner = ModelRunner(RegressionTask(lambda: Model(create_linear(), write_weight)))
+    weights = runner.create_initial_weights(0)
+    expected_hash = weights.compute_hash()
+    with pytest.raises(TaskError, match=r"parameter 'layer\.weight'"):
+        runner.compute_losses(weights, SequenceDataset(), INDICES)
+    assert weights.compute_hash() == expected_hash
+
+
+@pytest.mark.parametrize(
+    ("create_model", "expected_message"),
+    [
+        (lambda: Model(create_tied_block(lambda weight: nn.Parameter(weight.T))), "share memory"),
+        (lambda: Model(nn.LazyLinear(WIDTH)), "'layer.weight' has type UninitializedParameter"),
+        (
+            lambda: Model(create_linear().requires_grad_(False), clamp_in_training),
+            "'layer.weight', which has requires_grad=False",
+        ),
+    ],
+)
+def test_model_that_weights_cannot_represent_is_refused(create_model, expected_message):
+    def train_model():
+        runner = ModelRunner(RegressionTask(create_model))
+        train_turn(runner, runner.create_initial_weights(0))
+
+    with pytest.raises(TaskError, match=expected_message):
+        train_model()
+
+
+@pytest.mark.parametrize("name", ["perceptron", "transformer", "shared_checkpoint"])
+def test_large_gradients_are_freed_during_the_backward_pass(name):
+    gradient_counts = []
+
+    def create_model():
+        model = MODELS[name]()
+        matrices = [parameter for parameter in model.parameters() if parameter.ndim == 2]
+        model.stem.weight.register_hook(
+            lambda _: gradient_counts.append(sum(item.grad is not None for item in matrices))
+        )
+        return model
+
+    runner = ModelRunner(RegressionTask(create_model))
+    train_turn(runner, runner.create_initial_weights(0))
+    assert gradient_counts == [0, 0, 0]
