@@ -96,6 +96,7 @@ def list_secrets(directory):
     assert len(index.photo_hashes) == PHOTO_COUNT
     for position, photo_hash in enumerate(index.photo_hashes):
         secrets += [
+            ("example id", index.content_hashes[position][:8]),
             ("example id", photo_hash[:8]),
             ("thumbnail", index.cache.read_thumbnail(photo_hash)[-24:]),
             ("decoded pixels", index.read_pixels(position).tobytes()[:16]),

@@ -44,6 +44,8 @@ def test_unusable_paths_are_listed_with_their_reasons(tmp_path):
     index = update_index(root, OPTIONS)
     assert len(index.photo_hashes) == 3
     assert dict(index.skipped_paths) == {
+        b".thumbnails": SkipReason.PROGRAM_DATA,
+        b"._0.jpg": SkipReason.HIDDEN,
         b"parent": SkipReason.DIRECTORY_LINK,
         b"loop": SkipReason.UNREADABLE,
         b"dangling.jpg": SkipReason.UNREADABLE,

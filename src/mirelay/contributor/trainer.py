@@ -11,7 +11,7 @@ from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.training import Training
 from mirelay.contributor.work import InsufficientDataError, TrainingInput, WorkOptions
 from mirelay.protocol.network import Genesis
-from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.task import ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.network_task import load_network_task
@@ -34,6 +34,10 @@ class Trainer:
         seed = [int(self._dataset.compute_fingerprint(), 16), options.seed]
         self._random_generator = np.random.default_rng(seed)
         self._order = ExampleOrder(list_example_ids(self._dataset), self._random_generator)
+
+    def pack_aliased_ids(self, used_ids: ExampleIds) -> bytes:
+        """Return the ids of the examples that `used_ids` contains only under an alias."""
+        return resolve_aliases(self._dataset, used_ids).astype("<u8").tobytes()
 
     def list_unused_indices(self, used_ids: ExampleIds) -> Indices:
         """Raise `InsufficientDataError` if they are too few for a turn."""

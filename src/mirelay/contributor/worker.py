@@ -55,7 +55,12 @@ class Worker:
             self._public_data_bytes = genesis.task.public_data.size_bytes
             await download_blob(self._client, genesis.task.public_data, public_data_path)
             self._public_data_bytes = 0
-            self._trainer = await self.run_computation(lambda: self._create_trainer(genesis))
+            trainer = await self.run_computation(lambda: self._create_trainer(genesis))
+            # An alias can change with a library's version, so the example's own id is stored too.
+            if ids := await asyncio.to_thread(trainer.pack_aliased_ids, self.used_examples.ids):
+                self.used_examples.add_ids(ids)
+            await self._select_indices(trainer)
+            self._trainer = trainer
         return self._trainer
 
     def count_missing_bytes(self) -> int:

@@ -1,9 +1,27 @@
 """Identities of examples, by which a contributor remembers those that she has used."""
 
+from typing import Protocol, runtime_checkable
+
 import numpy as np
 from blake3 import blake3
 
 from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset, TaskError
+
+
+@runtime_checkable
+class AliasedDataset(Protocol):
+    """A dataset whose examples can have other ids in another dataset or in a state directory."""
+
+    def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
+        """Return the aliases and, at the same indices, their examples' ids."""
+
+
+def resolve_aliases(dataset: Dataset, ids: ExampleIds) -> ExampleIds:
+    """Return the ids of the examples that `ids` contains only under an alias."""
+    if not isinstance(dataset, AliasedDataset):
+        return ids[:0]
+    aliases, example_ids = dataset.get_example_aliases()
+    return np.setdiff1d(example_ids[np.isin(aliases, ids)], ids)
 
 
 def list_example_ids(dataset: Dataset) -> ExampleIds:
@@ -23,5 +41,8 @@ def list_example_ids(dataset: Dataset) -> ExampleIds:
 def count_shared_examples(first: Dataset, second: Dataset) -> int:
     """Without ids of their own, datasets are known to overlap only if they are equal."""
     if isinstance(first, IdentifiedDataset) and isinstance(second, IdentifiedDataset):
-        return len(np.intersect1d(list_example_ids(first), list_example_ids(second)))
+        ids = list_example_ids(second)
+        if isinstance(second, AliasedDataset):
+            ids = np.concatenate([ids, second.get_example_aliases()[0]])
+        return len(np.intersect1d(list_example_ids(first), ids)) + len(resolve_aliases(first, ids))
     return len(first) if first.compute_fingerprint() == second.compute_fingerprint() else 0

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from mirelay.tasks.photos.decoding import SkipReason
 
-# Part of the file name. Increment it when the schema or the thumbnails change.
+# Part of the file name. Increment it when existing tables or the thumbnails change.
 CACHE_FORMAT_VERSION = 1
 
 _REPORT_SUFFIX = "-skipped.txt"
@@ -30,13 +30,17 @@ PRAGMA secure_delete = ON;
 CREATE TABLE IF NOT EXISTS files (
     path BLOB PRIMARY KEY, stamp TEXT NOT NULL, photo_hash BLOB, skip_reason TEXT
 ) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS contents (
+    path BLOB PRIMARY KEY, stamp TEXT NOT NULL, content_hash BLOB
+) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS thumbnails (photo_hash BLOB PRIMARY KEY, jpeg BLOB NOT NULL);
 """
 
 
 class FileRecord(NamedTuple):
     stamp: str
-    result: bytes | SkipReason  # The photo's hash, or why there is none.
+    result: bytes | SkipReason  # The thumbnail's hash, or why there is none.
+    content_hash: bytes | None = None  # An index from before the `contents` table has none.
 
 
 def get_cache_path(directory: Path, image_size: int, class_names: Sequence[str]) -> Path:
@@ -69,10 +73,13 @@ class ThumbnailCache:
         self._connection.executescript(_SCHEMA)
 
     def read_records(self) -> dict[bytes, FileRecord]:
-        rows = self._connection.execute("SELECT path, stamp, photo_hash, skip_reason FROM files")
+        rows = self._connection.execute(
+            "SELECT path, stamp, photo_hash, skip_reason, content_hash "
+            "FROM files LEFT JOIN contents USING (path, stamp)"
+        )
         return {
-            path: FileRecord(stamp, photo_hash or SkipReason[skip_reason])
-            for path, stamp, photo_hash, skip_reason in rows
+            path: FileRecord(stamp, photo_hash or SkipReason[skip_reason], content_hash)
+            for path, stamp, photo_hash, skip_reason, content_hash in rows
         }
 
     def read_thumbnail(self, photo_hash: bytes) -> bytes:
@@ -91,10 +98,14 @@ class ThumbnailCache:
             (path, stamp, result, None)
             if isinstance(result, bytes)
             else (path, stamp, None, result.name)
-            for path, (stamp, result) in records.items()
+            for path, (stamp, result, _) in records.items()
         )
         with self._connection as connection:
             connection.executemany("REPLACE INTO files VALUES (?, ?, ?, ?)", rows)
+            connection.executemany(
+                "REPLACE INTO contents VALUES (?, ?, ?)",
+                ((path, record.stamp, record.content_hash) for path, record in records.items()),
+            )
             connection.executemany(
                 "INSERT OR IGNORE INTO thumbnails VALUES (?, ?)", thumbnails.items()
             )
@@ -102,6 +113,7 @@ class ThumbnailCache:
     def remove_records(self, paths: Iterable[bytes]) -> None:
         with self._connection as connection:
             connection.executemany("DELETE FROM files WHERE path = ?", ((path,) for path in paths))
+            connection.execute("DELETE FROM contents WHERE path NOT IN (SELECT path FROM files)")
             connection.execute(
                 "DELETE FROM thumbnails WHERE photo_hash NOT IN "
                 "(SELECT photo_hash FROM files WHERE photo_hash NOT NULL)"

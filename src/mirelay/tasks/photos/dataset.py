@@ -2,7 +2,7 @@
 
 import copy
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -13,7 +13,7 @@ from blake3 import blake3
 from safetensors import SafetensorError, safe_open
 
 from mirelay.tasks.photos.decoding import Pixels
-from mirelay.tasks.photos.index import compute_photo_hash, update_index
+from mirelay.tasks.photos.index import PhotoIndex, compute_photo_hash, update_index
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 
@@ -23,12 +23,20 @@ _METADATA_KEY = "mirelay_photos"
 
 
 class PhotoDataset:
-    """A directory and its pack have the same examples, ids and fingerprint."""
+    """A directory and its pack have the same examples and fingerprint.
+
+    A pack has no `index`. Its ids are its thumbnails' hashes, which are aliases in a directory.
+    """
 
     def __init__(
-        self, photo_hashes: Sequence[bytes], labels: Indices, read_pixels: Callable[[int], Pixels]
+        self,
+        photo_hashes: Sequence[bytes],
+        labels: Indices,
+        read_pixels: Callable[[int], Pixels],
+        index: PhotoIndex | None = None,
     ) -> None:
-        self._photo_hashes = b"".join(photo_hashes)
+        self._index = index
+        self._photo_hashes = photo_hashes
         self.labels = labels
         self._read_pixels = read_pixels
 
@@ -47,10 +55,27 @@ class PhotoDataset:
         }
 
     def compute_fingerprint(self) -> str:
-        return blake3(self._photo_hashes + self.labels.astype("<i8").tobytes()).hexdigest()
+        return blake3(
+            b"".join(self._photo_hashes) + self.labels.astype("<i8").tobytes()
+        ).hexdigest()
 
     def get_example_ids(self) -> ExampleIds:
-        return np.frombuffer(self._photo_hashes, "<u8").reshape(len(self), -1)[:, 0]
+        return _convert_hashes(self._index.content_hashes if self._index else self._photo_hashes)
+
+    def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
+        aliases = self._index.aliases if self._index else {}
+        return _convert_hashes(aliases.keys()), _convert_hashes(aliases.values())
+
+    def get_sources(self, indices: Indices) -> Indices:
+        """Return the rank of each example's top-level subdirectory or, in a pack, its label."""
+        if self._index is None:
+            return self.labels[indices]
+        names = [path.partition(b"/")[0] if b"/" in path else b"" for path in self._index.paths]
+        return np.unique(names, return_inverse=True)[1].astype(np.int64)[indices]
+
+
+def _convert_hashes(hashes: Iterable[bytes]) -> ExampleIds:
+    return np.frombuffer(b"".join(digest[:8] for digest in hashes), "<u8")
 
 
 class LabelledPhotoDataset(PhotoDataset):
@@ -71,7 +96,9 @@ def load_photos(path: Path, options: PhotoOptions) -> PhotoDataset:
         photo_hashes = [compute_photo_hash(pixels) for pixels in images]
         return dataset_type(photo_hashes, labels, images.__getitem__)
     index = update_index(path, options)
-    return dataset_type(index.photo_hashes, np.array(index.labels, np.int64), index.read_pixels)
+    return dataset_type(
+        index.photo_hashes, np.array(index.labels, np.int64), index.read_pixels, index
+    )
 
 
 def write_pack(dataset: PhotoDataset, options: PhotoOptions, path: Path) -> None:

@@ -66,6 +66,11 @@ warnings.filterwarnings("ignore", module=r"PIL\.")
 class SkipReason(enum.StrEnum):
     """Why a path gives no example. The values are shown to users."""
 
+    DELETED = "in a trash directory, or marked as deleted"
+    HIDDEN = "hidden or locked"
+    LIBRARY = "a program's library, which can hold deleted, hidden and other people's photos"
+    VERSION_HISTORY = "a backup's version history, which can hold deleted photos"
+    PROGRAM_DATA = "a program's thumbnails, previews, cache or data"
     EMPTY = "empty"
     DAMAGED = "truncated or damaged"
     TOO_LARGE = f"over {MAX_PIXEL_COUNT // 10**6} megapixels or {MAX_FILE_BYTES >> 20} MiB"
@@ -80,6 +85,10 @@ class SkipReason(enum.StrEnum):
     NOT_A_PHOTO = "not JPEG, PNG, WebP or HEIC"
 
 
+def detect_format(content: bytes) -> str | None:
+    return next((name for name, rule in _SIGNATURES.items() if rule.match(content)), None)
+
+
 def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
     """Return the upright central square as an RGB JPEG of `size` pixels, with no metadata."""
     try:
@@ -87,7 +96,7 @@ def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
             signature, file_bytes = file.read(_SIGNATURE_BYTES), os.fstat(file.fileno()).st_size
     except OSError:
         return SkipReason.UNREADABLE
-    image_format = next((name for name, rule in _SIGNATURES.items() if rule.match(signature)), None)
+    image_format = detect_format(signature)
     if image_format is None:
         return SkipReason.NOT_A_PHOTO if signature else SkipReason.EMPTY
     if file_bytes > MAX_FILE_BYTES:

@@ -1,10 +1,11 @@
 """Builds and updates the index of a photo directory. This module does not import torch."""
 
+import contextlib
 import functools
 import os
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,7 @@ from blake3 import blake3
 
 from mirelay.tasks.photos.cache import FileRecord, ThumbnailCache, get_cache_path, remove_cache
 from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, decode_thumbnail
+from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
 from mirelay.tasks.task import TaskError
@@ -34,7 +36,10 @@ IndexProgress = Callable[[int, int], None]  # Receives the finished and the tota
 class PhotoIndex:
     """The distinct photos of a directory, ordered by hash, which is independent of their paths."""
 
-    photo_hashes: Sequence[bytes]
+    photo_hashes: Sequence[bytes]  # Of the thumbnails.
+    content_hashes: Sequence[bytes]
+    aliases: Mapping[bytes, bytes]  # From each other hash of a photo or a copy to its content hash.
+    paths: Sequence[bytes]
     labels: Sequence[int]
     skipped_paths: Sequence[SkippedPath]
     cache: ThumbnailCache
@@ -44,7 +49,7 @@ class PhotoIndex:
 
 
 def compute_photo_hash(pixels: Pixels) -> bytes:
-    """Hashing pixels gives a photo the same identity after a rename or an edit of its tags."""
+    """Identify a thumbnail. The same file can give another one with another version of Pillow."""
     return blake3(pixels.tobytes()).digest(16)
 
 
@@ -78,7 +83,7 @@ def update_index(
 
 
 def _remove_outdated_records(cache: ThumbnailCache, files: Sequence[PhotoFile]) -> list[PhotoFile]:
-    """Return the files that are left without a record."""
+    """Return the files that are left without a complete record."""
     stamps, records = {file.path: file.stamp for file in files}, cache.read_records()
     outdated_paths = {
         path
@@ -87,7 +92,14 @@ def _remove_outdated_records(cache: ThumbnailCache, files: Sequence[PhotoFile]) 
     }
     if outdated_paths:
         cache.remove_records(outdated_paths)
-    return [file for file in files if file.path not in records or file.path in outdated_paths]
+    complete_paths = {
+        path
+        for path, record in records.items()
+        if record.content_hash or isinstance(record.result, SkipReason)
+    } - outdated_paths
+    # Incomplete records are first, because completing them is exempt from `MAX_CACHE_BYTES`.
+    pending_files = (file for file in files if file.path not in complete_paths)
+    return sorted(pending_files, key=lambda file: file.path not in records)
 
 
 def _decode_files(
@@ -97,21 +109,22 @@ def _decode_files(
     image_size: int,
     on_progress: IndexProgress | None,
 ) -> None:
-    decode_file = functools.partial(_decode_file, directory, image_size)
+    old_records = cache.read_records() if files else {}
+    decode_file = functools.partial(_decode_file, directory, image_size, old_records)
     # Pillow releases the interpreter lock while it decodes and resizes.
     executor = ThreadPoolExecutor(min(get_core_count(), _MAX_THREAD_COUNT), "photo-index")
     try:
         for start in range(0, len(files), _FILES_PER_COMMIT):
-            if cache.get_size_bytes() >= MAX_CACHE_BYTES:
+            if cache.get_size_bytes() >= MAX_CACHE_BYTES and files[start].path not in old_records:
                 break
             batch = files[start : start + _FILES_PER_COMMIT]
             records, thumbnails = {}, {}
-            for file, (result, thumbnail) in zip(
+            for file, (record, thumbnail) in zip(
                 batch, executor.map(decode_file, batch), strict=True
             ):
-                records[file.path] = FileRecord(file.stamp, result)
-                if isinstance(result, bytes):
-                    thumbnails[result] = thumbnail
+                records[file.path] = record
+                if thumbnail and isinstance(record.result, bytes):
+                    thumbnails[record.result] = thumbnail
                 if on_progress is not None:
                     on_progress(start + len(records), len(files))
             cache.write_records(records, thumbnails)
@@ -120,34 +133,58 @@ def _decode_files(
 
 
 def _decode_file(
-    directory: Path, image_size: int, file: PhotoFile
-) -> tuple[bytes | SkipReason, bytes]:
-    """Return the photo's hash and its thumbnail, or the reason to skip it and no bytes."""
-    thumbnail = create_thumbnail(directory / os.fsdecode(file.path), image_size)
-    if isinstance(thumbnail, SkipReason):
-        return thumbnail, b""
-    return compute_photo_hash(decode_thumbnail(thumbnail)), thumbnail
+    directory: Path, image_size: int, old_records: Mapping[bytes, FileRecord], file: PhotoFile
+) -> tuple[FileRecord, bytes | None]:
+    """Return the record and any new thumbnail.
+
+    An old record keeps its thumbnail's hash, which a state directory may list as used.
+    """
+    path, thumbnail = directory / os.fsdecode(file.path), None
+    if (record := old_records.get(file.path)) is None:
+        result = create_thumbnail(path, image_size)
+        if isinstance(result, SkipReason):
+            return FileRecord(file.stamp, result), None
+        thumbnail = result
+        record = FileRecord(file.stamp, compute_photo_hash(decode_thumbnail(thumbnail)))
+    with contextlib.suppress(OSError):  # The next update retries an incomplete record.
+        record = record._replace(content_hash=compute_content_hash(path.read_bytes()))
+    return record, thumbnail
 
 
 def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
     cache.begin_snapshot()
     records = cache.read_records()
     skipped_paths = list(scan.skipped_paths)
-    copies: dict[bytes, list[PhotoFile]] = {}
+    # Files that share either hash are copies. The first one's two hashes are the key of all.
+    keys: dict[bytes, tuple[bytes, bytes]] = {}
+    copies: dict[tuple[bytes, bytes], list[PhotoFile]] = {}
     for file in scan.files:
-        result = records[file.path].result if file.path in records else SkipReason.CACHE_FULL
-        if isinstance(result, bytes):
-            copies.setdefault(result, []).append(file)
-        else:
+        _, result, content_hash = records.get(file.path) or FileRecord("", SkipReason.CACHE_FULL)
+        if isinstance(result, SkipReason):
             skipped_paths.append(SkippedPath(file.path, result))
-    labels = {}
-    for photo_hash, files in sorted(copies.items()):
+        elif content_hash is None:
+            skipped_paths.append(SkippedPath(file.path, SkipReason.UNREADABLE))
+        else:
+            key = keys.get(content_hash) or keys.get(result) or (result, content_hash)
+            keys[content_hash] = key
+            keys.setdefault(result, key)
+            copies.setdefault(key, []).append(file)
+    photos = {}
+    for key, files in sorted(copies.items()):
         if len({file.label for file in files}) > 1:
             skipped_paths += [SkippedPath(file.path, SkipReason.AMBIGUOUS_CLASS) for file in files]
         else:
-            labels[photo_hash] = files[0].label
+            photos[key] = files[0]
             skipped_paths += [SkippedPath(file.path, SkipReason.DUPLICATE) for file in files[1:]]
-    return PhotoIndex(list(labels), list(labels.values()), sorted(skipped_paths), cache)
+    return PhotoIndex(
+        photo_hashes=[photo_hash for photo_hash, _ in photos],
+        content_hashes=[content_hash for _, content_hash in photos],
+        aliases={alias: key[1] for alias, key in keys.items() if key in photos and alias != key[1]},
+        paths=[file.path for file in photos.values()],
+        labels=[file.label for file in photos.values()],
+        skipped_paths=sorted(skipped_paths),
+        cache=cache,
+    )
 
 
 def _describe_empty_index(

@@ -1,5 +1,6 @@
-"""Lists the files of a photo directory, without opening them."""
+"""Lists the files of a photo directory, without opening any photo."""
 
+import functools
 import os
 import stat
 from collections.abc import Sequence
@@ -7,8 +8,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.options import normalize_class_name
+from mirelay.tasks.photos.sidecars import SidecarExclusions
 from mirelay.tasks.task import TaskError
+
+# git-annex and DVC replace each file of a working tree with a link into these directories.
+_CONTENT_STORES = ("/.git/annex/objects/", "/.dvc/cache/")
 
 
 class PhotoFile(NamedTuple):
@@ -32,48 +38,88 @@ class Scan(NamedTuple):
 def scan_directory(directory: Path, class_names: Sequence[str]) -> Scan:
     """List the files in a fixed order. With `class_names`, only those subdirectories are entered.
 
-    Hidden names are ignored. Links to directories are not followed, because they can form a loop,
-    or lead to photos that the user did not select.
+    Links to directories are not followed, because they can form a loop, or lead to photos that the
+    user did not select. `directory` and the class directories are selected explicitly, so they are
+    entered under any name. A library is refused, because its paths do not show what was deleted.
     """
     try:
         entries = _list_entries(os.fsencode(directory))
     except OSError as error:
         raise TaskError(f"cannot read the photo directory {directory}: {error.strerror}") from error
+    root = directory.resolve()
+    for ancestor in (root, *root.parents):
+        # Without an extension, the name of a library could also be one that the user chose.
+        if ancestor.suffix and find_exclusion(ancestor) is SkipReason.LIBRARY:
+            raise TaskError(
+                f"{ancestor} is {SkipReason.LIBRARY}. "
+                "Export the photos from that program to another directory."
+            )
     labels = {normalize_class_name(name): label for label, name in enumerate(class_names)}
-    scan = Scan([], [])
+    scanner = _Scanner(root, has_classes=bool(labels))
     for entry in entries:
         label = labels.get(normalize_class_name(os.fsdecode(entry.name))) if labels else 0
         if label is None:
-            scan.skipped_paths.append(SkippedPath(entry.name, SkipReason.UNKNOWN_CLASS))
+            scanner.scan.skipped_paths.append(SkippedPath(entry.name, SkipReason.UNKNOWN_CLASS))
         else:
-            _scan_tree(entry, label, scan)
-    return scan
+            scanner.scan_tree(entry, label)
+    return scanner.scan
 
 
-def _scan_tree(root: os.DirEntry[bytes], label: int, scan: Scan) -> None:
-    stack = [(root, root.name)]
-    while stack:
-        entry, path = stack.pop()
-        try:
-            if entry.is_dir(follow_symlinks=False):
-                children = reversed(_list_entries(entry.path))
-                stack.extend((child, path + b"/" + child.name) for child in children)
-                continue
-            status = entry.stat()
-        except OSError:
-            scan.skipped_paths.append(SkippedPath(path, SkipReason.UNREADABLE))
-            continue
-        if stat.S_ISREG(status.st_mode):
-            # Editors can preserve the size and the modification time, but not the change time.
-            stamp = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
-            scan.files.append(PhotoFile(path, stamp, label))
-        else:
-            is_link = stat.S_ISDIR(status.st_mode)
-            reason = SkipReason.DIRECTORY_LINK if is_link else SkipReason.NOT_A_PHOTO
-            scan.skipped_paths.append(SkippedPath(path, reason))
+class _Scanner:
+    def __init__(self, root: Path, *, has_classes: bool) -> None:
+        self.scan = Scan([], [])
+        self._root = root
+        self._has_classes = has_classes
+        self._load_sidecars = functools.cache(SidecarExclusions)
+
+    def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int) -> None:
+        stack = [(top_level_entry, top_level_entry.name)]
+        while stack:
+            entry, path = stack.pop()
+            absolute_path = self._root / os.fsdecode(path)
+            try:
+                if entry.is_dir(follow_symlinks=False):
+                    if not (reason := self._find_directory_exclusion(absolute_path)):
+                        children = reversed(_list_entries(entry.path))
+                        stack.extend((child, path + b"/" + child.name) for child in children)
+                elif not (reason := self._find_entry_exclusion(entry, absolute_path)):
+                    # Editors can preserve the size and modification time, but not the change time.
+                    status = entry.stat()
+                    stamp = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+                    self.scan.files.append(PhotoFile(path, stamp, label))
+            except OSError:
+                reason = SkipReason.UNREADABLE
+            if reason:
+                self.scan.skipped_paths.append(SkippedPath(path, reason))
+
+    def _find_directory_exclusion(self, directory: Path) -> SkipReason | None:
+        is_class = self._has_classes and directory.parent == self._root
+        return None if is_class else find_exclusion(directory)
+
+    def _find_entry_exclusion(self, entry: os.DirEntry[bytes], path: Path) -> SkipReason | None:
+        mode = entry.stat().st_mode
+        if not stat.S_ISREG(mode):
+            return SkipReason.DIRECTORY_LINK if stat.S_ISDIR(mode) else SkipReason.NOT_A_PHOTO
+        if entry.is_symlink() and (reason := self._find_target_exclusion(path)):
+            return reason
+        return self._find_file_exclusion(path)
+
+    def _find_target_exclusion(self, link: Path) -> SkipReason | None:
+        target = link.resolve()
+        if any(store in str(target) for store in _CONTENT_STORES):
+            return None
+        for directory in reversed(target.parents):
+            if not link.is_relative_to(directory) and (reason := find_exclusion(directory)):
+                return reason
+        return self._find_file_exclusion(target)
+
+    def _find_file_exclusion(self, path: Path) -> SkipReason | None:
+        if path.name.startswith("."):
+            # Android renames a deleted photo in its own directory.
+            return SkipReason.DELETED if path.name.startswith(".trashed-") else SkipReason.HIDDEN
+        return self._load_sidecars(path.parent).find_exclusion(path)
 
 
 def _list_entries(directory: bytes) -> list[os.DirEntry[bytes]]:
     with os.scandir(directory) as entries:
-        visible_entries = (entry for entry in entries if not entry.name.startswith(b"."))
-        return sorted(visible_entries, key=lambda entry: entry.name)
+        return sorted(entries, key=lambda entry: entry.name)
