@@ -91,6 +91,15 @@ def test_class_directory_may_have_any_name(tmp_path):
     create_files(tmp_path, "trash/a.jpg", "Bin/a.jpg", "glass/Trash/a.jpg")
     expected_scan = {"trash/a.jpg", "Bin/a.jpg"}, {"glass/Trash": SkipReason.DELETED}
     assert scan_paths(tmp_path, ("trash", "bin", "glass")) == expected_scan
+    (tmp_path / "split/trash").mkdir(parents=True)
+    (tmp_path / "split/trash/a.jpg").symlink_to(tmp_path / "trash/a.jpg")
+    assert scan_paths(tmp_path / "split", ("trash", "glass")) == ({"trash/a.jpg"}, {})
+
+
+def test_link_into_a_content_store_is_followed(tmp_path):
+    create_files(tmp_path, ".git/annex/objects/a.jpg")
+    (tmp_path / "a.jpg").symlink_to(".git/annex/objects/a.jpg")
+    assert scan_paths(tmp_path) == ({"a.jpg"}, {".git": SkipReason.HIDDEN})
 
 
 def test_explicit_directory_is_used_unless_it_is_in_a_library(tmp_path):

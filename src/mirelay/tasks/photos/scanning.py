@@ -108,8 +108,11 @@ class _Scanner:
         target = link.resolve()
         if any(store in str(target) for store in _CONTENT_STORES):
             return None
+        # A split of a labelled dataset may consist of links to the same class in another directory.
+        class_name = link.relative_to(self._root).parts[0] if self._has_classes else None
         for directory in reversed(target.parents):
-            if not link.is_relative_to(directory) and (reason := find_exclusion(directory)):
+            is_selected = link.is_relative_to(directory) or directory.name == class_name
+            if not is_selected and (reason := find_exclusion(directory)):
                 return reason
         return self._find_file_exclusion(target)
 
