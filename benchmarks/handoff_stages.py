@@ -42,17 +42,18 @@ VARIANTS = {
 def compute_efficiency_factors(report: Report) -> dict[str, float]:
     """Progress efficiency is the product of the utilization, `step_value` and `step_speed`.
 
-    `step_value` is the ideal relay's steps to the same test loss, over Mirelay's surviving steps.
-    `step_speed` is Mirelay's steps per second of training, over the ideal relay's.
+    `step_value` is the ideal relay's steps to the headline test loss, over Mirelay's surviving
+    steps. `step_speed` is Mirelay's steps per second of training, over the ideal relay's. Both
+    assume that each run has a constant rate of steps.
     """
-    if (reference := report.reference) is None:
+    if (reference := report.reference) is None or report.progress_efficiency is None:
         return {}
-    reference_rate = reference.step_count / reference.loss_curve[reference.turn_count].elapsed_s
-    step_count = report.performance.surviving_step_count
+    rate = report.performance.surviving_step_count / report.elapsed_s
+    relative_rate = rate / (reference.step_count / reference.elapsed_s)
     return {
         "efficiency": report.progress_efficiency,
-        "step_value": reference.elapsed_s * reference_rate / step_count,
-        "step_speed": step_count / (report.utilization * report.elapsed_s) / reference_rate,
+        "step_value": report.progress_efficiency / relative_rate,
+        "step_speed": relative_rate / report.utilization,
     }
 
 

@@ -16,7 +16,7 @@ from matplotlib.figure import Figure
 from benchmarks.naive_relay import run_naive_relay
 from benchmarks.simulations import DEFAULT_SCENARIO, run_simulation
 from mirelay.protocol.config_files import load_config
-from mirelay.simulation.reference import LossPoint, find_time_to_loss
+from mirelay.simulation.baselines.summary import LossPoint, compare_progress, get_headline_target
 from mirelay.simulation.scenario import Scenario
 
 DEFAULT_OUTPUT = Path(__file__).parents[1] / "docs" / "loss-curves.svg"
@@ -62,7 +62,9 @@ def main(scenario_path: Path, output_path: Path) -> None:
     click.echo("|---|---|---|---|---|")
     for label, result in (("Mirelay", report), ("Naive", naive)):
         loss = result.loss_curve[-1].test_loss
-        efficiency = find_time_to_loss(ideal_curve, loss) / result.elapsed_s
+        efficiency = get_headline_target(
+            compare_progress(ideal_curve, result.loss_curve)
+        ).efficiency
         click.echo(
             f"| {label} | {result.elapsed_s:.0f} | {loss:.3f} | {result.utilization:.0%} "
             f"| {efficiency:.2f} |"

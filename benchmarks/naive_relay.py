@@ -23,8 +23,9 @@ from benchmarks.simulations import DEFAULT_SCENARIO
 from mirelay.operator.specification import LOOPBACK_HOST
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.simulation.actors.schedule import create_schedule
+from mirelay.simulation.baselines.summary import LossPoint
 from mirelay.simulation.cluster.local import reserve_replicas
-from mirelay.simulation.observers.scoring import compute_anchor_loss
+from mirelay.simulation.observers.scoring import score_anchor
 from mirelay.simulation.performance.hardware import (
     CpuThrottle,
     LinkProfile,
@@ -33,7 +34,6 @@ from mirelay.simulation.performance.hardware import (
 )
 from mirelay.simulation.performance.shaping import AccessLink
 from mirelay.simulation.preparation import PreparedNetwork, prepare_network
-from mirelay.simulation.reference import LossPoint
 from mirelay.simulation.scenario import HONEST, PROTOCOL_BEHAVIORS, Scenario
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
@@ -97,7 +97,7 @@ class NaiveRelay:
         self._holder_path = directory / "holder.safetensors"
         self._versions = [network.model.weights]
         self._generator = np.random.default_rng(scenario.seed)
-        paths = [*network.honest_shards, network.cheater_shard]
+        paths = [*network.contributor_data.collection_paths, network.contributor_data.cheater_path]
         self._shards = [network.runner.task.load_dataset(path) for path in paths]
         self._orders = [self._generator.permutation(len(shard)) for shard in self._shards]
 
@@ -182,7 +182,7 @@ class NaiveRelay:
             return result.weights, result.elapsed_s
         end_s, strategy = time.monotonic() + turn_s, load_strategy(behavior)
         versions = self._versions[-strategy.version_count :]
-        public_data = runner.task.load_dataset(self._network.public_data_path)
+        public_data = runner.task.load_dataset(self._network.specification.public_data)
         weights = strategy.create_weights(
             StrategyContext(
                 runner, versions, shard, indices, public_data, calibration, turn_s, seed
@@ -195,7 +195,7 @@ class NaiveRelay:
         runner = self._network.runner
         test_data = runner.task.load_dataset(self._network.test_data_path)
         return [
-            LossPoint(i, time_s, compute_anchor_loss(runner, test_data, self._versions[: i + 1]))
+            LossPoint(i, time_s, *score_anchor(runner, test_data, self._versions[: i + 1]))
             for i, time_s in enumerate(times_s)
         ]
 

@@ -5,6 +5,7 @@ import pytest
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
 from mirelay.protocol.records import Outcome
+from mirelay.simulation.baselines.summary import ProgressTarget
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.history import History, ReferenceTurn, TurnTrained, VersionScored
 from mirelay.simulation.progress import RunProgress
@@ -38,18 +39,23 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     trainings.append(play_turn(progress, "honest", 150, Outcome.REJECTED, forfeited=400))
     trainings.append(play_turn(progress, "honest", 160, Outcome.PAID, reward=60))
     scores = [VersionScored(version, 6.0 - version) for version in range(6)]
-    # The ideal relay reaches the final loss of 1.0 three quarters into its second turn.
-    reference = [ReferenceTurn(4, 10, loss) for loss in (4.0, 0.0, -1.0)]
+    # Halfway through its 12 s the ideal relay has a loss of 3.5, which the network has at 32.5 s.
+    reference = [ReferenceTurn(4, 10, loss) for loss in (4.0, 3.0, 0.5)]
     history = History([*trainings, *scores, *reference])
 
     report = create_report(
         RunDescription(Scenario(), 1, 10), progress, history, Books(0, 0, 0, 0, 0, 0, 0)
     )
 
-    assert (report.reference.turn_count, report.reference.step_count) == (2, 20)
+    assert (report.reference.elapsed_s, report.reference.step_count) == (12, 30)
+    assert report.progress_targets == [
+        ProgressTarget(0.25, 4.5, 3, 20, pytest.approx(3 / 20)),
+        ProgressTarget(0.5, 3.5, 6, 32.5, pytest.approx(6 / 32.5)),
+        ProgressTarget(1.0, 0.5, 12, None, 0),
+    ]
     assert report.elapsed_s == 70
     assert report.utilization == pytest.approx(12 / 70)  # The restore discarded version 2.
-    assert report.progress_efficiency == pytest.approx(0.1)
+    assert report.progress_efficiency == pytest.approx(6 / 32.5)
     assert (report.handoff_gap_count, report.handoff_gap_p50_s) == (2, 24)
     assert report.handoff_gap_max_s == 34
     assert (report.accepted_turn_count, report.final_test_loss) == (4, 1.0)
@@ -64,14 +70,14 @@ def test_fixed_reference_steps_count_at_the_speed_of_the_surviving_turns():
     progress = RunProgress({"honest": "honest"})
     trainings = [play_turn(progress, "honest", start_s, Outcome.PAID) for start_s in (100, 110)]
     scores = [VersionScored(version, 6.0 - version) for version in range(3)]
-    # 16 steps reach the final loss, and a step of the surviving turns took 0.6 s.
+    # 12 steps are half of the ideal relay, and a step of the surviving turns took 0.6 s.
     reference = [ReferenceTurn(1000, 8, loss) for loss in (5.0, 4.0, 3.0)]
     description = RunDescription(Scenario(reference_step_count=8), 1, 10)
     history = History([*trainings, *scores, *reference])
 
     report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
 
-    assert report.progress_efficiency == pytest.approx(16 * 0.6 / 20)
+    assert report.progress_efficiency == pytest.approx(12 * 0.6 / 15)
 
 
 def test_overlapping_intervals_count_once():

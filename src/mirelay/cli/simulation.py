@@ -1,9 +1,12 @@
 """`mirelay demo` and `mirelay simulate`."""
 
+import contextlib
 import os
 import shutil
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import click
 import msgspec
@@ -11,6 +14,7 @@ from rich.console import Console
 
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.protocol.config_files import ConfigError, load_config
+from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
 from mirelay.simulation.machines.merging import merge_results
 from mirelay.simulation.machines.runner import run_machine
@@ -33,6 +37,13 @@ _report_option = click.option(
     type=click.Path(dir_okay=False, path_type=Path),
     help="Write the JSON report to this file.",
 )
+
+
+class _RunPaths(NamedTuple):
+    directory: Path | None
+    report_path: Path | None
+    model_directory: Path | None = None
+    baseline_directory: Path | None = None
 
 
 @click.command(context_settings={"show_default": True})
@@ -67,7 +78,7 @@ def demo(
         scenario = msgspec.convert({**settings, "population": population}, Scenario)
     except msgspec.ValidationError as error:
         raise click.UsageError(f"An option is invalid: {error}") from error
-    _run_and_report(scenario, directory, None, report_path, as_json)
+    _run_and_report(scenario, _RunPaths(directory, report_path), as_json)
 
 
 @click.command()
@@ -76,6 +87,31 @@ def demo(
 )
 @_directory_option
 @_report_option
+@click.option(
+    "--data",
+    "data_path",
+    type=click.Path(exists=True, path_type=Path),
+    help="Split this real dataset among the operator, the test set and the contributors.",
+)
+@click.option(
+    "--checkpoint",
+    "checkpoint_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Start from this safetensors file instead of random weights.",
+)
+@click.option("--seed", type=click.IntRange(0, MAX_INTEGER), help="Override the scenario's seed.")
+@click.option(
+    "--baselines",
+    "baseline_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Store the ideal relay and pooled training in this directory, and reuse them from it.",
+)
+@click.option(
+    "--baselines-only",
+    "is_baselines_only",
+    is_flag=True,
+    help="Run only the ideal relay and pooled training, without a network.",
+)
 @click.option(
     "--initial-model",
     "model_directory",
@@ -105,6 +141,11 @@ def simulate(
     scenario_path: Path | None,
     directory: Path | None,
     report_path: Path | None,
+    data_path: Path | None,
+    checkpoint_path: Path | None,
+    seed: int | None,
+    baseline_directory: Path | None,
+    is_baselines_only: bool,
     model_directory: Path | None,
     checked_directory: Path | None,
     machine_directory: Path | None,
@@ -116,11 +157,23 @@ def simulate(
     if sum(mode is not None for mode in modes) != 1:
         raise click.UsageError("Give one of SCENARIO, --check, --machine and --merge.")
     if scenario_path is not None:
-        scenario = load_config(scenario_path, Scenario)
-        _run_and_report(scenario, directory, model_directory, report_path, as_json)
-    elif directory or model_directory or (report_path and not merged_directory):
+        scenario = _load_scenario(scenario_path, data_path, checkpoint_path, seed)
+        run = _report_on_baselines if is_baselines_only else _run_and_report
+        run(
+            scenario,
+            _RunPaths(directory, report_path, model_directory, baseline_directory),
+            as_json,
+        )
+    elif seed is not None or any(
+        (directory, model_directory, checkpoint_path, baseline_directory, is_baselines_only)
+    ):
         raise click.UsageError(
-            "--directory and --initial-model need SCENARIO, and --report needs it or --merge."
+            "--directory, --initial-model, --checkpoint, --seed, --baselines and --baselines-only "
+            "need SCENARIO."
+        )
+    elif (report_path and not merged_directory) or (data_path and not machine_directory):
+        raise click.UsageError(
+            "--report needs SCENARIO or --merge, and --data needs SCENARIO or --machine."
         )
     elif checked_directory is not None:
         violations = find_violations(*load_run(checked_directory))
@@ -128,43 +181,86 @@ def simulate(
         print_result(result, as_json, f"Promise violations: {len(violations)}")
         _fail_on_violations(violations)
     elif machine_directory is not None:
-        run_command(run_machine(machine_directory.absolute(), click.echo))
+        run_command(run_machine(machine_directory.absolute(), click.echo, data_path))
     elif merged_directory is not None:
         merge_results(merged_directory)
         _report_on_run(merged_directory, report_path, as_json)
 
 
-def _run_and_report(
-    scenario: Scenario,
-    directory: Path | None,
-    model_directory: Path | None,
-    report_path: Path | None,
-    as_json: bool,
-) -> None:
-    if scenario.machines and (directory is None or report_path is not None):
-        raise click.UsageError("A scenario with machines needs --directory, and no --report.")
-    run_directory = _create_run_directory(directory)
-    if report_path is not None:
-        report_path.parent.mkdir(parents=True, exist_ok=True)
+def _load_scenario(
+    path: Path, data_path: Path | None, checkpoint_path: Path | None, seed: int | None
+) -> Scenario:
+    """Apply the options, and make the scenario's paths absolute."""
+
+    def resolve_path(override: Path | None, value: str | None) -> str | None:
+        if override is not None:
+            return str(override.absolute())
+        return str(path.absolute().parent / value) if value else None
+
+    fields = msgspec.to_builtins(load_config(path, Scenario))
+    fields["task"]["checkpoint"] = resolve_path(checkpoint_path, fields["task"]["checkpoint"])
+    if (dataset := fields["dataset"] or {}) or data_path:
+        fields["dataset"] = dataset | {"path": resolve_path(data_path, dataset.get("path"))}
+    if seed is not None:
+        fields["seed"] = seed
+    try:
+        return msgspec.convert(fields, Scenario)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"Cannot run {path} with --data: {error}") from error
+
+
+@contextlib.contextmanager
+def _open_run(scenario: Scenario, paths: _RunPaths, console: Console) -> Iterator[Path]:
+    """Yield the run's directory. A temporary one is kept only after an error."""
+    run_directory = _create_run_directory(paths.directory)
+    if paths.report_path is not None:
+        paths.report_path.parent.mkdir(parents=True, exist_ok=True)
     # Calibration and the ideal relay must run at the speed of a contributor.
     os.environ.update(create_thread_environment(scenario.thread_count))
-    console = Console(stderr=as_json)
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
-    from mirelay.simulation.engine import run_scenario
-    from mirelay.simulation.observers.narration import Narrator
-
-    narrator = Narrator(console)
-    run_command(run_scenario(scenario, run_directory, narrator, model_directory))
-    if scenario.machines:
-        narrator.print_line(
-            "When every machine has finished, copy its `results` into its directory here, and run "
-            f"`mirelay simulate --merge {run_directory}`."
-        )
-        return
-    _report_on_run(run_directory, report_path, as_json)
-    if directory is None:
+    yield run_directory
+    if paths.directory is None:
         shutil.rmtree(run_directory)
         console.print("The temporary files are deleted. Use --directory to keep them.")
+
+
+def _run_and_report(scenario: Scenario, paths: _RunPaths, as_json: bool) -> None:
+    if scenario.machines and (paths.directory is None or paths.report_path is not None):
+        raise click.UsageError("A scenario with machines needs --directory, and no --report.")
+    console = Console(stderr=as_json)
+    with _open_run(scenario, paths, console) as directory:
+        from mirelay.simulation.engine import run_scenario
+        from mirelay.simulation.observers.narration import Narrator
+
+        narrator, caches = Narrator(console), (paths.model_directory, paths.baseline_directory)
+        run_command(run_scenario(scenario, directory, narrator, *caches))
+        if scenario.machines:
+            narrator.print_line(
+                "When every machine has finished, copy its `results` into its directory here, and "
+                f"run `mirelay simulate --merge {directory}`."
+            )
+        else:
+            _report_on_run(directory, paths.report_path, as_json)
+
+
+def _report_on_baselines(scenario: Scenario, paths: _RunPaths, as_json: bool) -> None:
+    if not (scenario.run_reference or scenario.pooled):
+        raise click.UsageError("--baselines-only needs run_reference = true or a [pooled] table.")
+    console = Console(stderr=as_json)
+    with _open_run(scenario, paths, console) as directory:
+        from mirelay.simulation.engine import run_baselines
+        from mirelay.simulation.observers.narration import Narrator, describe_baseline
+
+        caches = paths.model_directory, paths.baseline_directory
+        summaries = run_command(run_baselines(scenario, directory, Narrator(console), *caches))
+        _write_report(paths.report_path, summaries)
+        lines = (f"{name}: {describe_baseline(item)}" for name, item in summaries.items() if item)
+        print_result(summaries, as_json, "\n".join(lines))
+
+
+def _write_report(path: Path | None, report: object) -> None:
+    if path is not None:
+        write_file_atomically(path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
 
 
 def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> None:
@@ -172,8 +268,7 @@ def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> 
     from mirelay.simulation.report import load_report
 
     report = load_report(directory)
-    if report_path is not None:
-        write_file_atomically(report_path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    _write_report(report_path, report)
     if as_json:
         print_result(report, as_json)
     else:

@@ -83,7 +83,7 @@ class Trainer:
     ) -> SelfCheckResult:
         """Run `prepare_submission`, which may halve the delta of `child` in place."""
         trim_heap(parent)  # The optimizer state of a model with many tensors stays in the heap.
-        return prepare_submission(
+        result = prepare_submission(
             self._runner,
             self.calibration,
             self._public_data,
@@ -92,3 +92,6 @@ class Trainer:
             apply_codec,
             self._random_generator,
         )
+        if result.halving_count:
+            self._options.on_scaling(0.5**result.halving_count)
+        return result

@@ -100,6 +100,7 @@ class WorkOptions:
     max_cache_bytes: int | None = None  # Limits the directory of downloaded weights.
     create_weights: Callable[[TrainingInput], Weights] = train_weights  # Runs in a thread.
     on_milestone: MilestoneObserver = lambda milestone, weights_hash: None
+    on_scaling: Callable[[float], None] = lambda scale: None  # The self-check scaled a delta down.
     recent_version_count: int = 1
     is_self_check_enabled: bool = True
     seed: int = 0  # Selects the order of the examples, and the randomness of training.

@@ -15,6 +15,7 @@ class RunDescription(Message, frozen=True):
     scenario: Scenario
     parameter_count: int
     step_count: int  # Of a full turn.
+    collection_sizes: tuple[int, ...] = ()  # Of a real dataset.
     format_version: Literal[1] = 1
 
     @classmethod

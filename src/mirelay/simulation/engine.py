@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
@@ -16,31 +17,46 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.accounts import Accounts
+from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population
+from mirelay.simulation.baselines.cache import BaselineCache
+from mirelay.simulation.baselines.summary import BaselineSummary, LossPoint, summarize_baseline
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.faults.settings import Trigger
 from mirelay.simulation.faults.testbed import SHARED_SOURCE, Testbed
-from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
+from mirelay.simulation.history import (
+    HISTORY_DIRECTORY_NAME,
+    LEDGER_FILE_NAME,
+    History,
+    HistoryWriter,
+    PooledInterval,
+    Record,
+    ReferenceTurn,
+)
 from mirelay.simulation.light_clients.accounts import derive_key_seed
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
 from mirelay.simulation.light_clients.processes import LightProcesses
 from mirelay.simulation.load.background_process import LoadConfig, run_load_process
 from mirelay.simulation.machines.directories import write_machine_directories
-from mirelay.simulation.machines.plan import MACHINES_DIRECTORY_NAME, get_share
+from mirelay.simulation.machines.plan import MACHINES_DIRECTORY_NAME
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
-from mirelay.simulation.observers.scoring import AnchorScorer
+from mirelay.simulation.observers.scoring import AnchorScorer, score_weights
 from mirelay.simulation.performance.resources import NamedProcesses, ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
-from mirelay.simulation.preparation import PreparedNetwork, prepare_network
+from mirelay.simulation.preparation import (
+    PreparedNetwork,
+    prepare_inputs,
+    prepare_network,
+    run_cancellable,
+)
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
-from mirelay.simulation.reference import ReferenceRelay
 from mirelay.simulation.relay import Relay
 from mirelay.simulation.scenario import REFERENCE_SHARE, Scenario
 from mirelay.storage.files import write_file_atomically
@@ -50,7 +66,11 @@ _STOP_TIMEOUT_S = 60.0
 
 
 async def run_scenario(
-    scenario: Scenario, directory: Path, narrator: Narrator, model_directory: Path | None = None
+    scenario: Scenario,
+    directory: Path,
+    narrator: Narrator,
+    model_directory: Path | None = None,
+    baseline_directory: Path | None = None,
 ) -> None:
     """Leave the files that `report.load_report` reads in `directory`, which is absolute and empty.
 
@@ -62,18 +82,56 @@ async def run_scenario(
         replicas = scenario.remote_replicas or local_replicas
         network = await prepare_network(scenario, replicas, directory, model_directory)
         runner, step_count = network.runner, network.model.calibration.step_count
-        description = RunDescription(scenario, runner.manifest.parameter_count, step_count)
+        description = RunDescription(
+            scenario,
+            runner.manifest.parameter_count,
+            step_count,
+            network.contributor_data.collection_sizes,
+        )
         description.save(directory)
         with RecordedCluster(scenario, directory) as cluster:
             async with _create_testbed(scenario, cluster, directory, history) as testbed:
                 run = _Run(description, network, cluster, testbed, directory, history, narrator)
-                final_loss = await run.execute()
-        if scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None:
-            narrator.print_line("Running the ideal relay to the same test loss.")
-            shards = [runner.task.load_dataset(path) for path in network.honest_shards]
-            test_data = runner.task.load_dataset(network.test_data_path)
-            relay = ReferenceRelay(scenario, runner, shards, test_data, step_count)
-            await relay.run(network.model.weights, history, final_loss)
+                await run.execute()
+        cache = BaselineCache(scenario, network.baseline_inputs, baseline_directory or directory)
+        has_reference = scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None
+        for record in await _obtain_baselines(scenario, cache, narrator, has_reference):
+            history.write_record(record)
+
+
+async def run_baselines(
+    scenario: Scenario,
+    directory: Path,
+    narrator: Narrator,
+    model_directory: Path | None = None,
+    baseline_directory: Path | None = None,
+) -> dict[str, BaselineSummary | None]:
+    """Run the ideal relay and pooled training without a network."""
+    narrator.print_line("Preparing version 0.")
+    inputs = await run_cancellable(
+        functools.partial(prepare_inputs, scenario, directory, model_directory)
+    )
+    cache = BaselineCache(scenario, inputs.baseline_inputs, baseline_directory or directory)
+    history = History(await _obtain_baselines(scenario, cache, narrator, scenario.run_reference))
+    test_data = inputs.runner.task.load_dataset(inputs.test_data_path)
+    start = LossPoint(0, 0.0, *score_weights(inputs.runner, test_data, inputs.model.weights))
+    return {
+        "reference": summarize_baseline(history.select_records(ReferenceTurn), start),
+        "pooled": summarize_baseline(history.select_records(PooledInterval), start),
+    }
+
+
+async def _obtain_baselines(
+    scenario: Scenario, cache: BaselineCache, narrator: Narrator, has_reference: bool
+) -> list[Record]:
+    records: list[Record] = []
+    if has_reference:
+        narrator.print_line("Running or loading the ideal relay.")
+        records += await run_cancellable(cache.obtain_reference)
+    if scenario.pooled is not None:
+        narrator.print_line("Running or loading pooled training.")
+        records += await run_cancellable(cache.obtain_pooled)
+    return records
 
 
 def _create_testbed(
@@ -119,8 +177,7 @@ class _Run:
                 scenario, testbed, self._progress, history, narrator.print_line
             )
 
-    async def execute(self) -> float:
-        """Return the test loss of the head."""
+    async def execute(self) -> None:
         scenario, settings = self._scenario, self._scenario.light_clients
         if settings is not None:
             self._narrator.print_line(f"Registering {settings.registered_count:,} light clients.")
@@ -134,22 +191,17 @@ class _Run:
         await self._light.wait_until_ready()
         async with contextlib.aclosing(self._links):
             await self._population.start_actors(
-                [
-                    item
-                    for item in self._accounts.plans
-                    if not scenario.find_machine(get_share(item))
-                ]
+                [item for item in self._accounts.plans if not scenario.find_machine(item.share)]
             )
-            final_loss = await self._relay_model()
+            await self._relay_model()
             self._population.stop_actors()
         # No client may see an entry that follows the export.
         self._light.stop_processes()
         self._cluster.kill_validators()
         self._narrator.print_line("Every turn is settled. Checking the ledger and every replica.")
         await self._collect_evidence()
-        return final_loss
 
-    async def _relay_model(self) -> float:
+    async def _relay_model(self) -> None:
         recorder, runner = ExchangeRecorder(self._history, HARNESS_NAME), self._network.runner
         test_data = runner.task.load_dataset(self._network.test_data_path)
         invite, directory = self._cluster.invite, self._directory / "scorer"
@@ -161,6 +213,8 @@ class _Run:
                 client,
                 self._operator.key,
                 self._population,
+                PoolObserver(client.network_id, self._accounts.plans),
+                self._network.contributor_data.expected_turn_count,
                 self._narrator,
                 self._progress,
                 self._injector,
@@ -173,7 +227,6 @@ class _Run:
                     self._narrator.print_events(relay.progress, scorer),
                     *self._create_background_work(),
                 )
-        return scorer.latest_loss
 
     async def _wait_for_remote_cluster(self) -> None:
         directory, network = self._directory, self._network

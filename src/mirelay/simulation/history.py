@@ -108,6 +108,21 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     step_count: int
     is_provisional: bool = False  # It started before its turn was assigned.
     is_finished: bool = True  # False if it was interrupted, and has no result.
+    example_count: int = 0  # The distinct examples that it read.
+
+
+class DeltaScaled(Record, frozen=True, tag="delta_scaled"):
+    """The self-check of an honest turn multiplied its delta by `scale`."""
+
+    turn_id: int
+    scale: float
+
+
+class CollectionServed(Record, frozen=True, tag="collection_served"):
+    """The contributor of a real collection has left."""
+
+    index: int
+    is_refused: bool  # The client found too few examples for a turn.
 
 
 class TurnSent(Record, frozen=True, tag="turn_sent"):
@@ -169,14 +184,25 @@ class EventsObserved(Record, frozen=True, tag="events_observed"):
 class VersionScored(Record, frozen=True, tag="version_scored"):
     version: int
     test_loss: float
+    metrics: dict[str, float] = {}
 
 
-class ReferenceTurn(Record, frozen=True, tag="reference_turn"):
-    """One turn of the ideal relay, with the test loss of its anchor afterwards."""
+class BaselineInterval(Record, frozen=True):
+    """Consecutive steps of a run without a network, and the scores that follow them."""
 
     duration_s: float
     step_count: int
     test_loss: float
+    metrics: dict[str, float] = {}
+    example_count: int = 0  # The examples that no earlier interval read.
+
+
+class ReferenceTurn(BaselineInterval, frozen=True, tag="reference_turn"):
+    """One turn of the ideal relay, scored at its anchor."""
+
+
+class PooledInterval(BaselineInterval, frozen=True, tag="pooled_interval"):
+    """A part of pooled training."""
 
 
 class ResourcesSampled(Record, frozen=True, tag="resources_sampled"):
@@ -210,6 +236,9 @@ _DECODER = msgspec.json.Decoder(
     | EventsObserved
     | VersionScored
     | ReferenceTurn
+    | PooledInterval
+    | DeltaScaled
+    | CollectionServed
     | ResourcesSampled
 )
 

@@ -6,6 +6,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from mirelay.operator.administration import Operator
 from mirelay.operator.initial_model import (
     InitialModel,
@@ -16,29 +18,60 @@ from mirelay.operator.initial_model import (
 from mirelay.operator.initialization import write_network
 from mirelay.operator.layout import CERTIFICATE_FILE, TLS_KEY_FILE, NetworkLayout
 from mirelay.operator.specification import LOOPBACK_HOST, NetworkSpecification, ReplicaSpecification
+from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, issue_certificate
-from mirelay.simulation.datasets import DatasetWriter
+from mirelay.protocol.types import T
+from mirelay.simulation.baselines.runs import BaselineInputs, load_scenario_task
+from mirelay.simulation.data.files import ContributorData, SplitWriter
+from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
 from mirelay.simulation.strategies.registry import load_strategy
-from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 
-# Withdrawn and voided turns use examples too, and one contributor may get every turn.
-_SPARE_TURN_COUNT = 10
+_TRAINING_FINGERPRINT_FILE_NAME = "training-fingerprint.txt"
+# The calibration needs no address. `prepare_network` replaces this one.
+_UNASSIGNED_REPLICAS = (ReplicaSpecification(port=1, internal_port=2),)
 
 
 @dataclass(frozen=True)
-class PreparedNetwork:
-    layout: NetworkLayout
+class PreparedInputs:
+    specification: NetworkSpecification
     model: InitialModel
-    deposit: int
     runner: ModelRunner
-    public_data_path: Path
-    test_data_path: Path  # Only the harness reads it.
-    honest_shards: list[Path]
-    cheater_shard: Path
+    test_data_path: Path  # Only the harness and the baselines read it.
+    contributor_data: ContributorData
+
+    @property
+    def baseline_inputs(self) -> BaselineInputs:
+        return BaselineInputs(
+            self.model.weights,
+            self.model.calibration.step_count,
+            self.contributor_data.collection_paths,
+            self.test_data_path,
+            self.specification.training_data,
+        )
+
+
+@dataclass(frozen=True)
+class PreparedNetwork(PreparedInputs):
+    layout: NetworkLayout
+    deposit: int
+
+
+async def run_cancellable(function: Callable[[Callable[..., None]], T]) -> T:
+    """Run `function` in a thread. Its argument raises once this coroutine is cancelled."""
+    is_cancelled = threading.Event()
+
+    def check_cancellation(*_: object) -> None:
+        if is_cancelled.is_set():
+            raise asyncio.CancelledError
+
+    try:
+        return await asyncio.to_thread(function, check_cancellation)
+    finally:
+        is_cancelled.set()
 
 
 async def prepare_network(
@@ -47,71 +80,91 @@ async def prepare_network(
     directory: Path,
     model_directory: Path | None = None,
 ) -> PreparedNetwork:
-    """Run in a thread, which stops after its current warm-up turn when this is cancelled."""
-    is_cancelled = threading.Event()
+    """A cancellation takes effect after the current warm-up turn."""
 
-    def check_cancellation(progress: float) -> None:
-        if is_cancelled.is_set():
-            raise asyncio.CancelledError
+    def create_network(on_progress: Callable[[float], None]) -> PreparedNetwork:
+        inputs = prepare_inputs(scenario, directory, model_directory, on_progress)
+        specification = replace(inputs.specification, replicas=replicas)
+        layout = write_network(specification, inputs.model, directory / NETWORK_DIRECTORY_NAME)
+        _certify_loopback(layout, replicas)
+        deposit = specification.create_uncalibrated_parameters().deposit
+        return PreparedNetwork(**vars(inputs), layout=layout, deposit=deposit)
 
-    try:
-        return await asyncio.to_thread(
-            _create_network, scenario, replicas, directory, model_directory, check_cancellation
-        )
-    finally:
-        is_cancelled.set()
+    return await run_cancellable(create_network)
 
 
-def _create_network(
+def prepare_inputs(
     scenario: Scenario,
-    replicas: tuple[ReplicaSpecification, ...],
     directory: Path,
-    model_directory: Path | None,
-    on_progress: Callable[[float], None],
-) -> PreparedNetwork:
+    model_directory: Path | None = None,
+    on_progress: Callable[[float], None] | None = None,
+) -> PreparedInputs:
+    """Write the datasets, and train or load version 0."""
     for behavior in scenario.population.cheater_mix.keys() - PROTOCOL_BEHAVIORS:
         load_strategy(behavior)  # A misspelled name fails before the calibration.
-    task, data = load_task(scenario.task.name, scenario.task.options), scenario.data
-    writer = DatasetWriter(task, scenario, directory / "datasets")
+    runner = ModelRunner(load_scenario_task(scenario, {}))
+    _check_baseline_options(scenario, runner)
+    (data_directory := directory / "datasets").mkdir(parents=True, exist_ok=True)
+    writer = (
+        SplitWriter(scenario, scenario.dataset, data_directory)
+        if scenario.dataset
+        else SyntheticWriter(runner.task, scenario, data_directory)
+    )
+    task, checkpoint = scenario.get_network_task(), scenario.task.checkpoint
     specification = NetworkSpecification(
         name="simulation",
-        task=scenario.task.name,
-        task_options=scenario.task.options,
-        training_data=writer.write_unskewed_dataset("training", data.training_example_count),
-        secret_data=writer.write_unskewed_dataset("secret", data.secret_example_count),
-        public_data=writer.write_unskewed_dataset("public", data.public_example_count),
+        task=task.name,
+        task_options=task.options,
+        checkpoint=Path(checkpoint) if checkpoint else None,
+        training_data=writer.write_unskewed_dataset("training"),
+        secret_data=writer.write_unskewed_dataset("secret"),
+        public_data=writer.write_unskewed_dataset("public"),
         turn_seconds=scenario.turn_seconds,
         step_count=scenario.step_count,
         seed=scenario.seed,
-        replicas=replicas,
+        replicas=scenario.remote_replicas or _UNASSIGNED_REPLICAS,
         validator_count=scenario.validator_count,
         parameters=scenario.parameters,
     )
-    if model_directory is not None and model_directory.exists():
+    is_saved = model_directory is not None and model_directory.exists()
+    if model_directory is not None and is_saved:
         model = load_initial_model(specification, model_directory)
     else:
         model = calibrate_model(specification, on_progress)
         if model_directory is not None:
             save_initial_model(model, model_directory)
-    layout = write_network(specification, model, directory / NETWORK_DIRECTORY_NAME)
-    _certify_loopback(layout, replicas)
-    test_data_path = writer.write_unskewed_dataset("test", data.test_example_count)
-    runner = ModelRunner(task)
+    if model_directory is not None and scenario.dataset is not None:
+        fingerprint = runner.task.load_dataset(specification.training_data).compute_fingerprint()
+        _pin_training_data(model_directory, fingerprint, is_saved)
     turn_example_count = runner.count_required_examples(model.calibration.step_count)
-    shard_size = turn_example_count * (scenario.turn_count + _SPARE_TURN_COUNT)
-    return PreparedNetwork(
-        layout=layout,
-        model=model,
-        deposit=specification.create_uncalibrated_parameters().deposit,
-        runner=runner,
-        public_data_path=specification.public_data,
-        test_data_path=test_data_path,
-        honest_shards=[
-            writer.write_shard(f"shard-{index}", shard_size)
-            for index in range(scenario.population.honest_count)
-        ],
-        cheater_shard=writer.write_shard("shard-cheaters", shard_size),
+    return PreparedInputs(
+        specification,
+        model,
+        runner,
+        writer.write_unskewed_dataset("test"),
+        writer.write_contributor_data(turn_example_count),
     )
+
+
+def _check_baseline_options(scenario: Scenario, runner: ModelRunner) -> None:
+    """The baselines run last, so refuse their task options before any training."""
+    for name, settings in (("reference", scenario.reference), ("pooled", scenario.pooled)):
+        if settings is None or not (options := settings.task_options):
+            continue
+        if ModelRunner(load_scenario_task(scenario, options)).manifest != runner.manifest:
+            raise ConfigError(f"{name}.task_options={options} change the tensors of the model.")
+
+
+def _pin_training_data(model_directory: Path, fingerprint: str, is_saved: bool) -> None:
+    """The training set of another split overlaps the test set and the secret set of this one."""
+    path = model_directory / _TRAINING_FINGERPRINT_FILE_NAME
+    if not is_saved:
+        path.write_text(fingerprint)
+    elif not path.exists() or path.read_text() != fingerprint:
+        raise ConfigError(
+            f"The initial model in {model_directory} was trained on another split, which may "
+            "include this run's test examples. Use one directory for each seed and dataset."
+        )
 
 
 def _certify_loopback(layout: NetworkLayout, replicas: tuple[ReplicaSpecification, ...]) -> None:

@@ -5,17 +5,20 @@ import contextlib
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.commands import FundPool, SetPaused
 from mirelay.protocol.signing import SigningKey
+from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population
 from mirelay.simulation.actors.schedule import get_release_limit
 from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.history import EventsObserved, HistoryWriter
 from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.progress import LedgerFeed, RunProgress, follow_ledger, select_events
-from mirelay.simulation.scenario import HONEST, Scenario
+from mirelay.simulation.scenario import Scenario
 
 _WATCHDOG_INTERVAL_S = 0.25
 
@@ -31,6 +34,8 @@ class Relay:
         client: NetworkClient,
         operator_key: SigningKey,
         population: Population,
+        pool: PoolObserver,
+        expected_turn_count: int,
         narrator: Narrator,
         progress: RunProgress,
         injector: FaultInjector | None,
@@ -42,6 +47,9 @@ class Relay:
         self._client = client
         self._operator_key = operator_key
         self._population = population
+        self._pool = pool
+        self._expected_turn_count = expected_turn_count
+        self._release_limit = get_release_limit(replace(scenario, turn_count=expected_turn_count))
         self._narrator = narrator
         self._history = history
         self._is_funded = False
@@ -63,7 +71,8 @@ class Relay:
             for event in events:
                 progress.apply_event(event, now_s)
                 self._narrator.add_event(event)
-            is_over = progress.accepted_count >= turn_count or self._is_time_limit_exceeded()
+            self._pool.apply_entries(entries)
+            is_over = progress.accepted_count >= turn_count or self._must_end_early()
             is_complete = is_over and progress.is_paused
             if is_complete and not progress.open_ids and not self._is_last_turn_held():
                 break
@@ -73,13 +82,14 @@ class Relay:
 
     async def watch_for_stall(self, check_processes: Callable[[], None]) -> None:
         timeout_s = self._scenario.get_stall_timeout_s()
-        last_counts, last_progress_s = (0, 0, 0), time.monotonic()
+        last_counts, last_progress_s = (0, 0, 0, 0), time.monotonic()
         while time.monotonic() - last_progress_s < timeout_s:
             await asyncio.sleep(_WATCHDOG_INTERVAL_S)
             check_processes()
             progress = self.progress
             counts = (
                 progress.accepted_count,
+                len(progress.queued_ids),  # A pool advances even if no turn is accepted.
                 len(progress.open_ids - progress.pending_ids),
                 self._injector.fired_count if self._injector and self._is_last_turn_held() else 0,
             )
@@ -95,9 +105,7 @@ class Relay:
 
     async def _fund_pool_when_ready(self) -> None:
         """An empty pool blocks assignment, which keeps process start-up out of the measurements."""
-        behaviors = self.progress.behaviors
-        honest_ids = {account_id for account_id in behaviors if behaviors[account_id] == HONEST}
-        if not self._is_funded and honest_ids <= self.progress.queued_ids:
+        if not self._is_funded and self._pool.is_ready(self.progress.queued_ids):
             parameters = (await self._client.get_genesis()).parameters
             # Each turn may carry a standby fee, and each standby reserves a reward too.
             turn_cost = 2 * parameters.max_reward + parameters.standby_fee
@@ -110,13 +118,16 @@ class Relay:
         progress = self.progress
         should_pause = (
             self._count_possible_turns() >= self._scenario.turn_count
-            or self._is_time_limit_exceeded()
+            or self._must_end_early()
             or self._is_last_turn_held()
             or self._is_schedule_late()
         )
         # The next page of the ledger includes the request, because reads are monotonic.
         if should_pause != progress.is_paused:
             await self._client.submit_request(self._operator_key, SetPaused(should_pause))
+
+    def _must_end_early(self) -> bool:
+        return self._pool.is_exhausted or self._is_time_limit_exceeded()
 
     def _is_time_limit_exceeded(self) -> bool:
         limit_s = self._scenario.time_limit_seconds
@@ -129,12 +140,12 @@ class Relay:
     def _is_last_turn_held(self) -> bool:
         """The last turn follows the faults, so that it shows progress after healing."""
         is_injecting = self._injector is not None and not self._injector.is_finished
-        is_last = self._count_possible_turns() >= self._scenario.turn_count - 1
+        is_last = self._count_possible_turns() >= self._expected_turn_count - 1
         return is_injecting and is_last and bool(self.progress.turns)
 
     def _is_schedule_late(self) -> bool:
         """With very short turns, the run could end while a scripted account is still starting."""
         progress = self.progress
-        return progress.accepted_count >= get_release_limit(self._scenario) and not (
+        return progress.accepted_count >= self._release_limit and not (
             self._population.list_running_accounts() <= progress.queued_ids
         )

@@ -12,7 +12,23 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol.api import Books
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome
+from mirelay.simulation.baselines.summary import (
+    BaselineSummary,
+    LossPoint,
+    ProgressTarget,
+    compare_progress,
+    get_headline_target,
+    summarize_baseline,
+)
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
+from mirelay.simulation.contributions import (
+    CollectionSummary,
+    PenalizedTurn,
+    QualityGap,
+    compute_quality_gap,
+    list_penalized_turns,
+    summarize_collections,
+)
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.faults.summary import FaultSummary, find_process_failures, summarize_faults
 from mirelay.simulation.history import (
@@ -20,14 +36,19 @@ from mirelay.simulation.history import (
     LOG_DIRECTORY_NAME,
     History,
     LateSubmission,
+    PooledInterval,
+    ReferenceTurn,
     TurnTrained,
     VersionScored,
 )
 from mirelay.simulation.machines.merging import describe_missing_results
 from mirelay.simulation.performance.resources import ResourceSummary, summarize_resources
-from mirelay.simulation.performance.summary import PerformanceSummary, summarize_performance
+from mirelay.simulation.performance.summary import (
+    SECONDS_PER_HOUR,
+    PerformanceSummary,
+    summarize_performance,
+)
 from mirelay.simulation.progress import RunProgress, TurnProgress, replay_progress
-from mirelay.simulation.reference import LossPoint, ReferenceResult, summarize_reference
 from mirelay.simulation.scenario import (
     CHALLENGER_BEHAVIORS,
     HONEST,
@@ -39,7 +60,7 @@ from mirelay.simulation.scenario import (
 )
 from mirelay.simulation.strategies.registry import load_strategy
 
-REPORT_FORMAT_VERSION = 1
+REPORT_FORMAT_VERSION = 2
 
 
 class BehaviorSummary(msgspec.Struct, frozen=True):
@@ -63,6 +84,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     elapsed_s: float
     utilization: float
     progress_efficiency: float | None
+    progress_targets: list[ProgressTarget]
+    quality_gap: QualityGap | None
+    paid_contributors_per_hour: float
+    surviving_step_share: float | None
+    consumed_example_count: int
+    collections: CollectionSummary | None
     handoff_gap_count: int
     handoff_gap_p50_s: float | None
     handoff_gap_p95_s: float | None
@@ -70,9 +97,14 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     accepted_turn_count: int
     initial_test_loss: float
     final_test_loss: float
+    initial_metrics: dict[str, float]
+    final_metrics: dict[str, float]
     honest_submission_count: int
     honest_forfeiture_count: int
     honest_withdrawal_count: int
+    honest_fee_turn_count: int
+    honest_scaled_turn_count: int
+    honest_penalized_turns: list[PenalizedTurn]
     cheater_attempt_count: int
     cheater_net_credits: int
     missed_behaviors: list[str]
@@ -92,7 +124,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     resources: ResourceSummary
     behaviors: dict[str, BehaviorSummary]
     books: Books
-    reference: ReferenceResult | None
+    reference: BaselineSummary | None
+    pooled: BaselineSummary | None
     loss_curve: list[LossPoint]
     scenario: Scenario
 
@@ -122,7 +155,7 @@ def create_report(
     process_failures: Sequence[str] = (),
 ) -> Report:
     scenario, turns = description.scenario, list(progress.turns.values())
-    losses = {item.version: item.test_loss for item in history.select_records(VersionScored)}
+    scores = {item.version: item for item in history.select_records(VersionScored)}
     resources = summarize_resources(history)
     start_s = turns[0].assigned_s
     elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
@@ -133,8 +166,15 @@ def create_report(
     gaps_s = [b.start_s - a.end_s for a, b in itertools.pairwise(intervals.values())]
     surviving = [intervals[version] for version in progress.lineage if version in intervals]
     step_duration_s = _compute_step_duration_s(surviving) if scenario.reference_step_count else None
-    final_loss = losses[progress.head_version]
-    reference = summarize_reference(history, losses[0], final_loss, step_duration_s)
+    curve, final_score = _create_loss_curve(turns, scores), scores[progress.head_version]
+    reference = summarize_baseline(history.select_records(ReferenceTurn), curve[0], step_duration_s)
+    pooled = summarize_baseline(history.select_records(PooledInterval), curve[0])
+    targets = compare_progress(reference.loss_curve, curve) if reference else []
+    collections = summarize_collections(description.collection_sizes, progress, history)
+    is_exhausted = collections is not None and collections.is_exhausted
+    penalized_turns = list_penalized_turns(progress, history)
+    performance = summarize_performance(scenario, progress, history, start_s, elapsed_s)
+    paid_count = sum(bool(turn.settlement and turn.settlement.reward) for turn in accepted.values())
     behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
     cheaters = [
@@ -143,19 +183,32 @@ def create_report(
     return Report(
         elapsed_s=elapsed_s,
         utilization=compute_union_s(surviving) / elapsed_s,
-        progress_efficiency=reference.elapsed_s / elapsed_s if reference else None,
+        progress_efficiency=get_headline_target(targets).efficiency if targets else None,
+        progress_targets=targets,
+        quality_gap=compute_quality_gap(pooled, final_score) if pooled and is_exhausted else None,
+        paid_contributors_per_hour=paid_count / elapsed_s * SECONDS_PER_HOUR,
+        surviving_step_share=performance.surviving_step_count / performance.honest_step_count
+        if records
+        else None,
+        consumed_example_count=sum(interval.example_count for interval in surviving),
+        collections=collections,
         handoff_gap_count=len(gaps_s),
         handoff_gap_p50_s=_compute_percentile(gaps_s, 50),
         handoff_gap_p95_s=_compute_percentile(gaps_s, 95),
         handoff_gap_max_s=max(gaps_s, default=None),
         accepted_turn_count=progress.accepted_count,
-        initial_test_loss=losses[0],
-        final_test_loss=final_loss,
+        initial_test_loss=scores[0].test_loss,
+        final_test_loss=final_score.test_loss,
+        initial_metrics=scores[0].metrics,
+        final_metrics=final_score.metrics,
         honest_submission_count=honest.submission_count,
         honest_forfeiture_count=sum(
             honest.outcomes.get(outcome, 0) for outcome in Outcome if outcome.is_forfeiture
         ),
         honest_withdrawal_count=honest.reason_codes.get("withdrawn", 0),
+        honest_fee_turn_count=sum(turn.fee > 0 for turn in penalized_turns),
+        honest_scaled_turn_count=sum(turn.delta_scale < 1 for turn in penalized_turns),
+        honest_penalized_turns=penalized_turns,
         cheater_attempt_count=sum(summary.turn_count for summary in cheaters),
         cheater_net_credits=sum(s.net_credits for s in cheaters if not s.has_real_training),
         missed_behaviors=_list_missed_behaviors(progress),
@@ -173,12 +226,13 @@ def create_report(
         promise_violations=list(violations),
         process_failures=list(process_failures),
         faults=summarize_faults(history, progress),
-        performance=summarize_performance(scenario, progress, history, start_s, elapsed_s),
+        performance=performance,
         resources=resources,
         behaviors=behaviors,
         books=books,
         reference=reference,
-        loss_curve=_create_loss_curve(turns, losses),
+        pooled=pooled,
+        loss_curve=curve,
         scenario=scenario,
     )
 
@@ -233,13 +287,16 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
 
 
 def _create_loss_curve(
-    turns: Sequence[TurnProgress], losses: Mapping[int, float]
+    turns: Sequence[TurnProgress], scores: Mapping[int, VersionScored]
 ) -> list[LossPoint]:
     start_s = turns[0].assigned_s
     times_s = {0: start_s} | {
         turn.acceptance.version: turn.decided_s or start_s for turn in turns if turn.acceptance
     }
-    return [LossPoint(number, at_s - start_s, losses[number]) for number, at_s in times_s.items()]
+    return [
+        LossPoint(number, at_s - start_s, scores[number].test_loss, scores[number].metrics)
+        for number, at_s in times_s.items()
+    ]
 
 
 def _compute_percentile(values: Sequence[float], percent: int) -> float | None:

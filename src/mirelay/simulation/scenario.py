@@ -1,5 +1,6 @@
 """The settings of one run. Importing this module does not import torch."""
 
+from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -7,7 +8,9 @@ from msgspec import Meta
 
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.types import Message, Natural, Positive
-from mirelay.simulation.faults.settings import FaultSettings, NodeRole
+from mirelay.simulation.baselines.settings import PooledSettings, ReferenceSettings, ThreadCount
+from mirelay.simulation.data.settings import DatasetSettings
+from mirelay.simulation.faults.settings import FaultSettings, NodeRole, get_affected_roles
 from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
@@ -56,20 +59,21 @@ LIGHT_SHARE = "light"  # The machines that list it divide the light clients even
 
 _DEFAULT_CHEATER_MIX = ("noise", "flipped-labels", "checkpoint-averaging", "no-op", LATE_SUBMISSION)
 _MAX_SCRIPTED_FRACTION = 0.9
+_SUBSET_TASK_NAME = "mirelay.simulation.data.subset_task:create_task"
 
 _Fraction = Annotated[float, Meta(ge=0, le=1)]
 _Seconds = Annotated[float, Meta(ge=0.01, le=86_400)]
-_ThreadCount = Annotated[int, Meta(ge=1, le=256)]
 _MachineName = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,62}\Z")]
 
 
 class TaskSettings(Message, frozen=True, kw_only=True):
     name: str = "synthetic-images"  # A built-in name, or "module:attribute".
     options: dict[str, Any] = msgspec.field(default_factory=dict)
+    checkpoint: str | None = None  # Relative to the scenario file. `--checkpoint` overrides it.
 
 
 class DataSettings(Message, frozen=True, kw_only=True):
-    """The first three fields skew each contributor's shard. The other datasets are unskewed."""
+    """Synthetic data. The first three fields skew each contributor's shard, and no other set."""
 
     label_concentration: Annotated[float, Meta(gt=0, le=1e6)] = 1.0
     label_noise: _Fraction = 0.02
@@ -121,11 +125,11 @@ class Scenario(Message, frozen=True, kw_only=True):
     seed: Natural = 0
     replica_count: Literal[1, 3, 5] = 3
     validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # An audit needs a second validator.
-    turn_count: Positive = 25  # Accepted turns.
+    turn_count: Positive = 25  # Accepted turns. A real dataset may be exhausted earlier.
     turn_seconds: _Seconds = 1.5
     step_count: Positive | None = None  # Default: as many as fit in `turn_seconds`.
-    thread_count: _ThreadCount = 1  # Of a contributor, the calibration and the ideal relay.
-    validator_thread_count: _ThreadCount = 1
+    thread_count: ThreadCount = 1  # Of a contributor, the calibration and the ideal relay.
+    validator_thread_count: ThreadCount = 1
     time_limit_seconds: _Seconds | None = None  # Ends the run before `turn_count` is reached.
     stall_timeout_seconds: _Seconds | None = None
     # Runs the ideal relay, which `progress_efficiency` needs. Off by default, because it trains the
@@ -134,8 +138,11 @@ class Scenario(Message, frozen=True, kw_only=True):
     # Set it if the ideal relay's machine is faster or slower than the contributors' machines. Off
     # by default, because it hides a loss of step speed (journal/full-size-run.md).
     reference_step_count: Positive | None = None
+    reference: ReferenceSettings = msgspec.field(default_factory=ReferenceSettings)
+    pooled: PooledSettings | None = None
     task: TaskSettings = msgspec.field(default_factory=TaskSettings)
     data: DataSettings = msgspec.field(default_factory=DataSettings)
+    dataset: DatasetSettings | None = None  # A real dataset, which replaces `data`.
     population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)
     # Fields of `Parameters`.
     parameters: dict[str, int | bool | str] = msgspec.field(default_factory=dict)
@@ -164,9 +171,37 @@ class Scenario(Message, frozen=True, kw_only=True):
         }
         self.faults.check_node_names(node_counts)
         self._check_machines(node_counts)
+        self._check_dataset()
+        if self.reference_step_count and (self.reference.step_count or self.reference.turn_seconds):
+            raise ValueError(
+                "reference_step_count excludes reference.step_count and reference.turn_seconds"
+            )
+
+    def get_network_task(self, option_overrides: Mapping[str, Any] | None = None) -> TaskSettings:
+        """Return the task that reads the run's dataset files."""
+        name, options = self.task.name, {**self.task.options, **(option_overrides or {})}
+        if self.dataset is None:
+            return TaskSettings(name=name, options=options)
+        return TaskSettings(name=_SUBSET_TASK_NAME, options={"name": name, "options": options})
 
     def find_machine(self, share: str) -> str | None:
         return next((name for name, shares in self.machines.items() if share in shares), None)
+
+    def _check_dataset(self) -> None:
+        if self.dataset is None:
+            if self.pooled is not None:
+                raise ValueError("[pooled] needs a [dataset] table")
+            return
+        if self.data != DataSettings():
+            raise ValueError("[data] describes synthetic data, and a real dataset uses [dataset]")
+        faults = [(fault.kind, fault.target) for fault in self.faults.scheduled]
+        faults += [pair for series in self.faults.random for pair in series.list_combinations()]
+        for kind, target in faults:
+            if get_affected_roles(kind, target) == {NodeRole.HONEST}:
+                raise ValueError(
+                    f"faults has target={target!r}, but with a real dataset faults apply only to "
+                    "replicas and validators"
+                )
 
     def _check_machines(self, node_counts: dict[NodeRole, int]) -> None:
         if self.machines and not self.remote_replicas:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from mirelay.contributor.state import StateDirectory
 from mirelay.operator.administration import Operator
 from mirelay.simulation.actors.config import AccountPlan
+from mirelay.simulation.actors.pool import assign_processes
 from mirelay.simulation.actors.schedule import ScriptedTurn, create_schedule
 from mirelay.simulation.history import AccountCreated, HistoryWriter
 from mirelay.simulation.performance.hardware import draw_cpu_speed
@@ -17,6 +18,7 @@ from mirelay.simulation.scenario import (
     COLLUDING_PAIR,
     HONEST,
     REPEATED_WITHDRAWAL,
+    SCRIPTED_SHARE,
     SELF_CHALLENGE,
     VANISH,
     WATCHER,
@@ -39,16 +41,37 @@ class Accounts:
         self._directory = directory
         self._history = history
         self._operator = Operator.load(network.layout.directory)
-        # Enough for an honest account to keep contributing even if it loses every deposit.
-        deposit_count = scenario.turn_count + 1
-        self.plans = [
-            self._create_account(ScriptedTurn(HONEST, 0), shard, deposit_count)
-            for shard in network.honest_shards
+        self.plans = self._create_pool() if scenario.dataset else self._create_honest_accounts()
+        turn_count = network.contributor_data.expected_turn_count
+        schedule = create_schedule(replace(scenario, turn_count=turn_count))
+        self.plans += map(self._create_scripted_account, schedule)
+
+    def _create_honest_accounts(self) -> list[AccountPlan]:
+        return [
+            self._create_honest_account(path, index)
+            for index, path in enumerate(self._network.contributor_data.collection_paths)
         ]
-        self.plans += map(self._create_scripted_account, create_schedule(scenario))
+
+    def _create_pool(self) -> list[AccountPlan]:
+        network, data = self._network, self._network.contributor_data
+        process_indices = assign_processes(
+            data.collection_sizes,
+            network.runner.count_required_examples(network.model.calibration.step_count),
+            self._scenario.population.honest_count,
+        )
+        plans = list(map(self._create_honest_account, data.collection_paths, process_indices))
+        for index in {plan.share: index for index, plan in enumerate(plans)}.values():
+            plans[index] = replace(plans[index], stage_voucher=self._operator.issue_voucher(1))
+        return plans
+
+    def _create_honest_account(self, data_path: Path, process_index: int) -> AccountPlan:
+        # Enough for an honest account to keep contributing even if it loses every deposit.
+        deposit_count = self._scenario.turn_count + 1
+        plan = self._create_account(ScriptedTurn(HONEST, 0), data_path, deposit_count)
+        return replace(plan, share=f"{HONEST}-{process_index}")
 
     def _create_scripted_account(self, turn: ScriptedTurn) -> AccountPlan:
-        shard = self._network.cheater_shard
+        shard = self._network.contributor_data.cheater_path
         # A standby's deposit may still be locked when she returns as the holder.
         deposit_count = _DEPOSIT_COUNTS.get(turn.behavior, 1) + 1
         if turn.behavior == ACCOUNT_GROUP:
@@ -71,6 +94,7 @@ class Accounts:
         return AccountPlan(
             account_id=account_id,
             behavior=turn.behavior,
+            share=SCRIPTED_SHARE,
             release_version=turn.release_version,
             state_directory=state_directory,
             data_path=str(shard.relative_to(self._directory)),

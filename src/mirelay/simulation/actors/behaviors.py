@@ -8,9 +8,9 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import Device
-from mirelay.contributor.work import TrainingInput, WorkOptions
+from mirelay.contributor.work import InsufficientDataError, TrainingInput, WorkOptions
 from mirelay.simulation import scenario
-from mirelay.simulation.actors.config import AccountPlan
+from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.performance.timed_contributor import TimedContributor
 from mirelay.simulation.protocol_cheaters import holders, standbys
@@ -46,12 +46,16 @@ _GROUP_STRATEGY = "effort-50"
 
 
 async def run_behavior(
-    client: NetworkClient, device: Device, plan: AccountPlan, task_name: str, history: HistoryWriter
+    client: NetworkClient,
+    device: Device,
+    plan: AccountPlan,
+    config: ActorConfig,
+    history: HistoryWriter,
 ) -> None:
     if plan.behavior in _CHALLENGER_METHODS:
         await _CHALLENGER_METHODS[plan.behavior](Challenger(client, device.directory, plan.seed))
         return
-    options = WorkOptions(data_path=Path(plan.data_path), trusted_task=task_name, seed=plan.seed)
+    options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task, seed=plan.seed)
     contributor: Contributor
     if plan.behavior == scenario.HONEST:
         contributor = TimedContributor(client, device, options, history, plan.cpu_speed)
@@ -70,7 +74,11 @@ async def run_behavior(
         contributor = _HOLDER_TYPES.get(plan.behavior, Contributor)(client, device, options)
     # The harness takes a ticket as the sign that the account is ready to train.
     await contributor.worker.load_trainer()
-    await contributor.run(_TURN_COUNTS.get(plan.behavior, 1))
+    try:
+        await contributor.run(1 if config.is_pool_member else _TURN_COUNTS.get(plan.behavior, 1))
+    except InsufficientDataError:
+        if plan.behavior != scenario.ACCOUNT_GROUP:  # It takes turns until its data is exhausted.
+            raise
     if plan.behavior == scenario.SELF_CHALLENGE:
         await Challenger(client, device.directory, plan.seed).expose_own_backdoor()
 

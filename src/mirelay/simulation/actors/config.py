@@ -9,6 +9,7 @@ from mirelay.protocol.vouchers import VoucherToken
 class AccountPlan(Message, frozen=True):
     account_id: str
     behavior: str
+    share: str  # The entry of a scenario's `machines` that selects the account.
     release_version: int  # The account joins the queue when the head reaches this version.
     state_directory: str
     data_path: str
@@ -16,6 +17,8 @@ class AccountPlan(Message, frozen=True):
     seed: int  # The account's index in the run. Honest accounts come first.
     cpu_speed: float  # A share of one core. It applies to honest accounts.
     accomplice: "AccountPlan | None" = None  # Joins the queue after this account's verdict.
+    # Of the last contributor of a process, which then announces that its collections are served.
+    stage_voucher: VoucherToken | None = None
 
 
 class ActorConfig(Message, frozen=True, kw_only=True):
@@ -23,4 +26,5 @@ class ActorConfig(Message, frozen=True, kw_only=True):
     name: str
     task: str
     history_directory: str
+    is_pool_member: bool  # Its accounts run one after another, and each leaves after one turn.
     accounts: tuple[AccountPlan, ...]  # In the order of `release_version`.

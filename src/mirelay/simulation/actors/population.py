@@ -10,11 +10,13 @@ from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
+from mirelay.simulation.actors.pool import group_honest_plans
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
+from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
 from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, VANISH, Scenario
 from mirelay.tasks.thread_environment import create_thread_environment
@@ -24,7 +26,7 @@ class Population:
     """One process for each honest contributor, one for each vanishing holder, one for cheaters.
 
     The cheaters share a process because each takes one turn, and importing torch costs more CPU
-    time than a turn does.
+    time than a turn does. For the same reason, the contributors of a real dataset share a pool.
     """
 
     def __init__(
@@ -46,10 +48,14 @@ class Population:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     async def start_actors(self, relative_plans: Sequence[AccountPlan]) -> None:
+        if self._scenario.dataset is not None:
+            prepare_for_many_connections()  # Each contributor's link has its own listeners.
         plans = [await self._attach_account(plan) for plan in relative_plans]
-        for plan in plans:
-            if plan.behavior == HONEST:
-                self._start_honest_actor(plan)
+        for name, honest_plans in group_honest_plans(plans).items():
+            if self._testbed is None or self._scenario.dataset is not None:
+                self._start_actor(name, honest_plans)
+            else:
+                self._start_honest_node(self._testbed, *honest_plans)
         self._vanishing_plans = [plan for plan in plans if plan.behavior == VANISH]
         if cheater_plans := [plan for plan in plans if plan.behavior not in (HONEST, VANISH)]:
             self._start_actor("cheaters", cheater_plans)
@@ -64,13 +70,13 @@ class Population:
             self._cluster.raise_if_crashed(name, process)
 
     def list_running_accounts(self) -> set[str]:
-        """Return the ids of the turn-taking accounts whose process is running."""
+        """Return the ids of the scripted, turn-taking accounts whose process is running."""
         return {
             plan.account_id
             for name, process in self._processes.items()
             if process.poll() is None
             for plan in self._plans[name]
-            if plan.behavior not in CHALLENGER_BEHAVIORS
+            if plan.behavior not in (HONEST, *CHALLENGER_BEHAVIORS)
         }
 
     def stop_actors(self) -> None:
@@ -83,7 +89,7 @@ class Population:
     async def _attach_account(self, plan: AccountPlan) -> AccountPlan:
         """Route the account through its proxies, and return its plan with absolute paths."""
         state, testbed = StateDirectory(self._directory / plan.state_directory), self._testbed
-        invite = testbed.create_invite(state.path.name) if testbed else self._cluster.invite
+        invite = testbed.create_invite(plan.share) if testbed else self._cluster.invite
         state.initialize(await self._links.route_invite(invite, plan.seed))
         return replace(
             plan,
@@ -92,15 +98,12 @@ class Population:
             accomplice=plan.accomplice and await self._attach_account(plan.accomplice),
         )
 
-    def _start_honest_actor(self, plan: AccountPlan) -> None:
+    def _start_honest_node(self, testbed: Testbed, plan: AccountPlan) -> None:
         """With faults, the testbed owns the process, and restarts it."""
         directory = Path(plan.state_directory)
-        if self._testbed is None:
-            self._start_actor(directory.name, [plan])
-            return
         command = self._prepare_command(directory.name, [plan])
         spawn = functools.partial(self._spawn_process, directory.name)
-        node = self._testbed.add_node(NodeRole.HONEST, plan.seed, command, spawn, directory)
+        node = testbed.add_node(NodeRole.HONEST, plan.seed, command, spawn, directory)
         node.account_id = plan.account_id
         node.start_if_due()
 
@@ -117,8 +120,9 @@ class Population:
     def _prepare_command(self, name: str, plans: list[AccountPlan]) -> list[str]:
         config = ActorConfig(
             name=name,
-            task=self._scenario.task.name,
+            task=self._scenario.get_network_task().name,
             history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
+            is_pool_member=self._scenario.dataset is not None and plans[0].behavior == HONEST,
             accounts=tuple(plans),
         )
         config_path = self._directory / "actors" / f"{name}.json"

@@ -4,15 +4,18 @@ import asyncio
 import gc
 import logging
 import math
+import shutil
 import sys
 from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import InsufficientDataError
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.vanishing import vanish_during_turn
-from mirelay.simulation.history import HistoryWriter
+from mirelay.simulation.history import CollectionServed, HistoryWriter
 from mirelay.simulation.json_files import load_json
+from mirelay.simulation.machines.stages import Stage, StageBarrier
 from mirelay.simulation.progress import wait_for_version
 from mirelay.simulation.recorder import ExchangeRecorder
 from mirelay.simulation.scenario import VANISH
@@ -23,11 +26,32 @@ async def run_actor(config: ActorConfig) -> None:
     invite = StateDirectory(Path(config.accounts[0].state_directory)).load_invite()
     async with asyncio.TaskGroup() as tasks, NetworkClient(invite, timeout_s=math.inf) as client:
         for plan in config.accounts:
-            await wait_for_version(client, plan.release_version)
-            tasks.create_task(_run_account(plan, config.task, history))
+            if config.is_pool_member:
+                await _serve_collection(client, plan, config, history)
+            else:
+                await wait_for_version(client, plan.release_version)
+                tasks.create_task(_run_account(plan, config, history))
 
 
-async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter) -> None:
+async def _serve_collection(
+    client: NetworkClient, plan: AccountPlan, config: ActorConfig, history: HistoryWriter
+) -> None:
+    try:
+        await _run_account(plan, config, history)
+    except InsufficientDataError:
+        history.write_record(CollectionServed(plan.seed, is_refused=True))
+    else:
+        history.write_record(CollectionServed(plan.seed, is_refused=False))
+        # Otherwise the run's disk use would grow by several models with each contributor.
+        shutil.rmtree(
+            StateDirectory(Path(plan.state_directory)).weights_directory, ignore_errors=True
+        )
+    if (voucher := plan.stage_voucher) is not None:
+        barrier = StageBarrier(client, config.name, lambda _: voucher)
+        await barrier.announce_stage(Stage.COLLECTIONS_SERVED)
+
+
+async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryWriter) -> None:
     directory = StateDirectory(Path(plan.state_directory))
     recorder = ExchangeRecorder(history, directory.path.name)
     with directory.lock_device() as device:
@@ -39,10 +63,10 @@ async def _run_account(plan: AccountPlan, task_name: str, history: HistoryWriter
             # Imported here, so that a vanishing holder does not load torch.
             from mirelay.simulation.actors.behaviors import run_behavior
 
-            await run_behavior(client, device, plan, task_name, history)
+            await run_behavior(client, device, plan, config, history)
     gc.collect()  # The accounts of one process must not keep the weights of finished ones.
     if plan.accomplice is not None:
-        await _run_account(plan.accomplice, task_name, history)
+        await _run_account(plan.accomplice, config, history)
 
 
 if __name__ == "__main__":

@@ -95,7 +95,7 @@ class SubsetLoader:
         return create_subset(source, np.array(content.indices, np.int64))
 
 
-@functools.lru_cache(maxsize=1)
+@functools.lru_cache(maxsize=3)  # The task options of the network and of both baselines.
 def get_subset_loader(task_name: str, options_json: bytes) -> SubsetLoader:
     """Return the loader that the contributors of one process share."""
     return SubsetLoader(load_task(task_name, msgspec.json.decode(options_json)))

@@ -13,7 +13,6 @@ from mirelay.simulation.light_clients.accounts import derive_key_seed
 from mirelay.simulation.machines.plan import (
     MACHINES_DIRECTORY_NAME,
     MachinePlan,
-    get_share,
     save_clock_offset,
 )
 from mirelay.simulation.machines.stages import Stage
@@ -37,13 +36,16 @@ def write_machine_directories(
         plan = MachinePlan(
             name=name,
             description=description,
-            accounts=tuple(account for account in accounts if get_share(account) in shares),
+            accounts=tuple(account for account in accounts if account.share in shares),
             stage_vouchers={
                 stage: operator.issue_voucher(1)
                 for stage in (Stage.CLIENTS_STOPPED, Stage.OBSERVED)
             },
             light_key_seed=derive_key_seed(operator) if LIGHT_SHARE in shares else None,
-            honest_shards=tuple(str(path.relative_to(directory)) for path in network.honest_shards),
+            honest_shards=tuple(
+                str(path.relative_to(directory))
+                for path in network.contributor_data.collection_paths
+            ),
             test_data_path=str(network.test_data_path.relative_to(directory)),
         )
         target = directory / MACHINES_DIRECTORY_NAME / name

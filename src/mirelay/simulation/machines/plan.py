@@ -11,7 +11,6 @@ from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.json_files import load_json, save_json
 from mirelay.simulation.machines.stages import Stage
-from mirelay.simulation.scenario import HONEST, SCRIPTED_SHARE
 
 MACHINES_DIRECTORY_NAME = "machines"
 RESULTS_DIRECTORY_NAME = "results"
@@ -61,7 +60,3 @@ def save_clock_offset(directory: Path) -> None:
 
 def load_clock_offset_s(directory: Path) -> float:
     return load_json(directory / _CLOCK_FILE_NAME, _Clock).offset_s
-
-
-def get_share(account: AccountPlan) -> str:
-    return Path(account.state_directory).name if account.behavior == HONEST else SCRIPTED_SHARE

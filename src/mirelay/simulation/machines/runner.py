@@ -19,6 +19,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Role
 from mirelay.simulation.actors.population import Population
 from mirelay.simulation.cluster.recorded import RecordedCluster
+from mirelay.simulation.data.subsets import DATA_PATH_VARIABLE
 from mirelay.simulation.history import (
     HISTORY_DIRECTORY_NAME,
     LOG_DIRECTORY_NAME,
@@ -31,7 +32,7 @@ from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.performance.resources import ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
-from mirelay.simulation.scenario import REFERENCE_SHARE, VANISH
+from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE, VANISH
 from mirelay.tasks.thread_environment import create_thread_environment
 
 _POLL_INTERVAL_S = 0.25
@@ -39,11 +40,14 @@ _OBSERVATION_TIMEOUT_S = 900.0
 _FINAL_REQUEST_TIMEOUT_S = 5.0
 
 
-async def run_machine(directory: Path, print_line: Callable[[str], None]) -> None:
+async def run_machine(
+    directory: Path, print_line: Callable[[str], None], data_path: Path | None = None
+) -> None:
     """Write `results` in `directory`, also after an error. No child process outlives this call."""
     plan = MachinePlan.load(directory)
     if (directory / HISTORY_DIRECTORY_NAME).exists():
         raise ConfigError(f"{directory} has a history already; a machine runs its share once.")
+    _locate_dataset(plan, data_path)
     results_directory = directory / RESULTS_DIRECTORY_NAME
     results_directory.mkdir()
     save_clock_offset(results_directory)
@@ -60,6 +64,18 @@ async def run_machine(directory: Path, print_line: Callable[[str], None]) -> Non
         for name in (HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME):
             shutil.copytree(directory / name, results_directory / name)
         print_line(f"Copy {results_directory} to machines/{plan.name}/ in the run's directory.")
+
+
+def _locate_dataset(plan: MachinePlan, data_path: Path | None) -> None:
+    """Pass `data_path` to the child processes. Without it, they use the path of the harness."""
+    settings = plan.description.scenario.dataset
+    if settings is None or all(
+        item.startswith((Role.REPLICA, LIGHT_SHARE)) for item in plan.shares
+    ):
+        return
+    if not (path := data_path or Path(str(settings.path))).exists():
+        raise ConfigError(f"The dataset {path} does not exist on this machine. Pass --data PATH.")
+    os.environ[DATA_PATH_VARIABLE] = str(path.absolute())
 
 
 class _Machine:
@@ -81,8 +97,17 @@ class _Machine:
         self._population = Population(scenario, cluster, directory, None, self._links)
         self._light = LightProcesses(cluster, directory, scenario)
         self._reference_processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._exited_names: set[str] = set()
 
     async def run(self) -> None:
+        await self._follow_stages()
+        # The progress targets are shares of the ideal relay's whole run.
+        for process in self._reference_processes.values():
+            while process.poll() is None:  # noqa: ASYNC110
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            self._record_exit(REFERENCE_SHARE, process)
+
+    async def _follow_stages(self) -> None:
         plan, invite = self._plan, self._cluster.invite
         monitor = ResourceMonitor(plan.name, lambda: self._get_processes().items(), self._history)
         async with (
@@ -115,7 +140,7 @@ class _Machine:
             self._light.start_processes(self._plan.light_key_seed, self._plan.name)
         await self._population.start_actors(self._plan.accounts)
         if REFERENCE_SHARE in self._plan.shares:
-            # With a fixed step count, more threads only make it reach the final loss in time.
+            # With a fixed step count, more threads only make it finish sooner.
             core_count = os.cpu_count() if self._scenario.reference_step_count else None
             self._reference_processes[REFERENCE_SHARE] = self._cluster.start_process(
                 REFERENCE_SHARE,
@@ -127,8 +152,6 @@ class _Machine:
         self._population.stop_actors()
         self._light.stop_processes()
         self._cluster.kill_validators()
-        for process in self._reference_processes.values():
-            process.kill()
 
     def _get_processes(self) -> dict[str, subprocess.Popen[bytes]]:
         actors = self._population.latest_processes | self._light.processes
@@ -136,16 +159,17 @@ class _Machine:
 
     async def _record_exits(self) -> NoReturn:
         """A crash fails the report, but the other processes and machines finish the run."""
-        exited_names = set()
         while True:
             for name, process in self._get_processes().items():
-                if name not in exited_names and (exit_code := process.poll()):
-                    exited_names.add(name)
-                    self._print_line(f"{name} exited with code {exit_code}.")
-                    is_expected = name.startswith(VANISH) and exit_code < 0
-                    record = ProcessExit(name, exit_code, is_expected, time.monotonic())
-                    self._history.write_record(record)
+                self._record_exit(name, process)
             await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _record_exit(self, name: str, process: subprocess.Popen[bytes]) -> None:
+        if name not in self._exited_names and (exit_code := process.poll()):
+            self._exited_names.add(name)
+            self._print_line(f"{name} exited with code {exit_code}.")
+            is_expected = name.startswith(VANISH) and exit_code < 0
+            self._history.write_record(ProcessExit(name, exit_code, is_expected, time.monotonic()))
 
     async def _release_vanishing_holders(self, client: NetworkClient) -> NoReturn:
         while True:

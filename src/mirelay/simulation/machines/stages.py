@@ -22,6 +22,7 @@ _POLL_INTERVAL_S = 0.5
 
 
 class Stage(enum.StrEnum):
+    COLLECTIONS_SERVED = "collections-served"  # Of an actor process: its last contributor left.
     SETTLED = "settled"  # Of the harness: every turn is closed.
     CLIENTS_STOPPED = "clients-stopped"  # Of a machine: it records no further exchange.
     EXPORTED = "exported"  # Of the harness: the ledger's export is complete.
@@ -37,12 +38,12 @@ class StageBarrier:
         self._get_voucher = get_voucher
 
     async def announce_stage(self, stage: Stage) -> None:
-        key = self._derive_key(self._name, stage)
+        key = derive_stage_key(self._client.network_id, self._name, stage)
         request = self._get_voucher(stage).create_request(key.public_key)
         await self._client.submit_request(key, request)
 
     async def wait_for_stage(self, name: str, stage: Stage) -> None:
-        account_id = self._derive_key(name, stage).public_key
+        account_id = derive_stage_key(self._client.network_id, name, stage).public_key
         while True:
             try:
                 await self._client.get_account(account_id)
@@ -68,6 +69,7 @@ class StageBarrier:
                 await run_concurrently(map(wait_for_machine, missing_names))
         return missing_names
 
-    def _derive_key(self, name: str, stage: Stage) -> SigningKey:
-        material = f"{self._client.network_id}/{name}/{stage}".encode()
-        return SigningKey(blake3(material, derive_key_context="mirelay simulation stage").digest())
+
+def derive_stage_key(network_id: str, name: str, stage: Stage) -> SigningKey:
+    material = f"{network_id}/{name}/{stage}".encode()
+    return SigningKey(blake3(material, derive_key_context="mirelay simulation stage").digest())

@@ -10,6 +10,7 @@ from rich.text import Text
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
 from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.faults.summary import FaultSummary
 from mirelay.simulation.observers.scoring import AnchorScorer
 from mirelay.simulation.progress import RunProgress
@@ -99,6 +100,15 @@ def _describe_faults(faults: FaultSummary) -> dict[str, str]:
     }
 
 
+def describe_baseline(summary: BaselineSummary) -> str:
+    scores = {"test loss": summary.final_test_loss, **summary.final_metrics}
+    return (
+        ", ".join(f"{name} {value:.3f}" for name, value in scores.items())
+        + f" after {summary.step_count:,} steps on {summary.consumed_example_count:,} examples "
+        f"in {summary.elapsed_s:.0f} s"
+    )
+
+
 def print_summary(console: Console, report: Report) -> None:
     table = Table("Behavior", "As holder", "As standby", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
@@ -109,12 +119,26 @@ def print_summary(console: Console, report: Report) -> None:
         role_counts = str(summary.holder_turn_count), str(summary.standby_turn_count)
         table.add_row(Text(behavior), *role_counts, outcomes, f"{summary.net_credits:+}")
     console.print(table)
-    books = report.books
+    books, collections = report.books, report.collections
     rows = {
         "Accepted turns": f"{report.accepted_turn_count} in {report.elapsed_s:.0f} s",
         "Test loss": f"{report.initial_test_loss:.3f} -> {report.final_test_loss:.3f}",
+        **{
+            f"Test {name}": f"{value:.3f} -> {report.final_metrics[name]:.3f}"
+            for name, value in report.initial_metrics.items()
+        },
+        "Ideal relay": report.reference and describe_baseline(report.reference),
+        "Pooled training": report.pooled and describe_baseline(report.pooled),
+        "Collections": collections
+        and f"{collections.used_count} of {collections.count} used, {collections.refused_count} "
+        f"refused as too small; {report.consumed_example_count:,} of "
+        f"{collections.example_count:,} examples consumed",
+        "Honest turns": f"{report.paid_contributors_per_hour:,.0f} paid per hour, "
+        f"{report.honest_fee_turn_count} paid a fee, {report.honest_scaled_turn_count} scaled down",
+        "Surviving steps": report.surviving_step_share and f"{report.surviving_step_share:.0%}",
         "Utilization": f"{report.utilization:.0%}",
-        "Progress efficiency": report.reference and f"{report.progress_efficiency:.0%}",
+        "Progress efficiency": report.progress_efficiency is not None
+        and f"{report.progress_efficiency:.0%}",
         "Handoff gap": report.handoff_gap_count
         and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
         "Never the holder": ", ".join(report.missed_behaviors),

@@ -11,6 +11,7 @@ from mirelay.simulation.scenario import Scenario
 TARGET_PARAMETER_COUNT = 200_000_000
 TARGET_TURN_S = 180.0
 BYTES_PER_MBIT = 125_000
+_QUANTILE_COUNT = 100
 
 
 @dataclass(frozen=True)
@@ -47,10 +48,11 @@ def draw_link(scenario: Scenario, parameter_count: int, account_index: int) -> L
 def _draw_factor(scenario: Scenario, name: str, spread: float, account_index: int) -> float:
     """Honest accounts get evenly spaced quantiles, so that a few of them include the tail.
 
-    Their indices come first. Every other account gets one of those quantiles at random.
+    Their indices come first. Every other account gets one of those quantiles at random, and so
+    does each of the many contributors of a real dataset, whatever the size of the process pool.
     """
-    count = scenario.population.honest_count
-    if account_index < count:
+    count = _QUANTILE_COUNT if scenario.dataset else scenario.population.honest_count
+    if account_index < count and not scenario.dataset:
         rank = random.Random(f"{scenario.seed}/{name}").sample(range(count), count)[account_index]
     else:
         rank = random.Random(f"{scenario.seed}/{name}/{account_index}").randrange(count)

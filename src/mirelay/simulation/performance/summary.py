@@ -21,7 +21,7 @@ from mirelay.simulation.performance.hardware import draw_link_factor
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.scenario import HONEST, Scenario
 
-_SECONDS_PER_HOUR = 3600
+SECONDS_PER_HOUR = 3600
 
 
 class ReadSummary(msgspec.Struct, frozen=True):
@@ -165,7 +165,7 @@ def _summarize_waiting(history: History, start_s: float, end_s: float) -> Waitin
         if elapsed_s := last.time_s - first.time_s:
             poll_rate += (last.poll_count - first.poll_count) / elapsed_s
             byte_rates += [
-                (end - start) / elapsed_s * _SECONDS_PER_HOUR
+                (end - start) / elapsed_s * SECONDS_PER_HOUR
                 for start, end in zip(first.byte_counts, last.byte_counts, strict=True)
             ]
     if not byte_rates:

@@ -11,8 +11,15 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import Milestone, TrainingInput, WorkOptions, train_weights
 from mirelay.contributor.worker import Worker
+from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
-from mirelay.simulation.history import HistoryWriter, MilestoneReached, TurnSent, TurnTrained
+from mirelay.simulation.history import (
+    DeltaScaled,
+    HistoryWriter,
+    MilestoneReached,
+    TurnSent,
+    TurnTrained,
+)
 from mirelay.simulation.performance.hardware import CpuThrottle
 from mirelay.weights.model_weights import Weights
 
@@ -49,10 +56,16 @@ class TimedContributor(Contributor):
             options,
             create_weights=functools.partial(_train_and_record, history, throttle),
             on_milestone=self._record_milestone,
+            on_scaling=lambda scale: history.write_record(DeltaScaled(self._turn_id, scale)),
         )
         super().__init__(client, device, options)
         self.worker.throttle = throttle
         self._history = history
+        self._turn_id: int = 0
+
+    async def hold_turn(self, turn: Turn) -> Turn:
+        self._turn_id = turn.turn_id
+        return await super().hold_turn(turn)
 
     async def submit_turn(self, encoded: EncodedTurn) -> None:
         self._history.write_record(TurnSent(encoded.turn_id, sum(map(len, encoded.segments))))
@@ -84,8 +97,12 @@ def _train_and_record(
 
     def write_record(turn_id: int | None) -> None:
         if len(times_s) > 1:
-            interval = times_s[0], times_s[-1], len(times_s) - 1
-            history.write_record(TurnTrained(turn_id, *interval, is_provisional, is_finished))
+            step_count = len(times_s) - 1
+            read_count = min(step_count * inputs.runner.task.recipe.batch_size, len(inputs.indices))
+            interval = times_s[0], times_s[-1], step_count
+            history.write_record(
+                TurnTrained(turn_id, *interval, is_provisional, is_finished, read_count)
+            )
 
     try:
         weights = train_weights(

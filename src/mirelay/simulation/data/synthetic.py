@@ -3,30 +3,42 @@
 import hashlib
 from pathlib import Path
 
+from mirelay.simulation.data.files import ContributorData
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.task import SyntheticTask, Task, TaskError
 
+# Withdrawn and voided turns use examples too, and one contributor may get every turn.
+_SPARE_TURN_COUNT = 10
 
-class DatasetWriter:
+
+class SyntheticWriter:
     def __init__(self, task: Task, scenario: Scenario, directory: Path) -> None:
         if not isinstance(task, SyntheticTask):
             raise TaskError(
-                f"task {scenario.task.name!r} lacks write_synthetic_dataset, which a simulation "
-                "requires"
+                f"task {scenario.task.name!r} lacks write_synthetic_dataset, so a simulation "
+                "needs a real dataset: pass --data PATH"
             )
-        directory.mkdir(parents=True, exist_ok=True)
         self._task = task
         self._scenario = scenario
         self._directory = directory
 
-    def write_unskewed_dataset(self, name: str, example_count: int) -> Path:
+    def write_unskewed_dataset(self, name: str) -> Path:
         path = self._directory / name
+        example_count = getattr(self._scenario.data, f"{name}_example_count")
         self._task.write_synthetic_dataset(
             path, seed=self._derive_seed(name), example_count=example_count
         )
         return path
 
-    def write_shard(self, name: str, example_count: int) -> Path:
+    def write_contributor_data(self, turn_example_count: int) -> ContributorData:
+        scenario = self._scenario
+        size = turn_example_count * (scenario.turn_count + _SPARE_TURN_COUNT)
+        indices = range(scenario.population.honest_count)
+        paths = [self._write_shard(f"shard-{index}", size) for index in indices]
+        cheater_path = self._write_shard("shard-cheaters", size)
+        return ContributorData(paths, cheater_path, scenario.turn_count)
+
+    def _write_shard(self, name: str, example_count: int) -> Path:
         path, settings = self._directory / name, self._scenario.data
         self._task.write_synthetic_dataset(
             path,

@@ -1,0 +1,1 @@
+"""The offline runs that a network is compared with: the ideal relay, and pooled training."""

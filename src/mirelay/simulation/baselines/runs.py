@@ -1,0 +1,174 @@
+"""Runs the ideal relay and pooled training. Neither needs a network."""
+
+import contextlib
+import itertools
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+import torch
+
+from mirelay.protocol.config_files import ConfigError
+from mirelay.simulation.baselines.training import BaselineTrainer, count_turn_examples
+from mirelay.simulation.data.subsets import Subset, create_subset
+from mirelay.simulation.history import PooledInterval, ReferenceTurn
+from mirelay.simulation.observers.scoring import score_anchor, score_weights
+from mirelay.simulation.performance.hardware import draw_cpu_speed
+from mirelay.simulation.scenario import Scenario
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset, Indices, Task
+from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.weights.model_weights import Weights
+
+_POOLED_INTERVAL_COUNT = 10
+
+
+@dataclass(frozen=True)
+class BaselineInputs:
+    """What the baselines share with the network."""
+
+    weights: Weights  # Version 0.
+    step_count: int  # Of a contributor's turn.
+    collection_paths: Sequence[Path]
+    test_data_path: Path
+    training_data_path: Path | None = None  # Only pooled training reads it.
+
+
+class ReferenceLimits(NamedTuple):
+    step_count: int
+    turn_count: int
+    turn_seconds: float
+
+
+class _Holder(NamedTuple):
+    collection: Dataset
+    indices: Indices
+    cpu_speed: float
+    seed: int
+
+
+def load_scenario_task(scenario: Scenario, option_overrides: Mapping[str, Any]) -> Task:
+    settings = scenario.get_network_task(option_overrides)
+    return load_task(settings.name, settings.options)
+
+
+def resolve_reference_limits(scenario: Scenario, inputs: BaselineInputs) -> ReferenceLimits:
+    settings = scenario.reference
+    turn_seconds = math.inf if scenario.reference_step_count else scenario.turn_seconds
+    return ReferenceLimits(
+        settings.step_count or scenario.reference_step_count or inputs.step_count,
+        settings.turn_count or scenario.turn_count,
+        settings.turn_seconds or turn_seconds,
+    )
+
+
+def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[ReferenceTurn]:
+    """Relay with one honest holder at a time, lossless deltas and no handoff time."""
+    runner, test_data = _load_test_data(scenario, inputs)
+    task = load_scenario_task(scenario, scenario.reference.task_options)
+    limits = resolve_reference_limits(scenario, inputs)
+    trainer, versions = None, [inputs.weights]
+    for holder in _iterate_holders(scenario, inputs, task):
+        trainer = trainer or BaselineTrainer(task, inputs.weights, holder.collection)
+        durations_s = list(
+            trainer.train_steps(
+                holder.collection,
+                holder.indices,
+                step_count=limits.step_count,
+                seed=holder.seed,
+                time_limit_s=limits.turn_seconds,
+                cpu_speed=holder.cpu_speed,
+            )
+        )
+        versions = [*versions, trainer.copy_weights()][-ANCHOR_LENGTH:]
+        example_count = min(len(holder.indices), len(durations_s) * task.recipe.batch_size)
+        with _use_threads(scenario.reference.scoring_thread_count):
+            score = score_anchor(runner, test_data, versions)
+        yield ReferenceTurn(sum(durations_s), len(durations_s), *score, example_count)
+
+
+def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInterval]:
+    """Train from version 0 on one unthrottled machine, with a new order in each epoch."""
+    if (settings := scenario.pooled) is None:
+        return
+    runner, test_data = _load_test_data(scenario, inputs)
+    source_indices = _list_pooled_indices(scenario, inputs, settings.examples == "reference")
+    task = load_scenario_task(scenario, settings.task_options)
+    dataset = create_subset(_load_subset(task, inputs.collection_paths[0]).source, source_indices)
+    batch_size, generator = task.recipe.batch_size, np.random.default_rng(scenario.seed)
+    epoch_count = math.ceil(settings.step_count * batch_size / len(dataset))
+    indices = np.concatenate([generator.permutation(len(dataset)) for _ in range(epoch_count)])
+    trainer = BaselineTrainer(task, inputs.weights, dataset)
+    steps = trainer.train_steps(
+        dataset, indices, step_count=settings.step_count, seed=scenario.seed
+    )
+    interval_step_count = math.ceil(settings.step_count / _POOLED_INTERVAL_COUNT)
+    unread_count = len(dataset)
+    with _use_threads(settings.thread_count):
+        while durations_s := list(itertools.islice(steps, interval_step_count)):
+            example_count = min(unread_count, len(durations_s) * batch_size)
+            unread_count -= example_count
+            score = score_weights(runner, test_data, trainer.copy_weights())
+            yield PooledInterval(sum(durations_s), len(durations_s), *score, example_count)
+
+
+@contextlib.contextmanager
+def _use_threads(thread_count: int | None) -> Iterator[None]:
+    previous_count = torch.get_num_threads()
+    torch.set_num_threads(thread_count or previous_count)
+    try:
+        yield
+    finally:
+        torch.set_num_threads(previous_count)
+
+
+def _load_test_data(scenario: Scenario, inputs: BaselineInputs) -> tuple[ModelRunner, Dataset]:
+    """Use the network's task options, so that every model is scored on the same batches."""
+    task = load_scenario_task(scenario, {})
+    return ModelRunner(task), task.load_dataset(inputs.test_data_path)
+
+
+def _load_subset(task: Task, path: Path) -> Subset:
+    return cast(Subset, task.load_dataset(path))
+
+
+def _iterate_holders(scenario: Scenario, inputs: BaselineInputs, task: Task) -> Iterator[_Holder]:
+    """Each real collection that covers a turn gives one. Synthetic shards are used in rotation."""
+    limits = resolve_reference_limits(scenario, inputs)
+    example_count = count_turn_examples(task, limits.step_count)
+    generator = np.random.default_rng(scenario.seed)
+    collections = [task.load_dataset(path) for path in inputs.collection_paths]
+    orders = {
+        index: generator.permutation(len(collection))
+        for index, collection in enumerate(collections)
+        if len(collection) >= example_count
+    }
+    if not orders:
+        raise ConfigError(
+            f"No collection has the {example_count} examples that a turn of the ideal relay needs "
+            f"at step_count={limits.step_count}."
+        )
+    account_indices = list(orders) if scenario.dataset else itertools.cycle(list(orders))
+    for index in itertools.islice(account_indices, limits.turn_count):
+        speed, seed = draw_cpu_speed(scenario, index), int(generator.integers(1 << 62))
+        yield _Holder(collections[index], orders[index][:example_count], speed, seed)
+        orders[index] = np.roll(orders[index], -example_count)
+
+
+def _list_pooled_indices(
+    scenario: Scenario, inputs: BaselineInputs, is_limited_to_reference: bool
+) -> Indices:
+    """Return indices into the real dataset. Version 0 was trained on the training set too."""
+    task = load_scenario_task(scenario, scenario.reference.task_options)
+    if is_limited_to_reference:
+        holders = _iterate_holders(scenario, inputs, task)
+        parts = [cast(Subset, holder.collection).indices[holder.indices] for holder in holders]
+    else:
+        parts = [_load_subset(task, path).indices for path in inputs.collection_paths]
+    if inputs.training_data_path is not None:
+        parts.append(_load_subset(task, inputs.training_data_path).indices)
+    return np.concatenate(parts)

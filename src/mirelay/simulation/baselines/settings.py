@@ -1,0 +1,30 @@
+"""The `reference` and `pooled` tables of a scenario."""
+
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.protocol.types import Message, Positive
+
+ThreadCount = Annotated[int, Meta(ge=1, le=256)]
+
+
+class ReferenceSettings(Message, frozen=True, kw_only=True):
+    """The ideal relay. None selects the scenario's own value."""
+
+    task_options: dict[str, Any] = msgspec.field(default_factory=dict)  # Override `task.options`.
+    step_count: Positive | None = None
+    turn_count: Positive | None = None
+    turn_seconds: Annotated[float, Meta(ge=0.01, le=1e9)] | None = None
+    scoring_thread_count: ThreadCount | None = None  # Scoring is between turns, and not timed.
+
+
+class PooledSettings(Message, frozen=True, kw_only=True):
+    """One learning rate schedule on the operator's training set and the shuffled collections."""
+
+    task_options: dict[str, Any] = msgspec.field(default_factory=dict)  # Override `task.options`.
+    step_count: Positive
+    # "reference" selects only those examples of the collections that the ideal relay receives.
+    examples: Literal["all", "reference"] = "all"
+    thread_count: ThreadCount | None = None  # Default: the scenario's.

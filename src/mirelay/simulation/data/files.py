@@ -1,0 +1,60 @@
+"""The dataset files of a run."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from mirelay.protocol.config_files import ConfigError
+from mirelay.protocol.types import encode_canonical_json
+from mirelay.simulation.data.settings import DatasetSettings
+from mirelay.simulation.data.split import split_dataset
+from mirelay.simulation.data.subsets import SubsetWriter, get_subset_loader
+from mirelay.simulation.scenario import Scenario
+
+
+@dataclass(frozen=True)
+class ContributorData:
+    collection_paths: list[Path]  # One for each honest account.
+    cheater_path: Path
+    expected_turn_count: int  # The scenario's `turn_count`, unless the data suffices for fewer.
+    collection_sizes: tuple[int, ...] = ()  # Of a real dataset.
+
+
+class SplitWriter:
+    """Writes the subsets of a real dataset."""
+
+    def __init__(self, scenario: Scenario, settings: DatasetSettings, directory: Path) -> None:
+        if settings.path is None:
+            raise ConfigError(
+                "The scenario has a [dataset] table without a path. Pass --data PATH."
+            )
+        if not (path := Path(settings.path)).exists():
+            raise ConfigError(f"dataset.path does not exist: {path}")
+        loader = get_subset_loader(scenario.task.name, encode_canonical_json(scenario.task.options))
+        source = loader.load_source(path)
+        self._scenario = scenario
+        self._split = split_dataset(source, settings, scenario.seed)
+        self._writer = SubsetWriter(source, path, directory)
+
+    def write_unskewed_dataset(self, name: str) -> Path:
+        return self._writer.write_subset(name, getattr(self._split, name))
+
+    def write_contributor_data(self, turn_example_count: int) -> ContributorData:
+        split, scenario = self._split, self._scenario
+        sizes = tuple(map(len, split.collections))
+        if max(sizes) < turn_example_count:
+            raise ConfigError(
+                f"A turn needs {turn_example_count} examples, and the largest collection has "
+                f"{max(sizes)}. Lower step_count, or raise the collection sizes."
+            )
+        if scenario.population.cheater_fraction and len(split.cheater) < turn_example_count:
+            raise ConfigError(
+                f"A turn needs {turn_example_count} examples, but "
+                f"dataset.cheater_example_count={len(split.cheater)}."
+            )
+        paths = [
+            self._writer.write_subset(f"collection-{index}", indices)
+            for index, indices in enumerate(split.collections)
+        ]
+        turn_count = min(scenario.turn_count, sum(size >= turn_example_count for size in sizes))
+        cheater_path = self._writer.write_subset("cheaters", split.cheater)
+        return ContributorData(paths, cheater_path, turn_count, sizes)
