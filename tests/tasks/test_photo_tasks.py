@@ -70,7 +70,7 @@ def test_memory_savings_do_not_change_the_trained_weights(tmp_path, monkeypatch)
     write_photos(tmp_path, range(8))
     expected_hashes = compute_trained_hashes(False)
     monkeypatch.setitem(PRESETS, "micro", PRESETS["micro"]._replace(max_stored_input_bytes=0))
-    monkeypatch.setattr("mirelay.tasks.runner._MIN_EARLY_UPDATE_SIZE", 1000)
+    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", 1000)
     assert compute_trained_hashes(True) == expected_hashes
 
 

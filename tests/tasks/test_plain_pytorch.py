@@ -25,7 +25,7 @@ pytestmark = pytest.mark.filterwarnings(
 
 @pytest.fixture(autouse=True)
 def optimize_small_tensors(monkeypatch):
-    monkeypatch.setattr("mirelay.tasks.runner._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
     monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
 
 

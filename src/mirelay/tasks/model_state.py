@@ -13,6 +13,9 @@ from mirelay.tasks.task import TaskError
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Array, Weights
 
+# A block stays in the cache for all operations of a rebase, so memory is traversed once.
+_REBASE_BLOCK_SIZE = 1 << 18
+
 
 def create_manifest(model: nn.Module) -> Manifest:
     """Describe the state of `model`. A tied tensor is listed under its first name."""
@@ -32,6 +35,14 @@ def create_manifest(model: nn.Module) -> Manifest:
             for name, *aliases in names_by_identity.values()
         )
     )
+
+
+def check_manifest(weights: Weights, expected: Manifest) -> None:
+    if weights.manifest != expected:
+        raise TaskError(
+            f"weights have manifest hash {weights.manifest.compute_hash()}, but the task's "
+            f"model has {expected.compute_hash()}; check the task name and options"
+        )
 
 
 def read_weights(model: nn.Module, manifest: Manifest) -> Weights:
@@ -70,6 +81,21 @@ def refresh_weights(model: nn.Module, weights: Weights) -> None:
         # A parameter is no longer shared if the optimizer assigns to its `data`.
         if name not in weights.frozen and not np.may_share_memory(values, views[name]):
             np.copyto(values, views[name])
+
+
+def rebase_model(model: nn.Module, old: Weights, new: Weights, alpha: float) -> None:
+    """Buffers take the values of `new`, because an extrapolated variance could be negative."""
+    state = model.state_dict()
+    for name, span in new.manifest.parameter_slices.items():
+        values = state[name].contiguous()
+        tensors = values.view(-1), *(from_dlpack(item.parameters[span]) for item in (old, new))
+        blocks = (tensor.split(_REBASE_BLOCK_SIZE) for tensor in tensors)
+        for block, old_block, new_block in zip(*blocks, strict=True):
+            block.sub_(old_block.to(block.device))
+            torch.add(new_block.to(block.device), block, alpha=alpha, out=block)
+        state[name].copy_(values)  # Does nothing unless `contiguous` made a copy.
+    for name, buffer in new.buffers.items():
+        state[name].copy_(torch.tensor(buffer))
 
 
 def check_frozen_parameters(model: nn.Module, weights: Weights) -> None:

@@ -1,7 +1,5 @@
 """Evaluates and trains the model of a task."""
 
-import functools
-import itertools
 import math
 import threading
 import time
@@ -15,22 +13,23 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _NormBase
 
-from mirelay.tasks.early_updates import apply_gradients, backpropagate_mean_loss
 from mirelay.tasks.linear_kernels import use_onednn_kernels
 from mirelay.tasks.model_state import (
     bind_weights,
-    check_frozen_parameters,
+    check_manifest,
     create_manifest,
     read_weights,
-    refresh_weights,
     release_parameters,
 )
+from mirelay.tasks.random_state import GlobalRandomState
+from mirelay.tasks.session import OptimizerFactory, TrainingSession
 from mirelay.tasks.task import (
     Batch,
     Dataset,
     Evidence,
     Indices,
     LogitScaleTask,
+    LossFunction,
     Task,
     TaskError,
     TrainingLossTask,
@@ -44,9 +43,6 @@ _Result = TypeVar("_Result")
 # Smaller batches take longer per example (journal/checking-cost.md).
 _EVALUATION_BATCH_SIZE = 256
 
-# The gradient of a smaller tensor is not worth an additional call of the optimizer.
-_MIN_EARLY_UPDATE_SIZE = 1 << 18
-
 
 @dataclass(frozen=True)
 class TrainingResult:
@@ -59,21 +55,24 @@ class TrainingResult:
 
 
 class ModelRunner:
-    """Owns one torch model and binds weights to it for each call. Not thread-safe."""
+    """Binds weights to a torch model for each call.
+
+    One thread at a time may evaluate. Each session has its own model, and may train meanwhile.
+    """
 
     def __init__(self, task: Task) -> None:
         self.task = task
-        self._model = task.create_model()
-        use_onednn_kernels(self._model)
+        self._model = self._create_model()
         self.manifest = create_manifest(self._model)
         release_parameters(self._model)
-        self._training_weights: Weights | None = None
+        self._idle_training_models: list[torch.nn.Module] = []
+        self._turn_session: TrainingSession | None = None
         self._norm_layers = [item for item in self._model.modules() if isinstance(item, _NormBase)]
         self.has_independent_losses = not self._norm_layers
         """Whether a loss is the same in any batch. Cleared once the task draws random numbers."""
 
     def create_initial_weights(self, seed: int) -> Weights:
-        with _seed_torch(seed):
+        with GlobalRandomState(seed).activate():
             weights = read_weights(self.task.create_model(), self.manifest)
         # Adding 0 to a subnormal depends on the CPU's flush-to-zero mode. No segment creates one.
         for span in self.manifest.parameter_slices.values():
@@ -152,6 +151,40 @@ class ModelRunner:
         with self._bind_read_only(weights):
             return [function(self._model, batch) for batch in batches]
 
+    def start_session(
+        self,
+        parent: Weights,
+        dataset: Dataset,
+        indices: Indices,
+        *,
+        seed: int,
+        batch_size: int | None = None,
+        compute_losses: LossFunction | None = None,
+        create_optimizer: OptimizerFactory | None = None,
+    ) -> TrainingSession:
+        """Start to train a copy of `parent`, reading `indices` in order and cyclically.
+
+        The optional arguments replace those of the task. The result of `create_optimizer` must
+        satisfy `TrainingRecipe.is_optimizer_per_tensor`.
+        """
+        if len(indices) == 0:
+            raise TaskError("indices is empty, expected at least one example to train on")
+        check_manifest(parent, self.manifest)
+        task, recipe = self.task, self.task.recipe
+        if compute_losses is None and isinstance(task, TrainingLossTask):
+            compute_losses = task.create_training_loss(dataset, indices)
+        return TrainingSession(
+            self._borrow_training_model(),
+            parent,
+            dataset,
+            indices,
+            seed=seed,
+            batch_size=batch_size or recipe.batch_size,
+            compute_losses=compute_losses or task.compute_losses,
+            create_optimizer=create_optimizer or self._create_task_optimizer,
+            is_optimizer_per_tensor=create_optimizer is not None or recipe.is_optimizer_per_tensor,
+        )
+
     def train_turn(
         self,
         parent: Weights,
@@ -177,104 +210,59 @@ class ModelRunner:
                 f"step_count={step_count}, time_limit_s={time_limit_s} and the number of "
                 f"indices ({len(indices)}) must all be positive"
             )
-        self._check_manifest(parent)
-
-        def finish_step(progress: float) -> bool:
-            on_step(progress)
-            return progress == 1.0 or (stop_event is not None and stop_event.is_set())
-
-        self._training_weights = weights = parent.copy()
+        warmup_fraction, progress = self.task.recipe.warmup_fraction, 0.0
+        self._turn_session = session = self.start_session(parent, dataset, indices, seed=seed)
         try:
-            with bind_weights(self._model, weights):
-                step, elapsed_s = self._run_steps(
-                    dataset, indices, step_count, time_limit_s, seed, on_start, finish_step
-                )
-                refresh_weights(self._model, weights)
-                check_frozen_parameters(self._model, weights)
+            on_start()
+            # The clock starts here because the first optimizer of a process triggers slow imports.
+            start_time = time.monotonic()
+            while True:
+                session.run_step(_compute_rate_factor(progress, 1 / step_count, warmup_fraction))
+                step, elapsed_s = session.step_count, time.monotonic() - start_time
+                progress = min(1.0, max(step / step_count, elapsed_s / time_limit_s))
+                on_step(progress)
+                if progress == 1.0 or (stop_event is not None and stop_event.is_set()):
+                    weights = session.get_live_weights()
+                    return TrainingResult(weights, step, session.used_example_count, elapsed_s)
         finally:
-            self._training_weights = None
-            self._model.zero_grad()
-        used_example_count = min(len(indices), step * self.task.recipe.batch_size)
-        return TrainingResult(weights, step, used_example_count, elapsed_s)
+            self._turn_session = None
+            session.close()
 
     def get_live_weights(self) -> Weights:
         """Return the weights in training, without a copy. Call it only from `on_step`."""
-        if self._training_weights is None:
+        if self._turn_session is None:
             raise RuntimeError("get_live_weights was called outside train_turn")
-        refresh_weights(self._model, self._training_weights)
-        return self._training_weights
+        return self._turn_session.get_live_weights()
 
-    def _run_steps(
-        self,
-        dataset: Dataset,
-        indices: Indices,
-        step_count: int,
-        time_limit_s: float,
-        seed: int,
-        on_start: Callable[[], None],
-        finish_step: Callable[[float], bool],
-    ) -> tuple[int, float]:
-        """Train until `finish_step` returns True. Return the step count and the duration."""
-        task, model, recipe = self.task, self._model, self.task.recipe
-        model.train()
-        compute_losses = (
-            task.create_training_loss(dataset, indices)
-            if isinstance(task, TrainingLossTask)
-            else task.compute_losses
-        )
+    def _create_model(self) -> torch.nn.Module:
+        model = self.task.create_model()
+        use_onednn_kernels(model)
+        return model
+
+    def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-        optimizer = recipe.create_optimizer(parameters)
-        early_parameters = [
-            parameter
-            for parameter in parameters
-            if recipe.is_optimizer_per_tensor and parameter.numel() >= _MIN_EARLY_UPDATE_SIZE
-        ]
-        peak_rates = [group["lr"] for group in optimizer.param_groups]
-        generator = torch.Generator().manual_seed(seed)
-        on_start()
-        # The clock starts here because the first optimizer of a process triggers slow imports.
-        start_time = time.monotonic()
-        progress = 0.0
-        with _seed_torch(seed + 1):
-            for step in itertools.count(1):
-                factor = _compute_rate_factor(progress, 1 / step_count, recipe.warmup_fraction)
-                for group, peak_rate in zip(optimizer.param_groups, peak_rates, strict=True):
-                    group["lr"] = peak_rate * factor
-                offsets = np.arange((step - 1) * recipe.batch_size, step * recipe.batch_size)
-                batch = dataset.load_batch(indices[offsets % len(indices)])
-                compute_step_losses = functools.partial(compute_losses, model, batch, generator)
-                backpropagate_mean_loss(compute_step_losses, optimizer, early_parameters)
-                apply_gradients(optimizer)  # Frees them before `on_step` allocates memory.
-                elapsed_s = time.monotonic() - start_time
-                progress = min(1.0, max(step / step_count, elapsed_s / time_limit_s))
-                if finish_step(progress):
-                    break
-        return step, elapsed_s
+        return self.task.recipe.create_optimizer(parameters)
+
+    @contextmanager
+    def _borrow_training_model(self) -> Iterator[torch.nn.Module]:
+        """Reuse models, because initializing a large one takes seconds."""
+        try:
+            model = self._idle_training_models.pop()
+        except IndexError:
+            model = self._create_model()
+            release_parameters(model)
+        yield model  # The model of a session that is never closed is not reused.
+        self._idle_training_models.append(model)
 
     @contextmanager
     def _bind_read_only(self, weights: Weights) -> Iterator[None]:
-        self._check_manifest(weights)
+        check_manifest(weights, self.manifest)
         self._model.eval()
         with bind_weights(self._model, weights), torch.no_grad(), ParameterWriteGuard(self._model):
             yield
-
-    def _check_manifest(self, weights: Weights) -> None:
-        if weights.manifest != self.manifest:
-            raise TaskError(
-                f"weights have manifest hash {weights.manifest.compute_hash()}, but the task's "
-                f"model has {self.manifest.compute_hash()}; check the task name and options"
-            )
 
 
 def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: float) -> float:
     warmup_factor = (progress + step_share) / warmup_fraction
     decay_factor = (1 - progress) / (1 - warmup_fraction)
     return min(warmup_factor, decay_factor, 1.0)
-
-
-@contextmanager
-def _seed_torch(seed: int) -> Iterator[None]:
-    """Seed the global generator, which initializers and dropout use, and restore it afterwards."""
-    with torch.random.fork_rng(devices=[]):
-        torch.default_generator.manual_seed(seed % (1 << 64))
-        yield

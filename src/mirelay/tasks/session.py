@@ -1,0 +1,133 @@
+"""A training session, which keeps its optimizer state from one model version to the next."""
+
+import functools
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack
+from typing import Self
+
+import numpy as np
+import torch
+from torch import nn
+from torch.optim import Optimizer
+
+from mirelay.tasks.early_updates import apply_gradients, backpropagate_mean_loss
+from mirelay.tasks.model_state import (
+    bind_weights,
+    check_frozen_parameters,
+    check_manifest,
+    rebase_model,
+    refresh_weights,
+)
+from mirelay.tasks.random_state import GlobalRandomState
+from mirelay.tasks.task import Dataset, Indices, LossFunction
+from mirelay.weights.model_weights import Weights
+
+OptimizerFactory = Callable[[nn.Module], Optimizer]
+
+# The gradient of a smaller tensor is not worth an additional call of the optimizer.
+_MIN_EARLY_UPDATE_SIZE = 1 << 18
+
+
+class TrainingSession:
+    """Created by `ModelRunner.start_session`. One thread at a time may use it."""
+
+    def __init__(
+        self,
+        model_context: AbstractContextManager[nn.Module],
+        parent: Weights,
+        dataset: Dataset,
+        indices: Indices,
+        *,
+        seed: int,
+        batch_size: int,
+        compute_losses: LossFunction,
+        create_optimizer: OptimizerFactory,
+        is_optimizer_per_tensor: bool,
+    ) -> None:
+        self.step_count = 0
+        self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
+        self._compute_losses = compute_losses
+        self._generator = torch.Generator().manual_seed(seed)
+        self._random_state = GlobalRandomState(seed + 1)
+        with ExitStack() as resources:
+            self._model = model = resources.enter_context(model_context)
+            weights = parent.copy()
+            resources.enter_context(bind_weights(model, weights))
+            resources.callback(model.zero_grad)
+            model.train()
+            optimizer = create_optimizer(model)
+            self._resources = resources.pop_all()
+        self._state: tuple[Weights, Optimizer] | None = weights, optimizer
+        self._peak_rates = [group["lr"] for group in optimizer.param_groups]
+        self._early_parameters = [
+            item
+            for item in model.parameters()
+            if is_optimizer_per_tensor
+            and item.requires_grad
+            and item.numel() >= _MIN_EARLY_UPDATE_SIZE
+        ]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    @property
+    def used_example_count(self) -> int:
+        """The session has read only this many leading entries of its indices."""
+        return min(len(self._indices), self.step_count * self._batch_size)
+
+    def run_step(self, rate_factor: float = 1.0) -> None:
+        """Train on the next batch, at `rate_factor` times the optimizer's initial rates."""
+        _, optimizer = self._get_state()
+        for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
+            group["lr"] = peak_rate * rate_factor
+        offsets = self.step_count * self._batch_size + np.arange(self._batch_size)
+        batch = self._dataset.load_batch(self._indices[offsets % len(self._indices)])
+        self.step_count += 1
+        compute_losses = functools.partial(
+            self._compute_losses, self._model, batch, self._generator
+        )
+        with self._random_state.activate():
+            backpropagate_mean_loss(compute_losses, optimizer, self._early_parameters)
+            apply_gradients(optimizer)
+
+    def rebase(self, old: Weights, new: Weights, alpha: float) -> None:
+        """Set the parameters to `new + alpha * (parameters - old)`, and take the buffers of `new`.
+
+        The optimizer state is unchanged. The session keeps no reference to either argument.
+        """
+        weights, _ = self._get_state()
+        for version in (old, new):
+            check_manifest(version, weights.manifest)
+        rebase_model(self._model, old, new, alpha)
+
+    def get_live_weights(self) -> Weights:
+        """Return the weights without a copy. They are valid until the next step or rebase."""
+        weights, _ = self._get_state()
+        refresh_weights(self._model, weights)
+        check_frozen_parameters(self._model, weights)
+        return weights
+
+    def take_snapshot(self, destination: Weights | None = None) -> Weights:
+        """Return a copy that another thread may use while training continues.
+
+        An earlier snapshot as `destination` is overwritten, which avoids an allocation.
+        """
+        weights, _ = self._get_state()
+        snapshot = destination or weights.allocate_child()
+        check_manifest(snapshot, weights.manifest)
+        refresh_weights(self._model, snapshot)
+        check_frozen_parameters(self._model, snapshot)
+        return snapshot
+
+    def close(self) -> None:
+        """Free the optimizer state. Weights that the session has returned stay valid."""
+        self._state = None
+        self._resources.close()
+
+    def _get_state(self) -> tuple[Weights, Optimizer]:
+        if self._state is None:
+            raise RuntimeError("the training session is closed")
+        return self._state
