@@ -153,6 +153,26 @@ class ReplaceableHeadTask(Protocol):
 
 
 @runtime_checkable
+class ClassifierTask(Protocol):
+    """A task whose loss is the cross-entropy of its logits and `batch["labels"]`."""
+
+    @property
+    def class_names(self) -> Sequence[str]:
+        """The index of a name is its label."""
+
+    def compute_logits(self, model: nn.Module, batch: Batch) -> Tensor:
+        """Return shape (examples, classes)."""
+
+
+@runtime_checkable
+class RecipeDefaultsTask(Protocol):
+    """A task that recommends settings of the recipe, which an operator may override."""
+
+    def get_recipe_defaults(self, is_pretrained: bool) -> Mapping[str, Any]:
+        """Return fields of `RecipeSettings`. `is_pretrained` means a start from a checkpoint."""
+
+
+@runtime_checkable
 class LogitScaleTask(Protocol):
     """A task whose loss is computed from logits. Makes the slope test ignore miscalibration."""
 

@@ -58,6 +58,11 @@ class _PhotoTask:
             is_optimizer_per_tensor=True,
         )
 
+    def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
+        if is_pretrained:
+            return {"optimizer": "adamw", "learning_rate": self._preset.learning_rate}
+        return {"optimizer": "muon", "learning_rate": 5 * self._preset.learning_rate}
+
     def load_dataset(self, path: Path) -> Dataset:
         return load_photos(path, self._options)
 
@@ -87,11 +92,19 @@ class MaskedPhotoTask(_PhotoTask):
 class PhotoClassTask(_PhotoTask):
     """Predicts the top-level subdirectory of a photo."""
 
+    @property
+    def class_names(self) -> Sequence[str]:
+        return self._options.get_class_names()
+
     def create_model(self) -> nn.Module:
-        return PhotoClassifier(self._preset, len(self._options.get_class_names()))
+        return PhotoClassifier(self._preset, len(self.class_names))
+
+    def compute_logits(self, model: nn.Module, batch: Batch) -> Tensor:
+        logits: Tensor = model(_convert_images(batch))
+        return logits
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
-        logits = model(_convert_images(batch))
+        logits = self.compute_logits(model, batch)
         return functional.cross_entropy(logits, batch["labels"], reduction="none")
 
     def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:

@@ -44,6 +44,7 @@ class SyntheticImageTask(DescriptionWriter):
 
     def __init__(self, options: SyntheticImageOptions) -> None:
         self._options = options
+        self.class_names = [str(label) for label in range(options.class_count)]
         self.recipe = TrainingRecipe(
             create_optimizer=functools.partial(
                 torch.optim.SGD, lr=options.learning_rate, momentum=_MOMENTUM, fused=True
@@ -80,6 +81,10 @@ class SyntheticImageTask(DescriptionWriter):
             if isinstance(layer, _ScaledLayer):
                 next_layer.get_parameter("weight").data /= gain
         return model
+
+    def compute_logits(self, model: nn.Module, batch: Batch) -> Tensor:
+        logits: Tensor = model(batch["images"])
+        return logits
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return functional.cross_entropy(model(batch["images"]), batch["labels"], reduction="none")

@@ -1,0 +1,74 @@
+"""The settings with which every contributor trains. Importing this module does not import torch."""
+
+import math
+from collections.abc import Mapping
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from mirelay.tasks.task import RecipeDefaultsTask, Task, TaskError
+
+_Count = Annotated[int, Meta(ge=1, le=1 << 20)]
+
+
+class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Stored in the ledger as JSON. journal/recipe.md has the measurements for the defaults."""
+
+    optimizer: Literal["task", "adamw", "muon"]
+    """`task` is the optimizer of the task's own `TrainingRecipe`."""
+    learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
+    """The rate at version 0. None keeps the rates of the task's own optimizer."""
+    batch_size: _Count = 32
+    epoch_limit: _Count = 6
+    warmup_step_count: _Count = 4
+    decay_version_count: _Count = 20
+    """The rate at version n is `learning_rate / sqrt(1 + n / decay_version_count)`."""
+    rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.6
+    """The share of a member's unpublished delta that remains at each new version."""
+    export_version_count: Annotated[int, Meta(ge=1, le=256)] = 8
+    """The exported model is the mean of this many versions."""
+
+    def __post_init__(self) -> None:
+        if self.learning_rate is None and self.optimizer != "task":
+            raise ValueError(f"optimizer={self.optimizer!r} requires a learning_rate")
+
+    def count_max_steps(self, example_count: int) -> int:
+        """Return the number of steps that `epoch_limit` allows."""
+        return max(1, example_count * self.epoch_limit // self.batch_size)
+
+    def compute_rate_factor(self, step_index: int, version: int) -> float:
+        """Return the share of `learning_rate` for a session's step, on top of `version`."""
+        warmup_factor = min(1.0, (step_index + 1) / self.warmup_step_count)
+        return warmup_factor / math.sqrt(1 + version / self.decay_version_count)
+
+
+def create_recipe(
+    task: Task, overrides: Mapping[str, Any] | None = None, *, is_pretrained: bool = False
+) -> RecipeSettings:
+    """Return the defaults for `task` with an operator's `overrides`."""
+    fields: dict[str, Any] = {
+        "optimizer": "task",
+        "batch_size": task.recipe.batch_size,
+        "epoch_limit": task.recipe.epoch_count,
+    }
+    if isinstance(task, RecipeDefaultsTask):
+        fields |= task.get_recipe_defaults(is_pretrained)
+    try:
+        return msgspec.convert(fields | dict(overrides or {}), RecipeSettings)
+    except msgspec.ValidationError as error:
+        raise TaskError(
+            f"invalid recipe: {error}; the settings are "
+            f"{', '.join(RecipeSettings.__struct_fields__)}"
+        ) from error
+
+
+def encode_recipe(recipe: RecipeSettings) -> str:
+    return msgspec.json.encode(recipe, order="sorted").decode()
+
+
+def decode_recipe(text: str) -> RecipeSettings:
+    try:
+        return msgspec.json.decode(text, type=RecipeSettings)
+    except msgspec.DecodeError as error:
+        raise TaskError(f"invalid recipe: {error}") from error
