@@ -25,7 +25,7 @@ def backpropagate_mean_loss(
     parameter after its gradient has accumulated. All gradients are then left to the caller.
     """
     if not early_parameters:
-        torch.autograd.backward(compute_losses().mean())
+        _run_backward_pass(compute_losses().mean())
         return
     detector = _UnrecordedReadDetector()
     with detector:
@@ -36,7 +36,12 @@ def backpropagate_mean_loss(
                 lambda _: apply_gradients(optimizer)
             )
             hooks.callback(hook.remove)
-        torch.autograd.backward(loss)
+        _run_backward_pass(loss)
+
+
+def _run_backward_pass(loss: Tensor) -> None:
+    # A tensor as the argument would suspend each active TorchFunctionMode for the whole pass.
+    torch.autograd.backward(torch.autograd.graph.get_gradient_edge(loss))
 
 
 class _UnrecordedReadDetector(TorchFunctionMode):
@@ -49,16 +54,16 @@ class _UnrecordedReadDetector(TorchFunctionMode):
     ) -> Any:
         kwargs = kwargs or {}
         result = func(*args, **kwargs)
-        outputs = list(_iterate_tensors([result]))
+        outputs = list(iterate_tensors([result]))
         if outputs and not any(output.requires_grad for output in outputs):
-            inputs = _iterate_tensors([*args, *kwargs.values()])
+            inputs = iterate_tensors([*args, *kwargs.values()])
             self.has_unrecorded_read |= any(tensor.requires_grad for tensor in inputs)
         return result
 
 
-def _iterate_tensors(values: Iterable[object]) -> Iterator[Tensor]:
+def iterate_tensors(values: Iterable[object]) -> Iterator[Tensor]:
     for value in values:
         if isinstance(value, Tensor):
             yield value
         elif isinstance(value, list | tuple):
-            yield from _iterate_tensors(value)
+            yield from iterate_tensors(value)

@@ -13,11 +13,15 @@ from torch import Tensor, nn
 # Below this size, the layout conversions cost as much as the faster product saves.
 MIN_WEIGHT_COUNT = 1 << 18
 
+IS_ONEDNN_AVAILABLE: bool = (
+    torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
+    and platform.machine() in ("x86_64", "AMD64")
+)
+
 
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
-    is_available = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
-    if not is_available or platform.machine() not in ("x86_64", "AMD64"):
+    if not IS_ONEDNN_AVAILABLE:
         return
     for module in model.modules():
         # Another `forward` may apply operations that oneDNN's layout does not support.
@@ -34,13 +38,13 @@ def _apply_linear(module: nn.Linear, input: Tensor) -> Tensor:  # Callers may pa
     # oneDNN's layout supports neither autocast nor second derivatives. A task that needs the
     # latter uses torch's own switch.
     is_enabled = torch.backends.mkldnn.enabled and not torch.is_autocast_enabled("cpu")
-    if is_enabled and _is_convertible(input):
+    if is_enabled and is_dense_matrix(input) and input.dtype is torch.float32:
         return nn.Linear.forward(module, input.to_mkldnn()).to_dense()
     return nn.Linear.forward(module, input)
 
 
-def _is_convertible(tensor: Tensor) -> bool:
+def is_dense_matrix(tensor: Tensor) -> bool:
+    """Return whether `tensor` is a non-empty matrix, or a batch of them, in ordinary CPU memory."""
     # nn.TransformerEncoder turns a padded batch into a nested tensor, whose layout is strided.
     is_dense = tensor.layout is torch.strided and not tensor.is_nested
-    is_float32 = tensor.dtype is torch.float32
-    return is_dense and is_float32 and tensor.is_cpu and tensor.ndim > 1 and tensor.numel() > 0
+    return is_dense and tensor.is_cpu and tensor.ndim > 1 and tensor.numel() > 0

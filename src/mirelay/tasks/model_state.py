@@ -57,17 +57,20 @@ def write_weights(model: nn.Module, weights: Weights) -> None:
 
 @contextmanager
 def bind_weights(model: nn.Module, weights: Weights) -> Iterator[None]:
-    """Make the trainable parameters of `model` views of `weights`, and copy its other tensors."""
+    """Make the trainable parameters of `model` views of `weights`, and copy its other tensors.
+
+    On an accelerator, all tensors are copied.
+    """
     parameters = _get_trainable_parameters(model)
     previous_values = {name: parameter.data for name, parameter in parameters.items()}
     try:
-        views = _get_state_views(model)
+        state = model.state_dict()
         for name, values in weights.get_tensors().items():
             if name in parameters:
                 # Unlike from_numpy, from_dlpack accepts a read-only memory map.
-                parameters[name].data = from_dlpack(values)
+                parameters[name].data = from_dlpack(values).to(state[name].device)
             else:
-                np.copyto(views[name], values)
+                state[name].copy_(from_dlpack(values))
         yield
     finally:
         for name, parameter in parameters.items():
@@ -76,11 +79,11 @@ def bind_weights(model: nn.Module, weights: Weights) -> Iterator[None]:
 
 def refresh_weights(model: nn.Module, weights: Weights) -> None:
     """Copy into `weights` the state of `model` that `bind_weights` does not share with it."""
-    views = _get_state_views(model)
+    state = model.state_dict()
     for name, values in weights.get_tensors().items():
         # A parameter is no longer shared if the optimizer assigns to its `data`.
-        if name not in weights.frozen and not np.may_share_memory(values, views[name]):
-            np.copyto(values, views[name])
+        if name not in weights.frozen and values.ctypes.data != state[name].data_ptr():
+            torch.from_numpy(values).copy_(state[name])
 
 
 def rebase_model(model: nn.Module, old: Weights, new: Weights, alpha: float) -> None:
@@ -100,9 +103,9 @@ def rebase_model(model: nn.Module, old: Weights, new: Weights, alpha: float) -> 
 
 def check_frozen_parameters(model: nn.Module, weights: Weights) -> None:
     """A delta omits frozen parameters, so a change to one would be lost."""
-    views = _get_state_views(model)
+    state = model.state_dict()
     for name, values in weights.frozen.items():
-        if not np.array_equal(views[name], values, equal_nan=True):
+        if not np.array_equal(state[name].cpu().numpy(), values, equal_nan=True):
             raise TaskError(
                 f"training changed the parameter {name!r}, which has requires_grad=False; "
                 "register it as a buffer"
@@ -112,7 +115,7 @@ def check_frozen_parameters(model: nn.Module, weights: Weights) -> None:
 def release_parameters(model: nn.Module) -> None:
     """Free the trainable parameters. Afterwards `model` is usable only in `bind_weights`."""
     for parameter in _get_trainable_parameters(model).values():
-        parameter.data = torch.zeros(()).expand(parameter.shape)
+        parameter.data = parameter.new_zeros(()).expand(parameter.shape)
 
 
 def _check_separate_memory(tensors: dict[str, Tensor]) -> None:

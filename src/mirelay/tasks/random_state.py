@@ -1,4 +1,4 @@
-"""A private state for torch's global generator, which initializers and dropout use."""
+"""A private state for torch's global generators, which initializers and dropout use."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -7,16 +7,23 @@ import torch
 
 
 class GlobalRandomState:
-    def __init__(self, seed: int) -> None:
-        self._state = torch.Generator().manual_seed(seed % (1 << 64)).get_state()
+    def __init__(self, seed: int, device: str = "cpu") -> None:
+        self._states = {
+            name: torch.Generator(name).manual_seed(seed % (1 << 64)).get_state()
+            for name in ("cpu", device)
+        }
 
     @contextmanager
     def activate(self) -> Iterator[None]:
-        """Continue from the previous activation, and restore the generator afterwards."""
-        outer_state = torch.get_rng_state()
-        torch.set_rng_state(self._state)
+        """Continue from the previous activation, and restore the generators afterwards."""
+        self._swap_states()
         try:
             yield
         finally:
-            self._state = torch.get_rng_state()
-            torch.set_rng_state(outer_state)
+            self._swap_states()
+
+    def _swap_states(self) -> None:
+        for device, state in self._states.items():
+            module = torch if device == "cpu" else torch.get_device_module(device)
+            self._states[device] = module.get_rng_state()
+            module.set_rng_state(state)

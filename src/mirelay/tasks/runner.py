@@ -4,7 +4,6 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -13,13 +12,13 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _NormBase
 
-from mirelay.tasks.linear_kernels import use_onednn_kernels
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.device_transfers import move_tensors
+from mirelay.tasks.model_pool import ModelPool
 from mirelay.tasks.model_state import (
     bind_weights,
     check_manifest,
-    create_manifest,
     read_weights,
-    release_parameters,
 )
 from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.session import OptimizerFactory, TrainingSession
@@ -62,13 +61,14 @@ class ModelRunner:
 
     def __init__(self, task: Task) -> None:
         self.task = task
-        self._model = self._create_model()
-        self.manifest = create_manifest(self._model)
-        release_parameters(self._model)
-        self._idle_training_models: list[torch.nn.Module] = []
+        self.training_backend: Backend = REFERENCE_BACKEND
+        self.evaluation_backend: Backend = REFERENCE_BACKEND
+        """`mirelay.tasks.backend_selection` replaces both with faster ones."""
+        self._models = ModelPool(task)
+        self.manifest = self._models.manifest
         self._turn_session: TrainingSession | None = None
-        self._norm_layers = [item for item in self._model.modules() if isinstance(item, _NormBase)]
-        self.has_independent_losses = not self._norm_layers
+        with self._models.borrow_model(REFERENCE_BACKEND) as model:
+            self.has_independent_losses = not _list_norm_layers(model)
         """Whether a loss is the same in any batch. Cleared once the task draws random numbers."""
 
     def create_initial_weights(self, seed: int) -> Weights:
@@ -118,20 +118,18 @@ class ModelRunner:
         There is one column of plain losses if `logit_scales` is empty or the task has no logits.
         With `use_batch_statistics`, normalization layers ignore their running statistics.
         """
-        task, model, generator = self.task, self._model, torch.Generator().manual_seed(seed)
+        task, generator = self.task, torch.Generator().manual_seed(seed)
         initial_state = generator.get_state()
-        with self._bind_read_only(weights):
-            for layer in self._norm_layers:
-                layer.train(use_batch_statistics)
+
+        def compute_columns(model: torch.nn.Module, batch: Batch) -> torch.Tensor:
+            if use_batch_statistics:
+                for layer in _list_norm_layers(model):
+                    layer.train()
             if logit_scales and isinstance(task, LogitScaleTask):
-                losses = [
-                    task.compute_scaled_losses(model, batch, generator, logit_scales)
-                    for batch in batches
-                ]
-            else:
-                losses = [
-                    task.compute_losses(model, batch, generator)[:, None] for batch in batches
-                ]
+                return task.compute_scaled_losses(model, batch, generator, logit_scales)
+            return task.compute_losses(model, batch, generator)[:, None]
+
+        losses = self.map_batches(weights, batches, compute_columns)
         self.has_independent_losses &= generator.get_state().equal(initial_state)
         return torch.cat(losses).double().numpy()
 
@@ -147,9 +145,25 @@ class ModelRunner:
         batches: Iterable[Batch],
         function: Callable[[torch.nn.Module, Batch], _Result],
     ) -> list[_Result]:
-        """Call `function` for each batch, with the model in evaluation mode."""
-        with self._bind_read_only(weights):
-            return [function(self._model, batch) for batch in batches]
+        """Call `function` for each batch, with the model in evaluation mode.
+
+        The tensors in its results are moved to the CPU.
+        """
+        check_manifest(weights, self.manifest)
+        backend, results = self.evaluation_backend, []
+        with self._models.borrow_model(backend) as model, bind_weights(model, weights):
+            model.eval()
+            guard = ParameterWriteGuard(model)
+            for batch in batches:
+                with torch.no_grad(), guard, backend.use_kernels(), backend.use_precision():
+                    result = function(model, move_tensors(batch, backend.device))
+                results.append(move_tensors(result, "cpu"))
+        return results
+
+    def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
+        if isinstance(self.task, TrainingLossTask):
+            return self.task.create_training_loss(dataset, indices)
+        return self.task.compute_losses
 
     def start_session(
         self,
@@ -161,28 +175,30 @@ class ModelRunner:
         batch_size: int | None = None,
         compute_losses: LossFunction | None = None,
         create_optimizer: OptimizerFactory | None = None,
+        is_optimizer_per_tensor: bool = True,
     ) -> TrainingSession:
         """Start to train a copy of `parent`, reading `indices` in order and cyclically.
 
-        The optional arguments replace those of the task. The result of `create_optimizer` must
-        satisfy `TrainingRecipe.is_optimizer_per_tensor`.
+        The optional arguments replace those of the task. `is_optimizer_per_tensor` describes the
+        result of `create_optimizer`, as in `TrainingRecipe`.
         """
         if len(indices) == 0:
             raise TaskError("indices is empty, expected at least one example to train on")
         check_manifest(parent, self.manifest)
-        task, recipe = self.task, self.task.recipe
-        if compute_losses is None and isinstance(task, TrainingLossTask):
-            compute_losses = task.create_training_loss(dataset, indices)
+        recipe = self.task.recipe
+        if create_optimizer is None:
+            is_optimizer_per_tensor = recipe.is_optimizer_per_tensor
         return TrainingSession(
-            self._borrow_training_model(),
+            self._models.borrow_model(self.training_backend),
             parent,
             dataset,
             indices,
+            backend=self.training_backend,
             seed=seed,
             batch_size=batch_size or recipe.batch_size,
-            compute_losses=compute_losses or task.compute_losses,
+            compute_losses=compute_losses or self.create_training_loss(dataset, indices),
             create_optimizer=create_optimizer or self._create_task_optimizer,
-            is_optimizer_per_tensor=create_optimizer is not None or recipe.is_optimizer_per_tensor,
+            is_optimizer_per_tensor=is_optimizer_per_tensor,
         )
 
     def train_turn(
@@ -234,32 +250,13 @@ class ModelRunner:
             raise RuntimeError("get_live_weights was called outside train_turn")
         return self._turn_session.get_live_weights()
 
-    def _create_model(self) -> torch.nn.Module:
-        model = self.task.create_model()
-        use_onednn_kernels(model)
-        return model
-
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         return self.task.recipe.create_optimizer(parameters)
 
-    @contextmanager
-    def _borrow_training_model(self) -> Iterator[torch.nn.Module]:
-        """Reuse models, because initializing a large one takes seconds."""
-        try:
-            model = self._idle_training_models.pop()
-        except IndexError:
-            model = self._create_model()
-            release_parameters(model)
-        yield model  # The model of a session that is never closed is not reused.
-        self._idle_training_models.append(model)
 
-    @contextmanager
-    def _bind_read_only(self, weights: Weights) -> Iterator[None]:
-        check_manifest(weights, self.manifest)
-        self._model.eval()
-        with bind_weights(self._model, weights), torch.no_grad(), ParameterWriteGuard(self._model):
-            yield
+def _list_norm_layers(model: torch.nn.Module) -> list[torch.nn.Module]:
+    return [module for module in model.modules() if isinstance(module, _NormBase)]
 
 
 def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: float) -> float:

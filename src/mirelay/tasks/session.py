@@ -2,14 +2,16 @@
 
 import functools
 from collections.abc import Callable
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from typing import Self
 
 import numpy as np
 import torch
-from torch import nn
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from mirelay.tasks.backend import Backend
+from mirelay.tasks.device_transfers import move_tensors
 from mirelay.tasks.early_updates import apply_gradients, backpropagate_mean_loss
 from mirelay.tasks.model_state import (
     bind_weights,
@@ -19,13 +21,17 @@ from mirelay.tasks.model_state import (
     refresh_weights,
 )
 from mirelay.tasks.random_state import GlobalRandomState
-from mirelay.tasks.task import Dataset, Indices, LossFunction
+from mirelay.tasks.recomputation import recompute_cheap_tensors
+from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
 from mirelay.weights.model_weights import Weights
 
 OptimizerFactory = Callable[[nn.Module], Optimizer]
 
 # The gradient of a smaller tensor is not worth an additional call of the optimizer.
 _MIN_EARLY_UPDATE_SIZE = 1 << 18
+
+# For a smaller model, time is scarcer than memory.
+_MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
 
 class TrainingSession:
@@ -38,6 +44,7 @@ class TrainingSession:
         dataset: Dataset,
         indices: Indices,
         *,
+        backend: Backend,
         seed: int,
         batch_size: int,
         compute_losses: LossFunction,
@@ -46,9 +53,11 @@ class TrainingSession:
     ) -> None:
         self.step_count = 0
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
-        self._compute_losses = compute_losses
+        self._backend, self._compute_losses = backend, compute_losses
+        is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
+        self._is_recomputing = backend.is_optimized and is_large
         self._generator = torch.Generator().manual_seed(seed)
-        self._random_state = GlobalRandomState(seed + 1)
+        self._random_state = GlobalRandomState(seed + 1, backend.device)
         with ExitStack() as resources:
             self._model = model = resources.enter_context(model_context)
             weights = parent.copy()
@@ -63,6 +72,7 @@ class TrainingSession:
             item
             for item in model.parameters()
             if is_optimizer_per_tensor
+            and backend.device == "cpu"  # An accelerator would wait for the additional calls.
             and item.requires_grad
             and item.numel() >= _MIN_EARLY_UPDATE_SIZE
         ]
@@ -86,12 +96,12 @@ class TrainingSession:
         offsets = self.step_count * self._batch_size + np.arange(self._batch_size)
         batch = self._dataset.load_batch(self._indices[offsets % len(self._indices)])
         self.step_count += 1
-        compute_losses = functools.partial(
-            self._compute_losses, self._model, batch, self._generator
-        )
+        compute_losses = functools.partial(self._run_forward_pass, batch)
         with self._random_state.activate():
-            backpropagate_mean_loss(compute_losses, optimizer, self._early_parameters)
+            with self._backend.use_kernels():
+                backpropagate_mean_loss(compute_losses, optimizer, self._early_parameters)
             apply_gradients(optimizer)
+        torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
 
     def rebase(self, old: Weights, new: Weights, alpha: float) -> None:
         """Set the parameters to `new + alpha * (parameters - old)`, and take the buffers of `new`.
@@ -126,6 +136,12 @@ class TrainingSession:
         """Free the optimizer state. Weights that the session has returned stay valid."""
         self._state = None
         self._resources.close()
+
+    def _run_forward_pass(self, batch: Batch) -> Tensor:
+        batch = move_tensors(batch, self._backend.device)
+        recomputation = recompute_cheap_tensors() if self._is_recomputing else nullcontext()
+        with self._backend.use_precision(), recomputation:
+            return self._compute_losses(self._model, batch, self._generator)
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
         if self._state is None:

@@ -6,7 +6,7 @@
 from __future__ import annotations
 
 from collections import OrderedDict
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import torch
 from torch import Generator, Tensor, nn
@@ -17,6 +17,9 @@ if TYPE_CHECKING:
     from mirelay.tasks.photos.options import Preset
 
 COLOR_COUNT = 3
+
+# In bfloat16, an optimized backend stores so little that this many times more blocks fit.
+_COMPACT_STORAGE_FACTOR = 11
 
 _NORM_EPSILON = 1e-6
 _MLP_RATIO = 4
@@ -60,6 +63,8 @@ class Block(nn.Module):
 class Encoder(nn.Module):
     """Subclasses add a module named `head`, so that they can share checkpoints."""
 
+    _is_optimized = False
+
     def __init__(self, preset: Preset) -> None:
         super().__init__()
         width, patch_size = preset.width, preset.patch_size
@@ -73,34 +78,59 @@ class Encoder(nn.Module):
         self.blocks = nn.Sequential(*(Block(width, preset.head_count) for _ in range(preset.depth)))
         self.norm = nn.LayerNorm(width, _NORM_EPSILON)
 
+    def set_optimized(self, is_optimized: bool) -> None:
+        """Permit faster code, whose results differ only by rounding."""
+        self._is_optimized = is_optimized
+
     def encode_images(self, images: Tensor, patch_indices: Tensor | None = None) -> Tensor:
         """Return the class token, followed by one token for each of `patch_indices`.
 
         `images` has shape (examples, 3, size, size) and values from -1 to 1.
         """
+        tokens = self._apply_blocks(self._embed_images(images, patch_indices), len(self.blocks))
+        output: Tensor = self.norm(tokens)
+        return output
+
+    def _embed_images(self, images: Tensor, patch_indices: Tensor | None = None) -> Tensor:
         tokens = self.patch_embed(images).flatten(2).transpose(1, 2) + self.pos_embed[:, 1:]
         if patch_indices is not None:
             tokens = tokens.take_along_dim(patch_indices[:, :, None], dim=1)
         class_tokens = (self.cls_token + self.pos_embed[:, :1]).expand(len(images), -1, -1)
-        tokens = torch.cat([class_tokens, tokens], dim=1)
-        for index, block in enumerate(self.blocks):
-            remaining_bytes = tokens.nbytes * (len(self.blocks) - index)
-            if self.training and remaining_bytes > self._max_stored_input_bytes:
-                tokens = checkpoint(block, tokens, use_reentrant=False)
+        return torch.cat([class_tokens, tokens], dim=1)
+
+    def _apply_blocks(self, tokens: Tensor, block_count: int) -> Tensor:
+        max_bytes = self._max_stored_input_bytes
+        if self._is_optimized and torch.is_autocast_enabled(tokens.device.type):
+            max_bytes *= _COMPACT_STORAGE_FACTOR
+        for index in range(block_count):
+            if self.training and tokens.nbytes * (block_count - index) > max_bytes:
+                tokens = checkpoint(self.blocks[index], tokens, use_reentrant=False)
             else:
-                tokens = block(tokens)
-        output: Tensor = self.norm(tokens)
-        return output
+                tokens = self.blocks[index](tokens)
+        return tokens
 
 
 class PhotoClassifier(Encoder):
     def __init__(self, preset: Preset, class_count: int) -> None:
         super().__init__(preset)
+        self._head_count = preset.head_count
         self.head = nn.Linear(preset.width, class_count)
 
     def forward(self, images: Tensor) -> Tensor:
-        logits: Tensor = self.head(self.encode_images(images)[:, 0])
+        encode = self._encode_class_token if self._is_optimized else self.encode_images
+        logits: Tensor = self.head(encode(images)[:, 0])
         return logits
+
+    def _encode_class_token(self, images: Tensor) -> Tensor:
+        """Omit the last block's outputs for the patches, which the head does not read."""
+        tokens = self._apply_blocks(self._embed_images(images), len(self.blocks) - 1)
+        block = cast(Block, self.blocks[-1])
+        heads = block.attn.qkv(block.norm1(tokens)).unflatten(2, (3, self._head_count, -1))
+        queries, keys, values = heads.permute(2, 0, 3, 1, 4)
+        mixed = functional.scaled_dot_product_attention(queries[:, :, :1], keys, values)
+        token = tokens[:, :1] + block.attn.proj(mixed.transpose(1, 2).flatten(2))
+        output: Tensor = self.norm(token + block.mlp(block.norm2(token)))
+        return output
 
 
 class PatchDecoder(nn.Module):

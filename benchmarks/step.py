@@ -1,0 +1,132 @@
+"""Times the training step of each backend alternately, against the matrix-product rate.
+
+OMP_NUM_THREADS=1 python benchmarks/step.py classification fine-tuning masked-photos text
+OMP_NUM_THREADS=4 python benchmarks/step.py large-classification large-masked-photos
+"""
+
+import argparse
+import contextlib
+import functools
+import statistics
+import timeit
+
+import numpy as np
+import torch
+from torch.utils.flop_counter import FlopCounterMode
+
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.backend_selection import select_training_backend
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+
+CLASSES = {"class_names": list("abcdefghij")}
+LARGE = {"preset": "large", "image_size": 128}
+WORKLOADS = {
+    "classification": ("photo-classes", CLASSES | {"image_size": 32, "patch_size": 8}),
+    "fine-tuning": ("photo-classes", CLASSES | {"image_size": 64, "patch_size": 16}),
+    "masked-photos": ("masked-photos", {"image_size": 32, "patch_size": 4}),
+    "text": ("next-byte", {"sequence_length": 64}),
+    "large-classification": ("photo-classes", CLASSES | LARGE),
+    "large-masked-photos": ("masked-photos", LARGE),
+}
+EXAMPLE_COUNT = 64
+ROUND_COUNT = 3
+MIN_ROUND_DURATION_S = 1.5
+
+
+class RandomDataset:
+    def __init__(self, options):
+        torch.manual_seed(0)
+        size, length = options.get("image_size", 1), options.get("sequence_length", 1)
+        self._columns = {
+            "images": torch.randint(256, (EXAMPLE_COUNT, size, size, 3), dtype=torch.uint8),
+            "labels": torch.randint(10, (EXAMPLE_COUNT,)),
+            "sequences": torch.randint(128, (EXAMPLE_COUNT, length), dtype=torch.uint8),
+        }
+
+    def __len__(self):
+        return EXAMPLE_COUNT
+
+    def load_batch(self, indices):
+        return {name: column[indices] for name, column in self._columns.items()}
+
+    def get_groups(self, indices):
+        return self._columns["labels"][indices].numpy()
+
+
+def load_workload(name):
+    task_name, options = WORKLOADS[name]
+    runner = ModelRunner(load_task(task_name, options))
+    return runner, runner.create_initial_weights(0), RandomDataset(options)
+
+
+def start_session(runner, weights, dataset, backend):
+    runner.training_backend = backend
+    return runner.start_session(weights, dataset, np.arange(len(dataset)), seed=0)
+
+
+def measure_duration(function):
+    durations = []
+    while sum(durations) < MIN_ROUND_DURATION_S:
+        durations.append(timeit.timeit(function, number=1))
+    return statistics.median(durations)
+
+
+def measure_product_rate():
+    inputs, weight = torch.randn(2048, 1024).bfloat16(), torch.randn(4096, 1024).bfloat16()
+    multiply = functools.partial(torch.nn.functional.linear, inputs, weight)
+    return 2 * inputs.numel() * len(weight) / measure_duration(multiply)
+
+
+def count_operations(session):
+    """Count what the step executes, so that a skipped output is no gain in efficiency."""
+
+    def count_linear_operations(input_shape, weight_shape, *arguments, **options):
+        return 2 * input_shape.numel() * weight_shape[0]
+
+    mapping = {torch.ops.mkldnn._linear_pointwise: count_linear_operations}
+    with FlopCounterMode(display=False, custom_mapping=mapping) as counter:
+        session.run_step()
+    return counter.get_total_flops()
+
+
+def compare_backends(name):
+    workload = load_workload(name)
+    backends = [REFERENCE_BACKEND, Backend(), Backend(precision="bfloat16")]
+    with contextlib.ExitStack() as stack:
+        sessions = [stack.enter_context(start_session(*workload, item)) for item in backends]
+        operation_count = count_operations(sessions[-1])
+        for session in sessions:
+            session.run_step()
+        print(f"{name}, {operation_count / 1e9:.1f} GFLOP: {'; '.join(map(str, backends))}")
+        for _ in range(ROUND_COUNT):
+            durations = [measure_duration(session.run_step) for session in sessions]
+            rate = measure_product_rate()
+            print(
+                *(f"{duration_s * 1e3:7.1f} ms" for duration_s in durations),
+                f"{durations[0] / durations[-1]:5.2f}x,",
+                f"{operation_count / durations[-1] / rate:.1%} of {rate / 1e9:.0f} GFLOP/s",
+                flush=True,
+            )
+
+
+def report_selection(name):
+    runner, weights, dataset = load_workload(name)
+    duration_s = timeit.timeit(lambda: select_training_backend(runner, weights, dataset), number=1)
+    print(f"{name}: selected {runner.training_backend} in {duration_s:.1f} s")
+    with (
+        start_session(runner, weights, dataset, runner.training_backend) as selected,
+        start_session(runner, weights, dataset, REFERENCE_BACKEND) as reference,
+    ):
+        for _ in range(ROUND_COUNT):
+            old_s, new_s = (measure_duration(item.run_step) for item in (reference, selected))
+            print(f"  reference {old_s * 1e3:.1f} ms, selected {new_s * 1e3:.1f} ms", flush=True)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="+", choices=WORKLOADS)
+    parser.add_argument("--select", action="store_true", help="Time the automatic choice.")
+    arguments = parser.parse_args()
+    for workload_name in arguments.workloads:
+        (report_selection if arguments.select else compare_backends)(workload_name)

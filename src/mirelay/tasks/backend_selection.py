@@ -1,0 +1,205 @@
+"""Chooses the fastest backend whose practice results agree with the reference backend's."""
+
+import dataclasses
+import functools
+import logging
+import math
+import os
+import time
+import timeit
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Generator, Tensor, nn
+from torch.overrides import TorchFunctionMode
+
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.backend_environment import (
+    AUTOMATIC,
+    CHOICES,
+    DEVICE_VARIABLE,
+    PRECISION_VARIABLE,
+)
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
+from mirelay.weights.model_weights import Weights
+
+# Limits on the relative error of the losses and of the gradient (journal/step-backends.md).
+_MAX_TRAINING_ERROR = 0.1
+_MAX_EVALUATION_ERROR = 1e-5
+
+_MIN_SPEEDUP = 1.05  # A smaller gain may be noise.
+_ROUND_COUNT = 4
+_ROUND_TIMEOUT_S = 15.0  # A backend whose steps took this long in total is not timed again.
+_GRADIENT_SAMPLE_SIZE = 4096  # Per tensor.
+_PROBE_MATRIX_SIZE = 256
+
+_DROPOUT_ARGUMENTS = {
+    "scaled_dot_product_attention": (4, "dropout_p"),
+    "multi_head_attention_forward": (10, "dropout_p"),
+}
+
+_logger = logging.getLogger(__name__)
+
+_Practice = Callable[[Backend], tuple[float, Sequence[Tensor]]]  # Returns seconds and results.
+
+
+def select_training_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
+    """Set `runner.training_backend`. `weights` must not be at a minimum of the loss."""
+    candidates = [Backend(device) for device in list_devices()]
+    if _read_choice(PRECISION_VARIABLE) == AUTOMATIC:
+        candidates += [
+            dataclasses.replace(candidate, precision="bfloat16")
+            for candidate in candidates
+            if candidate.device != "cpu" or _has_fast_bfloat16()
+        ]
+    practice = functools.partial(_practice_training, runner, weights, dataset)
+    runner.training_backend = _select_backend(candidates, practice, _MAX_TRAINING_ERROR)
+    _logger.info("Training on %s", runner.training_backend)
+
+
+def select_evaluation_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
+    """Set `runner.evaluation_backend`, in float32: bfloat16 would round a small delta away."""
+    candidates = [Backend(device) for device in list_devices()]
+    practice = functools.partial(_practice_evaluation, runner, weights, dataset)
+    runner.evaluation_backend = _select_backend(candidates, practice, _MAX_EVALUATION_ERROR)
+    _logger.info("Evaluating on %s", runner.evaluation_backend)
+
+
+def list_devices() -> list[str]:
+    """Return the permitted devices. Raise `TaskError` if the requested one is absent."""
+    accelerators = [name for name in ("cuda", "mps") if getattr(torch, name).is_available()]
+    available, requested = ["cpu", *accelerators], _read_choice(DEVICE_VARIABLE)
+    if requested == AUTOMATIC:
+        return available
+    if requested not in available:
+        raise TaskError(
+            f"device {requested!r} is not available: PyTorch {torch.__version__} finds only "
+            f"{', '.join(available)}. Omit --device and {DEVICE_VARIABLE}, or install the "
+            "device's driver and a PyTorch build that supports it."
+        )
+    return [requested]
+
+
+def _read_choice(variable: str) -> str:
+    value = os.environ.get(variable, "").strip().lower() or AUTOMATIC
+    if value not in CHOICES[variable]:
+        raise TaskError(f"{variable}={value!r}, expected one of {', '.join(CHOICES[variable])}")
+    return value
+
+
+def _select_backend(candidates: list[Backend], practice: _Practice, max_error: float) -> Backend:
+    duration_s, expected = practice(REFERENCE_BACKEND)
+    durations = {REFERENCE_BACKEND: [duration_s]} if candidates[0].device == "cpu" else {}
+    failures = []
+    for backend in candidates:
+        try:
+            duration_s, results = practice(backend)
+            _check_results(results, expected, max_error)
+            durations[backend] = [duration_s]
+        except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
+            failures.append(f"the task cannot run on {backend}: {error}")
+            _logger.info("Skipping a backend, because %s", failures[-1])
+    if not durations:
+        raise TaskError("; ".join(failures))
+    # Alternation exposes all backends to the same changes in the machine's load.
+    for _ in range(1, _ROUND_COUNT if len(durations) > 1 else 0):
+        for backend, samples in durations.items():
+            if sum(samples) + samples[-1] < _ROUND_TIMEOUT_S or backend.device != "cpu":
+                samples.append(practice(backend)[0])
+    max_duration_s = _MIN_SPEEDUP * min(map(min, durations.values()))
+    return next(item for item, samples in durations.items() if min(samples) <= max_duration_s)
+
+
+def _check_results(results: Sequence[Tensor], expected: Sequence[Tensor], max_error: float) -> None:
+    for values, expected_values in zip(results, expected, strict=True):
+        difference, norm = values.dist(expected_values), torch.linalg.norm(expected_values)
+        if not difference <= max_error * norm:
+            raise TaskError(f"its relative error is {difference / norm:.2g}, above {max_error}")
+
+
+def _has_fast_bfloat16() -> bool:
+    """Emulated bfloat16 can be 100 times slower, so that a whole practice step takes minutes."""
+    matrix = torch.ones(_PROBE_MATRIX_SIZE, _PROBE_MATRIX_SIZE)
+    bfloat16_s, float32_s = (
+        min(timeit.repeat(functools.partial(torch.mm, operand, operand), number=1))
+        for operand in (matrix.bfloat16(), matrix)
+    )
+    return bfloat16_s < float32_s
+
+
+def _practice_training(
+    runner: ModelRunner, weights: Weights, dataset: Dataset, backend: Backend
+) -> tuple[float, Sequence[Tensor]]:
+    indices = _list_practice_indices(runner, dataset)
+    compute_training_losses = runner.create_training_loss(dataset, indices)
+    losses: list[Tensor] = []
+    gradients: dict[int, Tensor] = {}
+
+    def record_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
+        with _DropoutSuppression():
+            losses.append(compute_training_losses(model, batch, generator))
+        return losses[0]
+
+    runner.training_backend = backend
+    with runner.start_session(
+        weights,
+        dataset,
+        indices,
+        seed=0,
+        compute_losses=record_losses,
+        create_optimizer=lambda model: _GradientSampler(model, gradients),
+    ) as session:
+        start_time = time.perf_counter()
+        session.run_step()
+        duration_s = time.perf_counter() - start_time
+    gradient = torch.cat([gradients[index] for index in sorted(gradients)])
+    return duration_s, [losses[0].detach().cpu().double(), gradient]
+
+
+def _practice_evaluation(
+    runner: ModelRunner, weights: Weights, dataset: Dataset, backend: Backend
+) -> tuple[float, Sequence[Tensor]]:
+    runner.evaluation_backend = backend
+    batch = dataset.load_batch(_list_practice_indices(runner, dataset))
+    start_time = time.perf_counter()
+    losses = runner.compute_batch_losses(weights, [batch], seed=0)
+    return time.perf_counter() - start_time, [torch.from_numpy(losses)]
+
+
+def _list_practice_indices(runner: ModelRunner, dataset: Dataset) -> Indices:
+    return np.linspace(0, len(dataset) - 1, runner.task.recipe.batch_size).astype(np.int64)
+
+
+class _DropoutSuppression(TorchFunctionMode):
+    """Sets each dropout probability to 0, because the masks differ between devices."""
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        kwargs, name = kwargs or {}, getattr(func, "__name__", "")
+        if argument := ((1, "p") if "dropout" in name else _DROPOUT_ARGUMENTS.get(name)):
+            index, keyword = argument
+            if index < len(args):
+                args = (*args[:index], 0.0, *args[index + 1 :])
+            else:
+                kwargs[keyword] = 0.0
+        return func(*args, **kwargs)
+
+
+class _GradientSampler(torch.optim.Optimizer):
+    """Records a sample of each gradient, scaled to the whole tensor's norm. Changes no weight."""
+
+    def __init__(self, model: nn.Module, samples: dict[int, Tensor]) -> None:
+        super().__init__(model.parameters(), {"lr": 0.0})
+        self._samples = samples
+
+    def step(self, closure: Any = None) -> Any:
+        for index, parameter in enumerate(self.param_groups[0]["params"]):
+            if parameter.grad is not None:
+                values = parameter.grad.to_dense().flatten()
+                stride = len(values) // _GRADIENT_SAMPLE_SIZE | 1  # Odd, to vary the column.
+                sample = values[::stride].cpu().double() * math.sqrt(stride)
+                self._samples[index] = sample

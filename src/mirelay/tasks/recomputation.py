@@ -1,0 +1,62 @@
+"""Recomputes large tensors that take one cheap pass, instead of storing them for backpropagation.
+
+These are the bfloat16 copies of the weights, and the outputs of GELU and layer normalization.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+_MIN_RECOMPUTED_SIZE = 1 << 21
+
+_Loader = Callable[[], Tensor]
+
+
+def recompute_cheap_tensors() -> torch.autograd.graph.saved_tensors_hooks:
+    """Return a context for the forward pass."""
+    return torch.autograd.graph.saved_tensors_hooks(_pack_tensor, lambda load: load())
+
+
+def _pack_tensor(tensor: Tensor) -> _Loader:
+    is_candidate = tensor.numel() >= _MIN_RECOMPUTED_SIZE and tensor._version == 0
+    if is_candidate and (load := _create_loader(tensor.grad_fn)):
+        device, dtype = tensor.device, tensor.dtype
+        return lambda: load().to(device, dtype)
+    # Without `detach`, a saved output would form a reference cycle with its node.
+    return functools.partial(_get_unmodified_tensor, tensor.detach(), tensor._version)
+
+
+def _create_loader(node: Any) -> _Loader | None:
+    """Return a function that computes the output of `node`, before any cast, from stored inputs."""
+    if node is not None and node.name() == "ToCopyBackward0":
+        node = node.next_functions[0][0]
+    match None if node is None else node.name():
+        case "torch::autograd::AccumulateGrad":
+            return functools.partial(_get_unmodified_tensor, node.variable, node.variable._version)
+        case "GeluBackward0":
+            return lambda: functional.gelu(node._saved_self, approximate=node._saved_approximate)
+        case "NativeLayerNormBackward0":
+            return lambda: _recompute_layer_norm(node)
+    return None
+
+
+def _recompute_layer_norm(node: Any) -> Tensor:
+    mean, inverse_deviation = node._saved_result1, node._saved_result2
+    output: Tensor = (node._saved_input - mean).mul_(inverse_deviation)
+    if (weight := node._saved_weight) is not None:
+        output.mul_(weight)
+    return output if (bias := node._saved_bias) is None else output.add_(bias)
+
+
+def _get_unmodified_tensor(tensor: Tensor, saved_version: int) -> Tensor:
+    """Autograd omits this check for tensors that pass through hooks."""
+    if tensor._version != saved_version:
+        raise RuntimeError(
+            f"a tensor of shape {tuple(tensor.shape)} that the backward pass needs was modified "
+            "by an in-place operation"
+        )
+    return tensor
