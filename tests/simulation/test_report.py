@@ -6,8 +6,17 @@ from mirelay.protocol import events
 from mirelay.protocol.api import Books
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.baselines.summary import ProgressTarget
+from mirelay.simulation.contributions import PenalizedTurn, QualityGap
 from mirelay.simulation.description import RunDescription
-from mirelay.simulation.history import History, ReferenceTurn, TurnTrained, VersionScored
+from mirelay.simulation.history import (
+    CollectionServed,
+    DeltaScaled,
+    History,
+    PooledInterval,
+    ReferenceTurn,
+    TurnTrained,
+    VersionScored,
+)
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import compute_union_s, create_report
 from mirelay.simulation.scenario import Scenario
@@ -25,7 +34,7 @@ def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
     closing = events.TurnClosed(turn_id, outcome, reason_code, "", reward, 0, forfeited)
     progress.apply_event(closing, start_s + 10)
-    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10)
+    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10, example_count=64)
 
 
 def test_report_uses_the_harness_labels_and_the_surviving_lineage():
@@ -64,6 +73,37 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     assert (report.cheater_attempt_count, report.cheater_net_credits) == (2, -400)
     assert report.missed_behaviors == ["vanish"]
     assert report.behaviors["scaled"].net_credits == 70
+
+
+def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
+    progress = RunProgress({name: name for name in ("honest", "scaled")})
+    trainings = [
+        play_turn(progress, "honest", 100, Outcome.PAID, reward=90),
+        play_turn(progress, "honest", 110, Outcome.ABANDONED, forfeited=10),
+        play_turn(progress, "honest", 120, Outcome.PAID, reward=40),
+        TurnTrained(None, 121, 122, 10, example_count=64),
+    ]
+    play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
+    play_turn(progress, "scaled", 140, Outcome.REJECTED, forfeited=400)
+    scores = [VersionScored(index, 4.0 - index, {"accuracy": index / 8}) for index in range(4)]
+    pooled = PooledInterval(1, 10, 0.25, {"accuracy": 0.5})
+    served = [CollectionServed(0, is_refused=False), CollectionServed(1, is_refused=True)]
+    records = [*trainings, *scores, DeltaScaled(3, 0.5), pooled, *served]
+    description, books = RunDescription(Scenario(), 1, 10, (500, 20)), Books(0, 0, 0, 0, 0, 0, 0)
+
+    report = create_report(description, progress, History(records), books)
+
+    assert report.paid_contributors_per_hour == pytest.approx(2 * 3600 / 50)
+    assert (report.surviving_step_share, report.consumed_example_count) == (0.5, 128)
+    assert report.final_metrics == report.loss_curve[-1].metrics == {"accuracy": 0.375}
+    assert report.quality_gap == QualityGap(-0.75, {"accuracy": 0.125})
+    assert report.honest_penalized_turns == [
+        PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, 1.0),
+        PenalizedTurn(3, "honest", True, "paid", "code", 0, 0.5),
+    ]
+    assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)
+    # Pooled training has all collections, so a run that ended earlier is not comparable with it.
+    assert create_report(description, progress, History(records[:-1]), books).quality_gap is None
 
 
 def test_fixed_reference_steps_count_at_the_speed_of_the_surviving_turns():

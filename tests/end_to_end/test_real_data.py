@@ -1,0 +1,51 @@
+"""`simulate --data` with a task from outside the package, until the data is exhausted."""
+
+import json
+from pathlib import Path
+
+import tomli_w
+from click.testing import CliRunner
+
+from mirelay.cli.main import main
+from mirelay.simulation.description import RunDescription
+from mirelay.tasks.thread_environment import create_thread_environment
+from tests.simulation.table_task import BATCH_SIZE, SCENARIO, write_table
+
+SETTINGS = SCENARIO | {
+    "replica_count": 1,
+    "validator_count": 1,
+    "population": {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0},
+    "parameters": {"window_ms": 1000},
+    "pooled": {"step_count": 200},
+}
+TURN_EXAMPLE_COUNT = SCENARIO["step_count"] * BATCH_SIZE
+
+
+def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_path):
+    (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SETTINGS))
+    arguments = ["simulate", tmp_path / "scenario.toml", "--data", write_table(tmp_path / "a.npy")]
+    arguments += ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
+    environment = {"PYTHONPATH": str(Path(__file__).parents[2]), **create_thread_environment(1)}
+
+    result = CliRunner().invoke(main, list(map(str, arguments)), env=environment)
+
+    assert result.exit_code == 0, result.output
+    report = json.loads((tmp_path / "report.json").read_text())
+    sizes = RunDescription.load(tmp_path / "run").collection_sizes
+    small_sizes = [size for size in sizes if size < TURN_EXAMPLE_COUNT]
+    turn_count = len(sizes) - len(small_sizes)
+    assert 1 < turn_count < 6
+    assert report["collections"] == {
+        "count": 6,
+        "example_count": sum(sizes),
+        "refused_count": len(small_sizes),
+        "refused_example_count": sum(small_sizes),
+        "used_count": turn_count,
+        "is_exhausted": True,
+    }
+    assert report["behaviors"]["honest"]["outcomes"] == {"paid": turn_count}
+    assert report["consumed_example_count"] == turn_count * TURN_EXAMPLE_COUNT
+    assert report["reference"]["consumed_example_count"] == turn_count * TURN_EXAMPLE_COUNT
+    assert report["surviving_step_share"] == 1
+    assert report["progress_efficiency"] > 0
+    assert report["quality_gap"]["test_loss"] < 0

@@ -1,0 +1,77 @@
+"""A task on subset files behaves as the task does on the same examples of the source."""
+
+import numpy as np
+import pytest
+import torch
+
+from mirelay.simulation.data.subset_task import create_task
+from mirelay.simulation.data.subsets import DATA_PATH_VARIABLE, SubsetLoader, SubsetWriter
+from mirelay.simulation.observers.scoring import score_weights
+from mirelay.tasks import task as protocols
+from mirelay.tasks.model_state import write_weights
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from tests.simulation.table_task import RegressionTask, write_table
+from tests.tasks.example_tasks import create_dataset
+
+INDICES = np.arange(900, 0, -3)
+
+
+@pytest.fixture
+def datasets(tmp_path):
+    """Return the original task with the source, and the adapted task with the subset."""
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+    source = create_dataset(task, tmp_path, seed=1, example_count=1000)
+    path = SubsetWriter(source, tmp_path / "dataset-1.json", tmp_path).write_subset("a", INDICES)
+    adapted_task = create_task("synthetic-images", dict(TINY_TASK_OPTIONS))
+    return task, source, adapted_task, adapted_task.load_dataset(path)
+
+
+def test_adapted_task_keeps_the_abilities(datasets):
+    task, source, adapted_task, subset = datasets
+    indices, model, generator = np.arange(40), task.create_model(), torch.Generator()
+    source_indices = INDICES[indices]
+
+    compute_losses = adapted_task.create_training_loss(subset, indices)
+    compute_expected = task.create_training_loss(source, source_indices)
+
+    expected_losses = compute_expected(model, source.load_batch(source_indices), generator)
+    assert compute_losses(model, subset.load_batch(indices), generator).equal(expected_losses)
+    assert np.array_equal(subset.get_groups(indices), source.get_groups(source_indices))
+    expected_labels = task.flip_labels(source).load_batch(source_indices)["labels"]
+    assert adapted_task.flip_labels(subset).load_batch(indices)["labels"].equal(expected_labels)
+    for ability in (protocols.LogitScaleTask, protocols.MatchedDataTask, protocols.EvidenceTask):
+        assert isinstance(adapted_task, ability)
+
+
+def test_score_has_the_loss_and_the_accuracy_of_the_model(datasets):
+    task, source, adapted_task, subset = datasets
+    runner, model, batch = (
+        ModelRunner(adapted_task),
+        task.create_model(),
+        source.load_batch(INDICES),
+    )
+    write_weights(model, weights := runner.create_initial_weights(0))
+    correct_count = (model(batch["images"]).argmax(dim=1) == batch["labels"]).sum().item()
+
+    score = score_weights(runner, subset, weights)
+
+    assert correct_count > 0
+    assert score.metrics == {"accuracy": pytest.approx(correct_count / len(INDICES))}
+    assert score.test_loss == pytest.approx(runner.compute_mean_loss(weights, subset))
+
+
+def test_source_may_move_but_not_change(tmp_path, monkeypatch):
+    task, source_path = RegressionTask(), write_table(tmp_path / "table.npy")
+    writer = SubsetWriter(task.load_dataset(source_path), source_path, tmp_path)
+    path = writer.write_subset("a", INDICES)
+    monkeypatch.setenv(DATA_PATH_VARIABLE, str(source_path.rename(tmp_path / "moved.npy")))
+
+    subset = SubsetLoader(task).load_subset(path)
+
+    assert subset.load_batch(np.arange(2))["rows"][:, 0].tolist() == [900, 897]
+    assert not isinstance(subset, protocols.GroupedDataset)
+    write_table(tmp_path / "moved.npy", seed=1)
+    with pytest.raises(protocols.TaskError, match="is a subset of one with fingerprint"):
+        SubsetLoader(task).load_subset(path)
