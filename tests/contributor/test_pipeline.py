@@ -13,12 +13,12 @@ from msgspec.structs import replace
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.work import Milestone, train_weights
-from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.scheduling.streams import StreamTable
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.protocol_cheaters.holders import LateHolder
+from mirelay.validator import jobs
 from mirelay.weights.stream_plan import StreamPlanner
 from tests.contributor.network import (
     BALANCE,
@@ -62,6 +62,11 @@ class ScriptedContributor(Contributor):
     async def submit_turn(self, encoded):
         await self.can_submit.wait()
         await super().submit_turn(encoded)
+
+    async def submit_result(self):
+        """Return its weights hash."""
+        self.can_submit.set()
+        return await self.wait_for_milestone(Milestone.SUBMITTED)
 
     def count_used_examples(self):
         return len(UsedExamples(self.device.directory).ids)
@@ -109,7 +114,23 @@ def spill_small_models(monkeypatch):
     monkeypatch.setattr("mirelay.contributor.spilling.MIN_SPILL_BYTES", 0)
 
 
-async def test_successor_restarts_after_a_rejection_and_continues_after_an_acceptance(network):
+@pytest.fixture
+def can_judge(monkeypatch):
+    """The gate starts a verdict only while this event is set."""
+    event, judge_submission = threading.Event(), jobs.judge_submission
+
+    def judge_later(*arguments):
+        event.wait(TIMEOUT_S)
+        return judge_submission(*arguments)
+
+    monkeypatch.setattr(jobs, "judge_submission", judge_later)
+    yield event
+    event.set()
+
+
+async def test_successor_restarts_after_a_rejection_and_continues_after_an_acceptance(
+    network, can_judge
+):
     head_hash = (await network.client.get_head()).weights_hash
     discarded_references = []
 
@@ -127,16 +148,19 @@ async def test_successor_restarts_after_a_rejection_and_continues_after_an_accep
 
     async with contextlib.AsyncExitStack() as stack:
         cheater = await stack.enter_async_context(run_cheater(network))
-        harmful_hash = await cheater.wait_for_milestone(Milestone.UPLOADED)
+        harmful_hash = await cheater.submit_result()
         second = await stack.enter_async_context(run_contributor(network, 1, train_until_restarted))
         await wait_for_condition(lambda: second.presence.weights_hash == harmful_hash)
         await wait_for_condition(lambda: discarded_references)
         assert (await network.get_account(second.device.directory)).balance == BALANCE
+        can_judge.set()
         assert (await finish_turn(cheater)).settlement.outcome is Outcome.REJECTED
+        can_judge.clear()
 
-        second_hash = await second.wait_for_milestone(Milestone.UPLOADED)
+        second_hash = await second.submit_result()
         third = await stack.enter_async_context(run_contributor(network, 2))
         await wait_for_condition(lambda: third.presence.weights_hash == second_hash)
+        can_judge.set()
         turns = [await finish_turn(second), await finish_turn(third)]
 
     assert [(turn.turn_id, turn.version) for turn in turns] == [(2, 1), (3, 2)]
@@ -151,23 +175,28 @@ async def test_successor_restarts_after_a_rejection_and_continues_after_an_accep
 
 
 @pytest.mark.parametrize("defect", ["wrong hash", "invalid segment"])
-async def test_invalid_provisional_parent_costs_the_successor_nothing(network, defect, caplog):
+async def test_invalid_provisional_parent_costs_the_successor_nothing(tmp_path, defect, caplog):
     class ForgingContributor(ScriptedContributor):
-        async def upload_segments(self, encoded):
+        async def submit_turn(self, encoded):
             forgeries = {
                 "wrong hash": {"weights_hash": "0" * 64},
                 "invalid segment": {"segments": (encoded.segments[0][:-1],)},
             }
-            return await super().upload_segments(replace(encoded, **forgeries[defect]))
+            await super().submit_turn(replace(encoded, **forgeries[defect]))
 
-    head_hash = (await network.client.get_head()).weights_hash
-    async with run_cheater(network, contributor_type=ForgingContributor) as cheater:
-        await cheater.wait_for_milestone(Milestone.UPLOADED)
+    async with (
+        run_network(tmp_path, has_validator=False) as network,
+        run_cheater(network, contributor_type=ForgingContributor) as cheater,
+    ):
+        head_hash = (await network.client.get_head()).weights_hash
+        async with network.run_validator():
+            await cheater.wait_for_milestone(Milestone.UPLOADED)
+        await cheater.submit_result()
         async with run_contributor(network, 1) as successor:
             await wait_for_condition(lambda: "invalid stream of turn 1" in caplog.text)
             await wait_for_condition(lambda: successor.presence.weights_hash == head_hash)
-            await cheater.withdraw_turn(1, WithdrawalCause.STOPPED)
-            turn = await finish_turn(successor)
+            async with network.run_validator():
+                turn = await finish_turn(successor)
     assert (turn.turn_id, turn.version) == (2, 1)
 
 
@@ -268,12 +297,12 @@ async def test_newcomer_streams_before_her_last_step_if_enabled(tmp_path, is_str
     assert (turn.version, len(turn.submission.segments) > 1) == (1, is_streaming_enabled)
 
 
-async def test_provisional_training_and_its_parent_survive_a_leader_change(tmp_path):
+async def test_provisional_training_and_its_parent_survive_a_leader_change(tmp_path, can_judge):
     async with (
         run_network(tmp_path, replica_count=3, lease_ms=8000) as network,
         run_contributor(network, 0) as holder,
     ):
-        parent_hash = await holder.wait_for_milestone(Milestone.CHECKED)
+        parent_hash = await holder.submit_result()
         async with run_contributor(network, 1) as successor:
             await wait_for_condition(lambda: successor.presence.weights_hash == parent_hash)
             old_streams = successor.presence.reply.streams
@@ -283,10 +312,39 @@ async def test_provisional_training_and_its_parent_survive_a_leader_change(tmp_p
                 reply = successor.presence.reply
                 return reply.provisional_stream_id not in (None, old_streams[0].stream_id)
 
-            await wait_for_condition(has_new_stream)  # The holder uploaded it without submitting.
+            await wait_for_condition(has_new_stream)
+            can_judge.set()
             turns = [await finish_turn(holder), await finish_turn(successor)]
     assert [turn.version for turn in turns] == [1, 2]
     assert successor.list_parent_hashes() == [parent_hash]
+
+
+@pytest.mark.parametrize("is_offline_at_verdict", [False, True])
+async def test_rejection_after_a_stop_releases_the_examples(
+    network, can_judge, is_offline_at_verdict
+):
+    def train_and_negate(inputs):
+        weights = train_weights(inputs)
+        weights.parameters *= -3
+        return weights
+
+    async with run_contributor(network, 0, train_and_negate, is_self_check_enabled=False) as holder:
+        await holder.submit_result()
+    assert holder.count_used_examples() == EXAMPLES_PER_TURN
+    await network.operator.set_paused(True)
+    if is_offline_at_verdict:
+        can_judge.set()
+        await network.wait_for_turn(1)
+    async with open_device(holder.device.directory) as (client, device):
+        restarted = Contributor(client, device, network.create_options())
+        async with run_in_background(restarted.run()):
+            await restarted.presence.wait_for_reply(None)
+            can_judge.set()
+            await wait_until(
+                lambda: network.get_account(device.directory), lambda item: item.ticket
+            )
+    assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.REJECTED
+    assert holder.count_used_examples() == 0
 
 
 async def test_scripted_late_holder_is_on_time_for_a_spot_check(network, monkeypatch, tmp_path):

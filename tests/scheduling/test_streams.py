@@ -25,18 +25,26 @@ def list_keys(harness, account_id):
     return [stream.key for stream in harness.poll_presence(account_id).streams]
 
 
+def submit_segments(harness, turn, *segments):
+    harness.apply_request(
+        turn.account_id, commands.SubmitTurn(turn.turn_id, segments, segments[-1].hash)
+    )
+
+
 def report_gate(harness, turn, decision):
     subject_hash = compute_subject_hash(harness.state.turns[turn.turn_id])
     report = commands.ReportGate(turn.turn_id, subject_hash, decision, "reason", "", 1)
     harness.apply_request(create_member(Role.VALIDATOR, 0).public_key, report)
 
 
-def test_only_the_successor_gets_the_key_and_only_of_a_complete_stream():
+def test_only_the_successor_gets_the_key_and_only_of_a_submitted_stream():
     harness, turn, (successor, other) = start_turn()
-    harness.upload_segment(turn, "first")
+    first = harness.upload_segment(turn, "first")
     harness.upload_segment(turn, "last", 1, is_final=True, is_stored=False)
     assert list_keys(harness, successor) == [None]
     final = harness.upload_segment(turn, "last", 1, is_final=True)
+    assert list_keys(harness, successor) == [None]
+    submit_segments(harness, turn, first, final)
     reply = harness.poll_presence(successor)
     (stream,) = reply.streams
     assert (reply.state, reply.provisional_stream_id) == (QueueState.PROVISIONAL, stream.stream_id)
@@ -49,9 +57,10 @@ def test_only_the_successor_gets_the_key_and_only_of_a_complete_stream():
 def test_accepted_stream_is_public_and_its_successor_is_the_next_holder():
     harness, turn, (successor, other) = start_turn()
     harness.upload_segment(turn, f"turn-{turn.turn_id}", is_final=True)
+    harness.submit_turn(turn)
     keys = list_keys(harness, successor)
-    harness.accept_turn(turn)
-    assert list_keys(harness, other) == keys
+    report_gate(harness, turn, commands.GateDecision.ACCEPT)
+    assert list_keys(harness, other) == keys != [None]
     harness.run_for(100, [other, successor])
     assert harness.state.pending_turns[0].account_id == successor
 
@@ -60,14 +69,35 @@ def test_second_attempt_has_a_new_key():
     harness, turn, (successor, _) = start_turn()
     harness.upload_segment(turn, "full", is_final=True)
     first_reply = harness.poll_presence(successor)
+    first_key = harness.scheduler.streams.find_stream(turn.turn_id).key.hex()
+    assert first_reply.streams[0].key is None
     harness.upload_segment(turn, "halved", is_final=True, is_stored=False)
     assert harness.poll_presence(successor).state is QueueState.CALLED
     assert list_keys(harness, successor) == [None]
     halved = harness.upload_segment(turn, "halved", is_final=True)
+    submit_segments(harness, turn, halved)
     reply = harness.poll_presence(successor)
     assert reply.streams[0].segments == (halved,)
-    assert reply.streams[0].key not in (None, first_reply.streams[0].key)
+    assert reply.streams[0].key not in (None, first_key)
     assert reply.revision != first_reply.revision
+
+
+def test_acceptance_releases_no_key_of_a_stream_that_differs_from_the_submission():
+    harness, turn, followers = start_turn()
+    harness.upload_segment(turn, "unsubmitted", is_final=True)
+    harness.accept_turn(turn)
+    assert [list_keys(harness, account_id) for account_id in followers] == [[], []]
+
+
+def test_promoted_standby_has_no_key_released_before_the_submission():
+    harness, turn, (standby, successor) = start_turn(standby_policy=StandbyPolicy.ALWAYS)
+    standby_turn = harness.state.find_unfinished_turn(standby)
+    segment = harness.upload_segment(standby_turn, "standby", is_final=True)
+    harness.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
+    harness.run_for(100, [standby, successor])
+    assert list_keys(harness, successor) == [None]
+    submit_segments(harness, standby_turn, segment)
+    assert list_keys(harness, successor)[0] is not None
 
 
 def test_submission_overrides_a_stream_that_differs_and_survives_a_leader_change():
@@ -94,8 +124,9 @@ def test_rejection_ends_the_provisional_start_at_no_cost():
 
 
 def test_provisional_device_keeps_its_call_during_a_long_gate():
-    harness, turn, (successor, _) = start_turn()
+    harness, turn, (successor, _) = start_turn(gate_timeout_ms=4000)
     final = harness.upload_segment(turn, f"turn-{turn.turn_id}", is_final=True)
+    harness.submit_turn(turn)
     harness.presence_fields[successor] = {"weights_hash": final.hash}
     harness.run_for(3000, [turn.account_id, successor])
     assert harness.poll_presence(successor).state is QueueState.PROVISIONAL
@@ -124,7 +155,7 @@ def test_successor_may_lag_by_a_twentieth_of_a_turn(lag_ms, expected_index):
     harness, turn, followers = start_turn()
     harness.presence_fields[followers[0]] = {"ready_in_ms": lag_ms}
     harness.poll_presence(followers[0])
-    harness.upload_segment(turn, "final", is_final=True)
+    submit_segments(harness, turn, harness.upload_segment(turn, "final", is_final=True))
     states = [harness.poll_presence(account_id).state for account_id in followers]
     assert states.index(QueueState.PROVISIONAL) == expected_index
 
@@ -161,7 +192,7 @@ def test_reported_download_extends_a_call_eight_times_at_most():
 def test_paused_network_starts_nobody_provisionally():
     harness, turn, followers = start_turn()
     harness.apply_request(OPERATOR_KEY, commands.SetPaused(True))
-    harness.upload_segment(turn, "final", is_final=True)
+    submit_segments(harness, turn, harness.upload_segment(turn, "final", is_final=True))
     assert [list_keys(harness, account_id) for account_id in followers] == [[None], [None]]
 
 
@@ -170,6 +201,7 @@ def test_nobody_gets_the_key_of_a_superseded_turn():
     standby_turn = harness.state.find_unfinished_turn(standby)
     segment = harness.upload_segment(standby_turn, "standby", is_final=True)
     harness.upload_segment(turn, f"turn-{turn.turn_id}", is_final=True)
+    harness.submit_turn(turn)
 
     def list_standby_keys():
         replies = [harness.poll_presence(account_id) for account_id in followers]
@@ -177,5 +209,5 @@ def test_nobody_gets_the_key_of_a_superseded_turn():
         return [item.key for reply in replies for item in reply.streams if segment in item.segments]
 
     assert list_standby_keys() == [None, None]
-    harness.accept_turn(turn)
+    report_gate(harness, turn, commands.GateDecision.ACCEPT)
     assert list_standby_keys() == []

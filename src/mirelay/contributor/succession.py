@@ -75,7 +75,7 @@ class Successor:
             return True
         if follower.head is None or follower.head.weights_hash != reply.head_hash:
             return False
-        # A new leader has no stream until the holder has uploaded it again.
+        # A new leader has yet to select its successors.
         stream = find_first_pending_stream(reply)
         return stream is None or (
             follower.candidate is not None

@@ -109,7 +109,7 @@ class Scheduler:
         self._upload_count += 1
 
     def record_upload(self, declaration: UploadDeclaration, received_bytes: int) -> None:
-        """The last chunk of a stream releases its key at once, even while a proposal commits."""
+        """The last chunk of a stream selects its successors, even while a proposal commits."""
         self._upload_count += 1
         if received_bytes == declaration.segment.size_bytes:
             self.streams.record_stored_segment(declaration.turn_id, declaration.segment)
@@ -143,13 +143,14 @@ class Scheduler:
         self._successors.update_successors(self.streams.offered_stream, self.clock.time_ms)
 
     def _add_streams(self, reply: PresenceReply, account_id: str) -> PresenceReply:
-        """Only a successor gets the key of a stream that is not yet a version."""
+        """Only a successor gets the key of a submission that is not yet a version."""
         self.streams.update_streams()
         is_following = self._state.parameters.is_following_enabled
         streams: list[Stream] = []
         if is_following and (accepted_stream := self.streams.accepted_stream):
             streams.append(accepted_stream.describe_for(account_id, has_key=True))
-        parent = self.streams.offered_stream if self._successors.is_current(account_id) else None
+        is_successor = self._successors.is_current(account_id)
+        parent = self.streams.provisional_stream if is_successor else None
         streams += [
             stream.describe_for(account_id, has_key=stream is parent)
             for stream in self.streams.pending_streams

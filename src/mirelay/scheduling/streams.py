@@ -62,7 +62,7 @@ class StreamTable:
     def accepted_stream(self) -> TurnStream | None:
         """The stream that produced the head."""
         turn_id = self._state.head.turn_id
-        return None if turn_id is None else self._streams.get(turn_id)
+        return None if turn_id is None else self._filter_submitted(self._streams.get(turn_id))
 
     @property
     def pending_streams(self) -> list[TurnStream]:
@@ -85,6 +85,11 @@ class StreamTable:
         lacks_standby = has_standbys and len(turns) == 1
         return None if lacks_standby and self._is_overdue(turns[0], stream) else stream
 
+    @property
+    def provisional_stream(self) -> TurnStream | None:
+        """The offered stream, once its author can no longer withdraw or replace it."""
+        return self._filter_submitted(self.offered_stream)
+
     def find_stream(self, turn_id: int) -> TurnStream | None:
         return self._streams.get(turn_id)
 
@@ -99,7 +104,7 @@ class StreamTable:
             )
         if stream.segments[index : index + 1] != [segment]:
             if index < len(stream.segments) or stream.final_hash is not None:
-                # A successor may have the old key, which must not decrypt the new attempt.
+                # The key of the new attempt must not decrypt what followers have of the old one.
                 previous = stream
                 stream = self._create_stream(turn, previous.segments[:index])
                 stream.stored_segments = previous.stored_segments
@@ -143,6 +148,12 @@ class StreamTable:
         raise RequestError(
             ErrorCode.NOT_FOUND, f"No current stream has this id and the segment {segment_hash}."
         )
+
+    def _filter_submitted(self, stream: TurnStream | None) -> TurnStream | None:
+        """Return `stream` only if the ledger has a submission of exactly its segments."""
+        if stream is None or (submission := self._state.turns[stream.turn_id].submission) is None:
+            return None
+        return stream if tuple(stream.segments) == submission.segments else None
 
     def _is_overdue(self, turn: Turn, stream: TurnStream) -> bool:
         if turn.state is not TurnState.TRAINING or stream.completed_ms is None:
