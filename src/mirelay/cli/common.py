@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import signal
+import time
 from collections.abc import Coroutine, Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -17,6 +18,8 @@ _Result = TypeVar("_Result")
 # Every error for invalid input derives from ValueError, and every I/O failure from OSError.
 _EXPECTED_ERRORS = (RequestError, ValueError, OSError)
 _SIGNAL_EXIT_CODE_BASE = 128
+# `timeout` signals both its child and its process group, and a held key repeats.
+_DUPLICATE_SIGNAL_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -46,8 +49,9 @@ def report_expected_errors() -> Iterator[None]:
 def run_command(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
     """Run `coroutine` and return its result.
 
-    SIGINT and SIGTERM cancel it, so that its cleanup runs, and the exit code is then 128 plus
-    the signal number. A second signal cancels the cleanup.
+    SIGINT, SIGTERM, SIGQUIT and SIGHUP cancel it, so that its cleanup runs, and the exit code is
+    then 128 plus the signal number. A later signal cancels the cleanup, unless it is SIGHUP or
+    arrives within `_DUPLICATE_SIGNAL_S` of the first.
     """
     with report_expected_errors():
         return asyncio.run(_run_until_signal(coroutine))
@@ -56,12 +60,22 @@ def run_command(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
 async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
     task = asyncio.create_task(coroutine)
     received_signals: list[int] = []
+    first_signal_time = 0.0
 
     def cancel_task(signal_number: int) -> None:
+        nonlocal first_signal_time
+        now = time.monotonic()
+        if not received_signals:
+            first_signal_time = now
+        elif signal_number == signal.SIGHUP or now - first_signal_time < _DUPLICATE_SIGNAL_S:
+            return
         received_signals.append(signal_number)
         task.cancel()
 
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
+    signal_numbers = [signal.SIGINT, signal.SIGTERM, signal.SIGQUIT]
+    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:  # `nohup` ignores it.
+        signal_numbers.append(signal.SIGHUP)
+    for signal_number in signal_numbers:
         asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)
     try:
         return await task

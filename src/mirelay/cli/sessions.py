@@ -11,6 +11,7 @@ from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.contributor_text import format_turn
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.progress import ActivityDisplay
+from mirelay.cli.terminal import convert_output_errors, restrict_suspension
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
@@ -19,6 +20,7 @@ from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.loop import Contributor
 from mirelay.contributor.requirements import BYTES_PER_UNIT, Limits, Requirements
 from mirelay.contributor.state import Device
+from mirelay.contributor.stopping import run_with_orderly_stop
 from mirelay.contributor.terms import (
     describe_missing_deposit,
     require_current_client,
@@ -93,14 +95,16 @@ class Session:
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
             activity = ContributorActivity(contributor)
+            restrict_suspension(lambda: not contributor.presence.needs_heartbeats)
             try:
-                with display.capture_logs():
-                    await run_until_first_exit(
+                with convert_output_errors(), display.capture_logs():
+                    work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.presence)]),
                         display.run(activity.get_activity),
                         activity.refresh_overview(),
                         contributor.run(turn_count, max_deposit),
                     )
+                    await run_with_orderly_stop(work, contributor.prepare_stop)
             except RequestError as error:
                 if error.code in (ErrorCode.CLIENT_OUTDATED, ErrorCode.DEPOSIT_NOT_AGREED):
                     await require_turn_terms(client, self._account_id, max_deposit)

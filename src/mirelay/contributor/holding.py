@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from mirelay.client.concurrency import run_concurrently, run_until_first_exit
 from mirelay.client.streams import StreamUpload
+from mirelay.client.transfers import describe_blob
 from mirelay.contributor.encoding import TurnEncoder
 from mirelay.contributor.following import Candidate, Follower, decode_turn
 from mirelay.contributor.presence import PresenceLoop
@@ -47,7 +48,7 @@ class TurnHolder:
         follower: Follower,
         worker: Worker,
     ) -> None:
-        self._turn = turn  # The newest state that `_wait_for_turn` has seen.
+        self._turn = turn  # The newest state that a poll has shown.
         self._requests = requests
         self._client = requests.client
         self._device = device
@@ -56,7 +57,21 @@ class TurnHolder:
         self._worker = worker
         self._on_milestone = worker.options.on_milestone
         self._submission_path = device.directory.submission_path
-        self._submitted_example_ids = b""
+        self._checked_result: EncodedTurn | None = None
+
+    @property
+    def turn_id(self) -> int:
+        return self._turn.turn_id
+
+    @property
+    def has_undelivered_result(self) -> bool:
+        """Whether the training has ended, or ends with this step, and the turn is still open."""
+        training = self._worker.training
+        return self._turn.state is TurnState.TRAINING and (
+            self._turn.is_superseded
+            or (training is not None and training.has_ended)
+            or self._submission_path.exists()
+        )
 
     async def hold_turn(self) -> Turn:
         """Return the turn after its verdict."""
@@ -74,11 +89,29 @@ class TurnHolder:
         turn = await self._client.get_turn(self._turn.turn_id)
         if turn.version is None:
             self._follower.candidate = None
-            if self._submitted_example_ids:
-                self._worker.used_examples.remove_ids(self._submitted_example_ids)
         if uplink.is_measured and uplink.bytes_per_s is not None:
             self._device.save_uplink_rate(uplink.bytes_per_s)
         return turn
+
+    async def leave_turn(self, turn: Turn) -> None:
+        """End `turn` at the lowest cost that needs no computation, upload or other contributor."""
+        encoded = self._checked_result
+        if encoded is not None and encoded.turn_id == turn.turn_id and turn.can_submit:
+            self._record_examples(turn, encoded)
+            if await self._requests.submit_segments(
+                encoded, tuple(map(describe_blob, encoded.segments))
+            ):
+                return
+        if turn.role is TurnRole.SPOT_CHECK:  # A withdrawal would cost as much as the expiry.
+            _logger.warning(
+                "Turn %d awaits its spot check. Run `mirelay contribute` again within %d s, "
+                "or lose half of the deposit.",
+                turn.turn_id,
+                (turn.deadline_ms - self._presence.estimate_time_ms()) / 1000,
+            )
+            return
+        _logger.warning("Withdrawing from turn %d. `mirelay status` shows any fee.", turn.turn_id)
+        await self._requests.withdraw_turn(turn.turn_id, WithdrawalCause.STOPPED)
 
     async def _finish_turn(self) -> None:
         requests, turn_id = self._requests, self._turn.turn_id
@@ -110,20 +143,26 @@ class TurnHolder:
             except SegmentError as error:
                 explanation = f"The trained weights cannot be encoded: {error}."
                 raise _WithdrawalError(WithdrawalCause.SELF_CHECK, explanation) from error
+            self._checked_result = encoded
             if not (await self._wait_for_turn(lambda turn: True)).can_submit:
                 await self._requests.commit_result(encoded)
         await self._wait_for_turn(lambda turn: turn.can_submit)
         if encoded is None or self._turn.committed_hash not in (None, encoded.weights_hash):
             explanation = f"The committed result is not in {self._submission_path}."
             raise _WithdrawalError(WithdrawalCause.STOPPED, explanation)
-        if self._turn.role is TurnRole.HOLDER:
-            # Before the submission, because it can be accepted while this process is not running.
-            self._submitted_example_ids = encoded.example_ids
-            self._worker.used_examples.add_ids(encoded.example_ids)
+        self._checked_result = encoded
+        self._record_examples(self._turn, encoded)
         try:
             await self._requests.submit_turn(encoded)
         finally:  # A poll can show the verdict, and cancel this call, before the receipt does.
             self._on_milestone(Milestone.SUBMITTED, encoded.weights_hash)
+
+    def _record_examples(self, turn: Turn, encoded: EncodedTurn) -> None:
+        """Call it before the submission, which can be accepted while this process is stopped."""
+        if turn.role is TurnRole.HOLDER:
+            self._worker.used_examples.add_submission(
+                turn.parent_version + 1, encoded.weights_hash, encoded.example_ids
+            )
 
     async def _load_saved_result(self) -> EncodedTurn | None:
         if not self._submission_path.exists():
@@ -189,7 +228,7 @@ class TurnHolder:
         training.stop_event.set()
 
     async def _publish_result(self, encoded: EncodedTurn) -> None:
-        """Complete the stream, on which the successors start, and save the result beside it."""
+        """Complete the stream, which stays encrypted until its submission, and save the result."""
 
         async def complete_stream() -> None:
             await self._requests.upload_segments(encoded)
@@ -254,6 +293,7 @@ class TurnHolder:
         """A reply names a turn until it is accepted or closed."""
         reply = await self._presence.wait_for_reply(None)
         while reply.turn is not None and reply.turn.turn_id == self._turn.turn_id:
+            self._turn = reply.turn
             reply = await self._presence.wait_for_reply(reply)
 
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.streams import RETRY_DELAY_S
 from mirelay.contributor.following import Follower
 from mirelay.contributor.holding import TurnHolder
 from mirelay.contributor.presence import PresenceLoop
@@ -17,12 +18,13 @@ from mirelay.contributor.succession import Successor
 from mirelay.contributor.work import WorkOptions
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import PresenceReply, QueueState
-from mirelay.protocol.commands import JoinQueue, WithdrawalCause
+from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.records import Outcome, Turn, TurnState
 
 _SIGN_OFF_TIMEOUT_S = 3.0
+_STOP_REPLY_TIMEOUT_S = 30.0  # A stop does not wait for the end of a longer outage.
 
 _logger = logging.getLogger(__name__)
 
@@ -61,6 +63,8 @@ class Contributor(TurnRequests):
         self.presence.estimate_ready_ms = self.follower.estimate_ready_ms
         self._on_receipt = on_receipt
         self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
+        self._holder: TurnHolder | None = None  # It outlives an interrupted turn, for `sign_off`.
+        self._is_usage_current = False
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
@@ -87,17 +91,34 @@ class Contributor(TurnRequests):
             reconnect_delay_s=self.presence.reconnect_delay_s,
         )
 
+    async def prepare_stop(self) -> None:
+        """Decline further turns, and return once cancelling `run` would lose no finished result."""
+        presence, holder = self.presence, self._holder
+        presence.announce_stop()
+        if holder is None or not holder.has_undelivered_result:
+            return
+        _logger.warning(
+            "Stopping once the finished result of turn %d is delivered, or no longer needed. "
+            "Press Ctrl-C again to stop now, which can cost a fee.",
+            holder.turn_id,
+        )
+        reply = await presence.wait_for_reply(None)
+        with contextlib.suppress(TimeoutError):
+            while reply.turn is not None and reply.turn.state is TurnState.TRAINING:
+                async with asyncio.timeout(_STOP_REPLY_TIMEOUT_S):
+                    reply = await presence.wait_for_reply(reply)
+
     async def sign_off(self) -> None:
-        """Retract readiness and withdraw an unfinished turn, which costs less than its expiry."""
+        """Retract readiness, and end a turn in training, which costs less than its expiry."""
         if self.presence.reply is None:
             return
         self.presence.announce_stop()
         turn = (await self.send_poll()).turn
+        while turn is not None and turn.is_awaiting_draw:  # The leader's next entry has the draw.
+            await asyncio.sleep(RETRY_DELAY_S)
+            turn = (await self.send_poll()).turn
         if turn is not None and turn.state is TurnState.TRAINING:
-            _logger.warning(
-                "Withdrawing from turn %d. `mirelay status` shows any fee.", turn.turn_id
-            )
-            await self.withdraw_turn(turn.turn_id, WithdrawalCause.STOPPED)
+            await (self._holder or self._create_holder(turn)).leave_turn(turn)
 
     async def _take_turns(self, turn_count: int | None, max_deposit: int) -> None:
         successor = Successor(self.client, self.presence, self.follower, self.worker)
@@ -112,6 +133,8 @@ class Contributor(TurnRequests):
                 is_rejected = turn.settlement and turn.settlement.outcome is Outcome.REJECTED
                 finished_count += bool(is_rejected or not turn.is_superseded)
                 continue
+            if not self._is_usage_current:
+                await self._update_used_examples()
             # A ledger that was restored from a backup issues the same turn ids again.
             self.device.directory.submission_path.unlink(missing_ok=True)
             if self.presence.accepts_calls:
@@ -119,7 +142,8 @@ class Contributor(TurnRequests):
             else:
                 self.worker.discard_training()
                 self.presence.weights_hash = None
-            if reply.state is QueueState.IDLE and await self._join_queue(max_deposit):
+            needs_ticket = reply.state is QueueState.IDLE and not self.presence.is_stopping
+            if needs_ticket and await self._join_queue(max_deposit):
                 reply = self.presence.reply  # It may predate the ticket, so wait for the next.
                 self.presence.request_poll()
             await self._report_settlements()
@@ -154,12 +178,22 @@ class Contributor(TurnRequests):
 
     async def hold_turn(self, turn: Turn) -> Turn:
         self.presence.weights_hash = None
-        holder = TurnHolder(turn, self, self.device, self.presence, self.follower, self.worker)
-        turn = await holder.hold_turn()
+        self._holder = self._create_holder(turn)
+        turn = await self._holder.hold_turn()
+        self._holder = None
+        if not turn.is_superseded:  # A superseded turn records none, and the next one is urgent.
+            await self._update_used_examples()
         if turn.settlement is None and turn.window_end_ms is not None:
             self._window_ends_ms[turn.turn_id] = turn.window_end_ms
         self._on_receipt(turn)
         return turn
+
+    def _create_holder(self, turn: Turn) -> TurnHolder:
+        return TurnHolder(turn, self, self.device, self.presence, self.follower, self.worker)
+
+    async def _update_used_examples(self) -> None:
+        await self.worker.used_examples.update_from_lineage(self.client)
+        self._is_usage_current = True
 
     async def _report_settlements(self) -> None:
         for turn_id, window_end_ms in list(self._window_ends_ms.items()):
@@ -167,6 +201,7 @@ class Contributor(TurnRequests):
                 turn = await self.client.get_turn(turn_id)
                 if turn.settlement is not None:
                     del self._window_ends_ms[turn_id]
+                    self._is_usage_current &= turn.settlement.outcome is Outcome.PAID
                     self._on_receipt(turn)
 
 

@@ -48,6 +48,11 @@ class PresenceLoop:
         return self.is_available and not self.is_stopping
 
     @property
+    def needs_heartbeats(self) -> bool:
+        """Whether the device has a turn, or has announced weights and can get one at any time."""
+        return self.turn_id is not None or self.weights_hash is not None
+
+    @property
     def reconnect_delay_s(self) -> float | None:
         """How long a poll may stay unanswered before a lease is at risk, if one is or may start."""
         if self.reply is None or self.reply.revision is None:

@@ -23,17 +23,22 @@ class TurnRequests:
         return await self.upload.wait_until_stored()
 
     async def submit_turn(self, encoded: EncodedTurn) -> None:
-        while True:
-            segments = await self.upload_segments(encoded)
-            try:
-                request = SubmitTurn(encoded.turn_id, segments, encoded.weights_hash)
-                await self.client.submit_request(self.key, request)
-                return
-            except RequestError as error:
-                if error.code is not ErrorCode.SEGMENT_MISSING:
-                    raise
+        while not await self.submit_segments(encoded, await self.upload_segments(encoded)):
             self.upload.restart_upload()  # The leader has changed.
             await asyncio.sleep(RETRY_DELAY_S)
+
+    async def submit_segments(
+        self, encoded: EncodedTurn, segments: tuple[BlobReference, ...]
+    ) -> bool:
+        """Return False if the leader lacks one of `segments`."""
+        request = SubmitTurn(encoded.turn_id, segments, encoded.weights_hash)
+        try:
+            await self.client.submit_request(self.key, request)
+        except RequestError as error:
+            if error.code is not ErrorCode.SEGMENT_MISSING:
+                raise
+            return False
+        return True
 
     async def commit_result(self, encoded: EncodedTurn) -> None:
         request = CommitResult(encoded.turn_id, encoded.weights_hash)

@@ -40,6 +40,10 @@ class Training:
         time_share = (time.monotonic() - self._start_time) / self.time_limit_s
         return min(max(self.progress, time_share), 1.0)
 
+    @property
+    def has_ended(self) -> bool:
+        return self._outcome is None or self._outcome.done()
+
     def attach_outcome(self, outcome: Future[tuple[Weights, bytes]]) -> None:
         self._outcome = outcome
 

@@ -43,6 +43,7 @@ class PracticeTurn:
     async def run(self, parameters: Parameters) -> PracticeResult:
         """Raise `InsufficientDataError` before the download, if the data is too small."""
         worker = self.worker
+        await worker.used_examples.update_from_lineage(self._client)
         trainer = await worker.load_trainer()
         head = await self._client.get_head()
         parent = Parent(head.weights_hash, [await self.synchronizer.get_weights(head.version)])
