@@ -50,3 +50,23 @@ cut off from clients but not from its peers.
 Voiding a turn that the holder never acknowledged was considered and dropped. A voided turn keeps the front
 of the queue, so one account could stall the chain for a lease at a time, for free and for ever. Instead,
 assignment requires a poll within the last two heartbeat intervals.
+
+## A contributor on the minority side
+
+A site with two of five replicas and one contributor was cut off for 8 s. The leader kept its quorum
+and its other clients, so none of the causes above applied, and the turn paid 100. The deterministic
+cluster reproduces it (`test_holder_who_is_cut_off_with_a_minority_pays_nothing`). The options were
+decided by argument.
+
+| Option | Fault |
+|---|---|
+| The client reports that it was cut off | Anyone can claim that. |
+| Minority replicas record the polls that they refuse | The evidence arrives after the expiry, which would need a refund. While one replica stays isolated, anyone can poll it for an excuse. |
+| No expiry costs a fee while a follower is down | A dead replica excuses every dropout. |
+| The loss of a follower disrupts every open turn | It also excuses a holder who polls throughout and stalls. |
+| **The turn and a follower are both silent for half a lease, starting within one lease of each other** | Chosen. |
+
+The tolerance covers a last heartbeat up to a quarter of a lease before the cut, and an assignment up to
+half a lease after it. A dropout that coincides with a replica's crash is excused too, and a replica that
+keeps crashing excuses one each time. A contributor who loses the leader long after the site's replicas
+did still pays: the leader cannot distinguish that from a dropout.

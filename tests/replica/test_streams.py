@@ -41,18 +41,18 @@ async def test_follower_receives_ciphertext_of_this_turn_only(start_network):
     assert data[:8] not in first_part
     await upload(holder.key, turn.turn_id, split_index, len(data))
     second_part = (await download(stream, split_index)).body
+    await holder.send_request(commands.SubmitTurn(turn.turn_id, (segment,), weights_hash))
     reply = await wait_for_reply(follower, lambda reply: reply.state is QueueState.PROVISIONAL)
     key = reply.streams[0].key
     assert apply_keystream(key, segment.hash, 0, first_part + second_part) == data
     assert apply_keystream(key, segment.hash, split_index, second_part) == data[split_index:]
 
     # The ledger keeps a rejected segment. A later holder must not be able to pass it on.
-    await holder.send_request(commands.SubmitTurn(turn.turn_id, (segment,), weights_hash))
     await network.validator.report_gate(turn.turn_id, commands.GateDecision.REJECT)
     await upload(follower.key, (await next_turn).turn_id, 0, 0)
     assert (await download(stream, 0)).decode_error().code == "not_found"
     last_turn = asyncio.create_task(holder.start_turn())
-    reply = await wait_for_reply(holder, lambda reply: reply.state is QueueState.PROVISIONAL)
+    reply = await wait_for_reply(holder, lambda reply: reply.streams)
     assert "is not of turn 2" in (await download(reply.streams[0], 0)).decode_error().message
     last_turn.cancel()
 
