@@ -15,6 +15,7 @@ BUILT_IN_TASKS = {
     "masked-tokens": "mirelay.tasks.synthetic.tokens:create_task",
     "masked-photos": "mirelay.tasks.photos.tasks:create_masked_task",
     "photo-classes": "mirelay.tasks.photos.tasks:create_class_task",
+    "next-byte": "mirelay.tasks.text.task:create_task",
 }
 
 

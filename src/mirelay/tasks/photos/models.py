@@ -25,24 +25,28 @@ _MIN_CONTRAST = 0.1
 
 
 class Attention(nn.Module):
-    def __init__(self, width: int, head_count: int) -> None:
+    def __init__(self, width: int, head_count: int, is_causal: bool) -> None:
         super().__init__()
         self._head_count = head_count
+        self._is_causal = is_causal
         self.qkv = nn.Linear(width, 3 * width)
         self.proj = nn.Linear(width, width)
 
     def forward(self, tokens: Tensor) -> Tensor:
         heads = self.qkv(tokens).unflatten(2, (3, self._head_count, -1)).permute(2, 0, 3, 1, 4)
-        mixed = functional.scaled_dot_product_attention(*heads)
+        queries, keys, values = heads
+        mixed = functional.scaled_dot_product_attention(
+            queries, keys, values, is_causal=self._is_causal
+        )
         output: Tensor = self.proj(mixed.transpose(1, 2).flatten(2))
         return output
 
 
 class Block(nn.Module):
-    def __init__(self, width: int, head_count: int) -> None:
+    def __init__(self, width: int, head_count: int, *, is_causal: bool = False) -> None:
         super().__init__()
         self.norm1 = nn.LayerNorm(width, _NORM_EPSILON)
-        self.attn = Attention(width, head_count)
+        self.attn = Attention(width, head_count, is_causal)
         self.norm2 = nn.LayerNorm(width, _NORM_EPSILON)
         hidden_size = _MLP_RATIO * width
         self.mlp = nn.Sequential(

@@ -1,0 +1,122 @@
+"""Text datasets: a directory of text files, or a pack, which is one safetensors file."""
+
+import os
+from pathlib import Path
+from typing import TypeAlias
+
+import numpy as np
+import safetensors.numpy
+import torch
+from blake3 import blake3
+from numpy.typing import NDArray
+from safetensors import SafetensorError, safe_open
+
+from mirelay.tasks.photos.scanning import scan_directory
+from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
+
+Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
+
+TEXT_SUFFIXES = (".txt", ".md", ".rst")
+MAX_TEXT_BYTES = 256 << 20
+
+_PACK_METADATA = {"mirelay_text_format_version": "1"}
+
+
+class TextDataset:
+    """Distinct sequences in the order of their ids, so a pack does not keep the text's order."""
+
+    def __init__(self, sequences: Sequences, sources: Indices) -> None:
+        digests = (blake3(sequence.data).digest(8) for sequence in sequences)
+        ids = np.fromiter(digests, "S8", len(sequences)).view("<u8")
+        self._ids, first_indices = np.unique(ids, return_index=True)
+        self._sequences, self._sources = sequences[first_indices], sources[first_indices]
+
+    def __len__(self) -> int:
+        return len(self._ids)
+
+    def load_batch(self, indices: Indices) -> Batch:
+        return {"sequences": torch.from_numpy(self._sequences[indices])}
+
+    def compute_fingerprint(self) -> str:
+        return blake3(self._sequences.tobytes()).hexdigest()
+
+    def get_example_ids(self) -> ExampleIds:
+        return self._ids
+
+    def get_sources(self, indices: Indices) -> Indices:
+        return self._sources[indices]
+
+    def write_pack(self, path: Path) -> None:
+        """Write the sequences and the numbers of their sources, but no file name."""
+        tensors = {"sequences": self._sequences, "sources": self._sources}
+        safetensors.numpy.save_file(tensors, path, _PACK_METADATA)
+
+
+def load_text(path: Path, sequence_length: int) -> TextDataset:
+    if not path.exists():
+        raise TaskError(f"{path} does not exist; expected a directory of text files or a text pack")
+    read_dataset = _read_pack if path.is_file() else _read_directory
+    return read_dataset(path, sequence_length)
+
+
+def _read_directory(directory: Path, sequence_length: int) -> TextDataset:
+    """Each top-level file or subdirectory is one source."""
+    paths = [Path(os.fsdecode(file.path)) for file in scan_directory(directory, ()).files]
+    sequences: list[Sequences] = []
+    sources: list[Indices] = []
+    source_indices: dict[str, int] = {}
+    remaining_bytes = MAX_TEXT_BYTES
+    for path in paths:
+        if path.suffix.lower() not in TEXT_SUFFIXES:
+            continue
+        content = _read_text_file(directory / path, remaining_bytes)
+        remaining_bytes -= len(content)
+        if count := len(content) // sequence_length:
+            values = np.frombuffer(content, np.uint8, count * sequence_length)
+            sequences.append(values.reshape(count, sequence_length))
+            source_index = source_indices.setdefault(path.parts[0], len(source_indices))
+            sources.append(np.full(count, source_index, np.int64))
+    if not sequences:
+        raise TaskError(
+            f"{directory} has no text file ({', '.join(TEXT_SUFFIXES)}) of at least "
+            f"sequence_length={sequence_length} bytes"
+        )
+    return TextDataset(np.concatenate(sequences), np.concatenate(sources))
+
+
+def _read_text_file(path: Path, max_bytes: int) -> bytes:
+    """Return UTF-8 with LF line endings and no byte order mark."""
+    try:
+        if path.stat().st_size > max_bytes:
+            raise TaskError(
+                f"with {path}, the text files exceed {MAX_TEXT_BYTES} bytes; select a subdirectory"
+            )
+        return path.read_text(encoding="utf-8-sig").encode()
+    except (OSError, UnicodeDecodeError) as error:
+        raise TaskError(f"cannot read {path} as UTF-8 text: {error}") from error
+
+
+def _read_pack(path: Path, sequence_length: int) -> TextDataset:
+    try:
+        with safe_open(path, "numpy") as file:
+            if file.metadata() != _PACK_METADATA:
+                raise TaskError(
+                    f"{path} has metadata {file.metadata()}, expected a text pack with "
+                    f"{_PACK_METADATA}"
+                )
+            sequences, sources = file.get_tensor("sequences"), file.get_tensor("sources")
+    except (OSError, SafetensorError) as error:
+        raise TaskError(
+            f"{path} is neither a directory of text files nor a text pack: {error}"
+        ) from error
+    if (
+        (sequences.dtype, sequences.shape) != (np.uint8, (sources.size, sequence_length))
+        or (sources.dtype, sources.ndim) != (np.int64, 1)
+        or not sources.size
+    ):
+        raise TaskError(
+            f"{path} has {sequences.dtype} sequences of shape {sequences.shape} and "
+            f"{sources.dtype} sources of shape {sources.shape}; expected uint8 sequences of shape "
+            f"(N, {sequence_length}) and N > 0 int64 sources"
+        )
+    return TextDataset(sequences, sources)
