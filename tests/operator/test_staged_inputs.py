@@ -5,13 +5,14 @@ import hashlib
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.initialization import initialize_network
+from mirelay.operator.initialization import initialize_network, plan_network
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
 from mirelay.validation import calibrator
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
@@ -77,3 +78,10 @@ def test_secret_photo_in_the_public_directory_is_refused(specification, tmp_path
     with pytest.raises(calibrator.CalibrationError, match="public_data share 2 examples"):
         initialize_network(specification, tmp_path / "network")
     assert not (tmp_path / "network").exists()
+
+
+def test_dry_run_refuses_a_checkpoint_of_another_model(specification, tmp_path):
+    runner = ModelRunner(load_task("masked-photos", {"preset": "micro"}))
+    save_weights(runner.create_initial_weights(0), tmp_path / "checkpoint")
+    with pytest.raises(TaskError, match="does not match the task's model"):
+        plan_network(replace(specification, checkpoint=tmp_path / "checkpoint", parameters={}))

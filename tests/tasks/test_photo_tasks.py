@@ -148,6 +148,7 @@ def test_classifier_starts_from_an_exported_masked_model(masked_runner, tmp_path
         ({"norm.bias": None}, "norm.bias is missing"),
         ({"norm.bias": torch.zeros(3)}, r"norm.bias has shape \(3,\), expected \(192,\)"),
         ({"norm.bias": torch.full((192,), math.nan)}, "norm.bias contains NaN"),
+        ({"pos_embed": torch.zeros(1, 4, 192)}, r"pos_embed has shape \(1, 4, 192\)"),
         ({"blocks.6.norm1.bias": torch.zeros(1)}, "blocks.6.norm1.bias is not in the model"),
     ],
 )
@@ -170,3 +171,13 @@ def test_checkpoint_may_have_low_precision_and_one_name_of_a_tied_tensor(tmp_pat
     torch.save(tensors, tmp_path / "model.pt")
     with pytest.raises(TaskError, match="as a safetensors file"):
         load_checkpoint(runner, tmp_path / "model.pt", 0)
+
+
+def test_position_embeddings_of_another_image_size_are_resampled(class_runner, tmp_path):
+    state = class_runner.task.create_model().state_dict()
+    positions = state["pos_embed"] = torch.full((1, 1 + 14 * 14, 192), 5.0)
+    positions[0, 1:, :2] = torch.cartesian_prod(*[torch.linspace(-1, 1, 14)] * 2)
+    safetensors.torch.save_file(state, tmp_path / "model")
+    loaded = load_checkpoint(class_runner, tmp_path / "model", 0).get_tensors()["pos_embed"]
+    expected = [[5, 5], [-0.5, -0.5], [-0.5, 0.5], [0.5, -0.5], [0.5, 0.5]]
+    np.testing.assert_allclose(loaded[0, :, :2], expected, atol=0.05)

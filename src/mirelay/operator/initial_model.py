@@ -101,10 +101,15 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
 
 
 def load_manifest(specification: NetworkSpecification) -> Manifest:
+    """Raise `TaskError` if the specification's checkpoint does not match the model."""
     task = load_specified_task(specification)
+    from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.runner import ModelRunner
 
-    return ModelRunner(task).manifest
+    runner = ModelRunner(task)
+    if specification.checkpoint:
+        load_checkpoint(runner, specification.checkpoint, specification.seed)
+    return runner.manifest
 
 
 def load_specified_task(specification: NetworkSpecification) -> Task:

@@ -9,7 +9,7 @@ from safetensors import SafetensorError
 from torch import Tensor
 
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import ReplaceableHeadTask, TaskError
+from mirelay.tasks.task import CheckpointAdaptingTask, ReplaceableHeadTask, TaskError
 from mirelay.weights.manifest import TensorSpec
 from mirelay.weights.model_weights import Weights
 
@@ -32,6 +32,8 @@ def load_checkpoint(runner: ModelRunner, path: Path, seed: int) -> Weights:
         name: item.float() if item.is_floating_point() and item.itemsize == 1 else item
         for name, item in tensors.items()
     }
+    if isinstance(task := runner.task, CheckpointAdaptingTask):
+        tensors = {name: task.adapt_checkpoint_tensor(name, item) for name, item in tensors.items()}
     specs = list(runner.manifest.tensors)
     problems = _list_problems(specs, tensors)
     if problems and isinstance(runner.task, ReplaceableHeadTask):

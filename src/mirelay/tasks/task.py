@@ -153,6 +153,14 @@ class ReplaceableHeadTask(Protocol):
 
 
 @runtime_checkable
+class CheckpointAdaptingTask(Protocol):
+    """A task that can start from the checkpoint of a related model, such as for larger images."""
+
+    def adapt_checkpoint_tensor(self, name: str, tensor: Tensor) -> Tensor:
+        """Return the tensor in the shape of the task's model, or unchanged if it cannot be."""
+
+
+@runtime_checkable
 class LogitScaleTask(Protocol):
     """A task whose loss is computed from logits. Makes the slope test ignore miscalibration."""
 

@@ -17,6 +17,7 @@ from mirelay.tasks.classification import (
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
 from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
+from mirelay.tasks.photos.positions import resample_positions
 from mirelay.tasks.task import (
     Batch,
     BatchMetrics,
@@ -63,6 +64,10 @@ class _PhotoTask:
 
     def pack_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_photos(source, self._options), self._options, destination)
+
+    def adapt_checkpoint_tensor(self, name: str, tensor: Tensor) -> Tensor:
+        side = self._preset.image_size // self._preset.patch_size
+        return resample_positions(tensor, side) if name == "pos_embed" else tensor
 
 
 class MaskedPhotoTask(_PhotoTask):
