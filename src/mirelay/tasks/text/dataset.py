@@ -48,8 +48,9 @@ class TextDataset:
 
     def write_pack(self, path: Path) -> None:
         """Write the sequences and the numbers of their sources, but no file name."""
-        tensors = {"sequences": self._sequences, "sources": self._sources}
-        safetensors.numpy.save_file(tensors, path, _PACK_METADATA)
+        safetensors.numpy.save_file(
+            {"sequences": self._sequences, "sources": self._sources}, path, _PACK_METADATA
+        )
 
 
 def load_text(path: Path, sequence_length: int) -> TextDataset:
