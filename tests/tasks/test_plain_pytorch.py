@@ -10,6 +10,7 @@ from torch import nn
 from torch.nn.utils import parametrizations, prune
 from torch.utils.checkpoint import checkpoint
 
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError, TrainingRecipe
 
@@ -27,6 +28,9 @@ pytestmark = pytest.mark.filterwarnings(
 def optimize_small_tensors(monkeypatch):
     monkeypatch.setattr("mirelay.tasks.session._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
     monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.session._MIN_RECOMPUTING_PARAMETER_COUNT", 0)
 
 
 class SequenceDataset:
@@ -164,9 +168,11 @@ def create_plain_model(task, weights):
 
 
 @pytest.mark.parametrize("name", MODELS)
-def test_training_and_evaluation_equal_a_plain_loop(name):
+@pytest.mark.parametrize("backend", [REFERENCE_BACKEND, Backend()], ids=str)
+def test_training_and_evaluation_equal_a_plain_loop(name, backend):
     task = RegressionTask(MODELS[name])
     runner = ModelRunner(task)
+    runner.training_backend = runner.evaluation_backend = backend
     parent = runner.create_initial_weights(0)
     parent_hash, model = parent.compute_hash(), create_plain_model(task, parent)
     optimizer = task.recipe.create_optimizer(model.parameters())
@@ -221,7 +227,8 @@ def test_model_that_weights_cannot_represent_is_refused(create_model, expected_m
 
 
 @pytest.mark.parametrize("name", ["perceptron", "transformer", "shared_checkpoint"])
-def test_large_gradients_are_freed_during_the_backward_pass(name):
+@pytest.mark.parametrize("backend", [REFERENCE_BACKEND, Backend(precision="bfloat16")], ids=str)
+def test_large_gradients_are_freed_during_the_backward_pass(name, backend):
     gradient_counts = []
 
     def create_model():
@@ -233,5 +240,6 @@ def test_large_gradients_are_freed_during_the_backward_pass(name):
         return model
 
     runner = ModelRunner(RegressionTask(create_model))
+    runner.training_backend = backend
     train_turn(runner, runner.create_initial_weights(0))
     assert gradient_counts == [0, 0, 0]

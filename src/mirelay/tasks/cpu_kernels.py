@@ -37,12 +37,14 @@ def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> 
         and dtype in (torch.float32, torch.bfloat16)
         and is_dense_matrix(input)
         and is_dense_matrix(weight)
+        and (input.dtype is weight.dtype or torch.is_autocast_enabled("cpu"))
         and (bias is None or bias.shape == weight.shape[:1])
         and input.numel() * len(weight) >= _MIN_PRODUCT_SIZE
     ):
         return functional.linear(input, weight, bias)
     bias = None if bias is None else bias.to(dtype).contiguous()
-    return _multiply(input.to(dtype).contiguous(), weight.to(dtype).contiguous(), bias)
+    rows = input.to(dtype).flatten(0, -2).contiguous()
+    return _multiply(rows, weight.to(dtype).contiguous(), bias).view(*input.shape[:-1], -1)
 
 
 def _multiply(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
@@ -63,11 +65,10 @@ class _OnednnLinear(torch.autograd.Function):
     def backward(ctx: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
         input, weight = ctx.saved_tensors
         gradient = gradient.contiguous()
-        rows = gradient.flatten(0, -2)
         return (
             None if weight is None else _compute_input_gradient(gradient, weight),
-            None if input is None else _compute_weight_gradient(rows, input.flatten(0, -2)),
-            rows.sum(dim=0) if ctx.needs_input_grad[2] else None,
+            None if input is None else _compute_weight_gradient(gradient, input),
+            gradient.sum(dim=0) if ctx.needs_input_grad[2] else None,
         )
 
 

@@ -24,16 +24,17 @@ def recompute_cheap_tensors() -> torch.autograd.graph.saved_tensors_hooks:
 def _pack_tensor(tensor: Tensor) -> _Loader:
     is_candidate = tensor.numel() >= _MIN_RECOMPUTED_SIZE and tensor._version == 0
     if is_candidate and (load := _create_loader(tensor.grad_fn)):
-        device, dtype = tensor.device, tensor.dtype
-        return lambda: load().to(device, dtype)
+        device, dtype, shape = tensor.device, tensor.dtype, tensor.shape
+        return lambda: load().to(device, dtype).reshape(shape)
     # Without `detach`, a saved output would form a reference cycle with its node.
     return functools.partial(_get_unmodified_tensor, tensor.detach(), tensor._version)
 
 
 def _create_loader(node: Any) -> _Loader | None:
-    """Return a function that computes the output of `node`, before any cast, from stored inputs."""
-    if node is not None and node.name() == "ToCopyBackward0":
-        node = node.next_functions[0][0]
+    """Return a function that recomputes the output of `node`, except for its type and shape."""
+    for skipped_name in ("ViewBackward0", "ToCopyBackward0"):
+        if node is not None and node.name() == skipped_name:
+            node = node.next_functions[0][0]
     match None if node is None else node.name():
         case "torch::autograd::AccumulateGrad":
             return functools.partial(_get_unmodified_tensor, node.variable, node.variable._version)

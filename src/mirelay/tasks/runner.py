@@ -68,7 +68,12 @@ class ModelRunner:
         self.manifest = self._models.manifest
         self._turn_session: TrainingSession | None = None
         with self._models.borrow_model(REFERENCE_BACKEND) as model:
-            self.has_independent_losses = not _list_norm_layers(model)
+            has_norm_layers = bool(_list_norm_layers(model))
+            # Other backends disable nn.TransformerEncoder's fast path, which zeroes the padding.
+            self._needs_reference_evaluation = any(
+                getattr(module, "use_nested_tensor", False) for module in model.modules()
+            )
+        self.has_independent_losses = not has_norm_layers
         """Whether a loss is the same in any batch. Cleared once the task draws random numbers."""
 
     def create_initial_weights(self, seed: int) -> Weights:
@@ -150,7 +155,8 @@ class ModelRunner:
         The tensors in its results are moved to the CPU.
         """
         check_manifest(weights, self.manifest)
-        backend, results = self.evaluation_backend, []
+        backend = REFERENCE_BACKEND if self._needs_reference_evaluation else self.evaluation_backend
+        results = []
         with self._models.borrow_model(backend) as model, bind_weights(model, weights):
             model.eval()
             guard = ParameterWriteGuard(model)

@@ -1,0 +1,146 @@
+"""The tests run on each device that is present."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+
+from mirelay.tasks import backend_selection
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
+from mirelay.tasks.backend_selection import (
+    list_devices,
+    select_evaluation_backend,
+    select_training_backend,
+)
+from mirelay.tasks.device_transfers import DeviceTransferMode
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+
+DATASET = VectorDataset(1, 64)
+DEVICES = list_devices()
+BFLOAT16 = Backend(precision="bfloat16")
+
+
+def create_runner(transform_losses=lambda losses: losses):
+    """`transform_losses` applies on all backends but the reference."""
+
+    class TransformedTask(MaskedAutoencoderTask):
+        def compute_losses(self, model, batch, generator):
+            losses = super().compute_losses(model, batch, generator)
+            is_reference = runner.training_backend == runner.evaluation_backend
+            return losses if is_reference else transform_losses(losses)
+
+    runner = ModelRunner(TransformedTask())
+    return runner
+
+
+def select_by_durations(monkeypatch, runner, durations):
+    times = itertools.accumulate(durations.get(runner.training_backend, 4) for _ in iter(int, 1))
+    monkeypatch.setattr(backend_selection, "time", SimpleNamespace(perf_counter=times.__next__))
+    monkeypatch.setattr(backend_selection, "_has_fast_bfloat16", lambda: True)
+    select_training_backend(runner, runner.create_initial_weights(0), DATASET)
+    return runner.training_backend
+
+
+@pytest.mark.parametrize("fastest", [REFERENCE_BACKEND, Backend(), BFLOAT16], ids=str)
+def test_fastest_backend_is_selected(monkeypatch, fastest):
+    assert select_by_durations(monkeypatch, create_runner(), {fastest: 1}) == fastest
+
+
+def test_float32_can_be_forced(monkeypatch):
+    monkeypatch.setenv("MIRELAY_PRECISION", "float32")
+    durations = {BFLOAT16: 1, Backend(): 2}
+    assert select_by_durations(monkeypatch, create_runner(), durations) == Backend()
+
+
+@pytest.mark.parametrize(
+    "transform_losses",
+    [
+        lambda losses: losses + 1,
+        lambda losses: 2 * losses - losses.detach(),
+        lambda losses: losses * torch.nan,
+        lambda losses: losses.view(-2),
+    ],
+    ids=["loss", "gradient", "nan", "exception"],
+)
+def test_fast_backend_with_a_wrong_result_is_skipped(monkeypatch, transform_losses):
+    runner = create_runner(transform_losses)
+    assert select_by_durations(monkeypatch, runner, {BFLOAT16: 1}) == REFERENCE_BACKEND
+
+
+def test_evaluation_backend_with_the_error_of_bfloat16_is_skipped(caplog):
+    runner = create_runner(lambda losses: losses.bfloat16())
+    with caplog.at_level("INFO"):
+        select_evaluation_backend(runner, runner.create_initial_weights(0), DATASET)
+    assert runner.evaluation_backend == REFERENCE_BACKEND
+    assert "cpu in float32: its relative error" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("value", "expected_message"),
+    [("cuda", "device 'cuda' is not available"), ("gpu", "expected one of auto, cpu, cuda, mps")],
+)
+def test_unusable_device_is_refused(monkeypatch, value, expected_message):
+    monkeypatch.setattr(torch.cuda, "is_available", lambda: False)
+    monkeypatch.setenv("MIRELAY_DEVICE", value)
+    with pytest.raises(TaskError, match=expected_message):
+        list_devices()
+
+
+class PhotoBatches:
+    def load_batch(self, indices):
+        images = np.random.default_rng(0).integers(256, size=(len(indices), 8, 8, 3), dtype="u1")
+        return {"images": torch.from_numpy(images), "labels": torch.from_numpy(indices % 2)}
+
+    def get_groups(self, indices):
+        return indices % 2
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize(
+    ("name", "options"), [("masked-photos", {}), ("photo-classes", {"class_names": ["a", "b"]})]
+)
+def test_photo_models_equal_the_reference(device, name, options):
+    runner = ModelRunner(load_task(name, options | {"preset": "micro", "image_size": 8}))
+    parent, dataset, indices = runner.create_initial_weights(0), PhotoBatches(), np.arange(32)
+    deltas, losses = [], []
+    for backend in (REFERENCE_BACKEND, Backend(device), Backend(device, "bfloat16")):
+        runner.training_backend = runner.evaluation_backend = backend
+        with runner.start_session(
+            parent,
+            dataset,
+            indices,
+            seed=0,
+            create_optimizer=lambda model: torch.optim.SGD(model.parameters(), lr=1),
+        ) as session:
+            session.run_step()
+            session.rebase(parent, parent, alpha=0.5)
+            deltas.append(session.take_snapshot().parameters - parent.parameters)
+        losses.append(runner.compute_losses(parent, dataset, indices))
+    errors = [np.linalg.norm(delta - deltas[0]) / np.linalg.norm(deltas[0]) for delta in deltas]
+    assert errors[1] < 1e-4 < errors[2] < 0.1
+    np.testing.assert_allclose(losses[1], losses[0], rtol=1e-5)
+
+
+def run_cpu_code(inputs):
+    generator = torch.Generator().manual_seed(0)
+    result = inputs * torch.rand(inputs.shape, generator=generator)
+    result += torch.randn(inputs.shape, generator=generator, device=inputs.device)
+    if not inputs.is_meta:
+        result += torch.empty_like(inputs).uniform_(generator=generator)
+        result[:, 0] = torch.bernoulli(inputs[:, 0] / 2, generator=generator)
+    return torch.cat([result[torch.randperm(3, generator=generator)], torch.ones(1, 4)])
+
+
+@pytest.mark.parametrize("device", ["meta", *DEVICES[1:]])
+def test_cpu_tensors_and_generators_work_on_another_device(device):
+    inputs = torch.ones(3, 4, device=device)
+    with DeviceTransferMode(device):
+        result = run_cpu_code(inputs)
+    assert result.device.type == device
+    if device != "meta":  # It has shapes, but no values.
+        torch.testing.assert_close(result.cpu(), run_cpu_code(inputs.cpu()))
