@@ -194,13 +194,15 @@ class MockNetwork:
         return create_json_response(status)
 
     async def _get_network(self, request):
-        return create_json_response(api.NetworkDescription(self.entries[0], tuple(self.members)))
+        genesis_entry = self.entries[0].to_stored_entry()
+        return create_json_response(api.NetworkDescription(genesis_entry, tuple(self.members)))
 
     async def _get_head(self, request):
         return create_json_response(self.create_head(self.keys[request[REPLICA_ID]]))
 
     async def _get_page(self, request):
-        items = [None, *self.entries] if request.path == "/v1/ledger" else self.versions
+        entries = (entry.to_stored_entry() for entry in self.entries)
+        items = [None, *entries] if request.path == "/v1/ledger" else self.versions
         start, count = int(request.query["start"]), int(request.query["count"])
         return create_json_response(items[start : start + min(count, 7)])
 

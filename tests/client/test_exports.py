@@ -6,6 +6,7 @@ from mirelay.client.errors import InvalidResponseError
 from mirelay.client.exports import export_ledger, export_model
 from mirelay.ledger.verification import verify_ledger
 from mirelay.weights.snapshot import load_weights
+from tests.ledger.driver import forge_entry
 
 
 @pytest.fixture
@@ -27,8 +28,8 @@ async def test_altered_entry_leaves_the_previous_export(
     mock, client, output_path, index, is_rehashed
 ):
     mock.append_entries(20)
-    entry = msgspec.structs.replace(mock.entries[index], time_ms=999)
-    entry_hash = entry.compute_hash() if is_rehashed else entry.hash
+    entry = forge_entry(mock.entries[index], time_ms=999)
+    entry_hash = entry.hash if is_rehashed else mock.entries[index].hash
     mock.entries[index] = msgspec.structs.replace(entry, hash=entry_hash)
     output_path.write_text("previous")
     with pytest.raises(InvalidResponseError, match="hash"):

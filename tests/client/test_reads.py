@@ -109,7 +109,7 @@ async def test_replicas_of_another_network_are_refused(mock):
 
 async def test_altered_genesis_entry_is_refused_despite_its_hash_field(mock):
     with pytest.raises(InvalidResponseError, match="genesis entry has hash"):
-        verify_genesis(msgspec.structs.replace(mock.entries[0], time_ms=1), mock.network_id)
+        verify_genesis({**mock.entries[0].to_stored_entry(), "time_ms": 1}, mock.network_id)
 
 
 async def test_forged_heads_are_refused(mock):

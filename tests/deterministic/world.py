@@ -6,11 +6,10 @@ import random
 from collections import Counter
 
 from mirelay.consensus.log import create_genesis_write
-from mirelay.ledger.machine import create_genesis_entry, create_genesis_proposal
+from mirelay.ledger.machine import create_genesis_entry
 from mirelay.protocol import events
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
-from mirelay.protocol.types import encode_canonical_json
 from tests.deterministic.checkers.combined import Checker
 from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.machine import Machine
@@ -43,7 +42,7 @@ class World:
         self._peers = [Peer(f"replica-{index}-0") for index in range(replica_count)]
         self.generations = [[] for _ in self._peers]  # All machines of each replica id.
         self.checker = Checker(self)
-        write = create_genesis_write(encode_canonical_json(create_genesis_proposal(self.genesis)))
+        write = create_genesis_write(create_genesis_entry(self.genesis).body)
         for replica_id in range(replica_count):
             machine = self.add_machine(replica_id)
             machine.log.write(write)

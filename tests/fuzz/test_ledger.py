@@ -10,10 +10,14 @@ from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.entries import ENTRY_DECODER, PROPOSAL_DECODER, Proposal
+from mirelay.protocol.entries import (
+    STORED_ENTRY_DECODER,
+    compute_entry_hash,
+    decode_body,
+)
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose
-from mirelay.protocol.types import decode_json, encode_canonical_json
+from mirelay.protocol.types import decode_json
 from tests.fuzz.mutation import iterate_generators, mutate_document, mutate_json
 from tests.ledger.driver import (
     CHALLENGER,
@@ -90,10 +94,9 @@ def test_mutated_payload_is_refused_or_applied_without_breaking_a_promise():
                 msgspec.json.encode(error.body)
                 outcomes[error.code] += 1
                 continue
-            # Followers decode what the leader encodes, and clients decode the resulting entry.
-            proposal = encode_canonical_json(Proposal(0, (message,)))
-            entry = driver.apply(*PROPOSAL_DECODER.decode(proposal).commands)
-            assert ENTRY_DECODER.decode(encode_canonical_json(entry)) == entry
+            # Followers decode what the leader encodes.
+            entry = driver.apply(message)
+            assert decode_body(entry.body) == entry
             outcomes["applied"] += 1
         driver.advance_time(WINDOW_MS)
         oracle = PromiseOracle(driver.entries[0])
@@ -122,7 +125,7 @@ def forge_entry(generator, line):
     """Recompute the hash, so that the mutation reaches the state machine."""
     line = json.dumps(mutate_document(generator, json.loads(line))).encode()
     try:
-        entry = ENTRY_DECODER.decode(line)
+        entry = STORED_ENTRY_DECODER.decode(line)
     except msgspec.DecodeError:
         return line
-    return msgspec.json.encode(replace(entry, hash=entry.compute_hash()))
+    return msgspec.json.encode({**entry, "hash": compute_entry_hash(entry)})

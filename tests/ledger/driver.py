@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.entries import Proposal
+from mirelay.protocol.entries import Proposal, decode_body
 from mirelay.protocol.network import (
     Genesis,
     Member,
@@ -20,7 +20,7 @@ from mirelay.protocol.network import (
 )
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.protocol.types import BlobReference
+from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
 
 DEPOSIT = 400
@@ -86,6 +86,11 @@ def get_refusal_code(entry):
     return event.code
 
 
+def forge_entry(entry, **changes):
+    """Return `entry` with other fields in its body, and the hash of that body."""
+    return decode_body(encode_canonical_json({**msgspec.json.decode(entry.body), **changes}))
+
+
 class LedgerDriver:
     """Each method appends one entry. The `complete_` and `start_` methods require success."""
 
@@ -104,7 +109,8 @@ class LedgerDriver:
         return driver
 
     def apply(self, *command_list, elapsed_ms=0):
-        entry = self.ledger.apply_proposal(Proposal(self.state.time_ms + elapsed_ms, command_list))
+        entry = self.ledger.decide_entry(Proposal(self.state.time_ms + elapsed_ms, command_list))
+        self.ledger.apply_entry(entry)
         self.entries.append(entry)
         return entry
 
@@ -217,8 +223,8 @@ class LedgerDriver:
 
     def export_lines(self, signer=REPLICA):
         head = signer.sign(self.state.network_id, Purpose.HEAD, self.ledger.create_head_statement())
-        entries = [*self.entries[:-1], replace(self.entries[-1], signed_head=head)]
-        return [msgspec.json.encode(entry) for entry in entries]
+        last_line = msgspec.json.encode({**self.entries[-1].to_stored_entry(), "signed_head": head})
+        return [*(entry.encode_json() for entry in self.entries[:-1]), last_line]
 
 
 def create_submission(turn_id, size_bytes=100):

@@ -5,6 +5,8 @@ The amounts of settlements are left to the history checker.
 
 from collections import Counter
 
+from blake3 import blake3
+
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
 
@@ -30,7 +32,10 @@ class PromiseOracle:
 
     def check_entry(self, entry):
         assert entry.index == self.last_entry.index + 1
-        assert (entry.previous_hash, entry.hash) == (self.last_entry.hash, entry.compute_hash())
+        assert (entry.previous_hash, entry.hash) == (
+            self.last_entry.hash,
+            blake3(entry.body).hexdigest(),
+        )
         self.last_entry = entry
         for event in entry.events:
             self._check_event(event)

@@ -118,7 +118,7 @@ def test_excluded_account_is_paid_and_withdraws_but_neither_queues_nor_challenge
 def test_voided_turn_of_an_excluded_account_issues_no_ticket(driver):
     turn_id = driver.start_turn(HOLDER)
     driver.set_excluded(HOLDER)
-    driver.apply(commands.VoidTurn(turn_id, ""))
+    driver.apply(commands.VoidTurn(turn_id, ()))
     assert (driver.state.tickets, driver.get_balance(HOLDER)) == ({}, INITIAL_BALANCE)
 
 

@@ -76,7 +76,7 @@ def test_withdrawal_leaves_the_deposit_that_covers_a_ticket(driver):
 
 def test_sponsored_credits_back_a_deposit_and_return_as_sponsored(driver):
     driver.redeem_voucher(UNREGISTERED, DEPOSIT, is_sponsored=True)
-    driver.apply(commands.VoidTurn(driver.start_turn(UNREGISTERED), ""))
+    driver.apply(commands.VoidTurn(driver.start_turn(UNREGISTERED), ()))
     driver.send(UNREGISTERED, commands.LeaveQueue())
     assert driver.get_sponsored_balance(UNREGISTERED) == DEPOSIT
     entry = driver.send(UNREGISTERED, commands.WithdrawCredits(1, ""))

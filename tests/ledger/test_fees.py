@@ -2,6 +2,7 @@
 
 import pytest
 
+from mirelay.ledger.rules.assignment import find_assignment_blocker
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode
@@ -33,14 +34,14 @@ def test_expiry_costs_one_turn_plus_the_overtime_before_the_last_lease(
     driver, held_ms, expected_fee
 ):
     turn_id = driver.start_turn()
-    driver.apply(commands.ExpireTurn(turn_id, ""), elapsed_ms=held_ms)
+    driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=held_ms)
     assert driver.get_settlement(turn_id)[3] == expected_fee
 
 
 def test_repeated_withdrawals_pay_for_their_time_until_a_turn_is_accepted(driver):
     fees = [driver.withdraw_turn(held_ms=held_ms) for held_ms in (1000, 1000, 500, 0)]
     assert fees == [10, 100, 50, 10]
-    driver.apply(commands.VoidTurn(driver.start_turn(), ""))
+    driver.apply(commands.VoidTurn(driver.start_turn(), ()))
     assert driver.withdraw_turn() == 100
     complete_paid_turn(driver, HOLDER)
     assert driver.withdraw_turn() == 10
@@ -58,7 +59,7 @@ def test_disrupted_turn_cannot_expire_for_a_fee(driver):
     turn_id = driver.start_turn()
     driver.apply(commands.RecordDisruption(turn_id))
     assert (
-        get_refusal_code(driver.apply(commands.ExpireTurn(turn_id, ""))) is ErrorCode.STATE_CONFLICT
+        get_refusal_code(driver.apply(commands.ExpireTurn(turn_id, ()))) is ErrorCode.STATE_CONFLICT
     )
 
 
@@ -77,7 +78,8 @@ def test_network_pauses_itself_when_half_of_the_verdicts_are_inconclusive(driver
         complete_paid_turn(driver, keys[index % 3])
         submit_inconclusive_turn(driver, keys[index % 3])
     entry = driver.assign_turn(HOLDER)
-    assert "converged: 16 of the last 32 verdicts" in entry.events[0].message
+    assert "converged: 16 of the last 32 verdicts" in find_assignment_blocker(driver.state)
+    assert get_refusal_code(entry) == "state_conflict"
     driver.send(OPERATOR, commands.SetPaused(False))
     submit_inconclusive_turn(driver, keys[0])
     assert driver.state.pause_reason is None

@@ -6,6 +6,7 @@ from mirelay.cli.contributor_text import format_turn
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision, WithdrawalCause
 from mirelay.protocol.network import StandbyPolicy
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.receipts import create_turn_receipt
 from tests.ledger.driver import HOLDER, STANDBY, VALIDATORS, WINDOW_MS, LedgerDriver
 
@@ -52,12 +53,17 @@ def withdraw_turn(driver):
         ),
         (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
         (
-            lambda d: d.apply(commands.ExpireTurn(1, "Silent.")),
+            lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),
             "abandoned",
-            "Silent.",
+            "No heartbeat arrived for 5 ms.",
             (0, 300, 100),
         ),
-        (lambda d: d.apply(commands.VoidTurn(1, "Outage.")), "voided", "Outage.", (0, 400, 0)),
+        (
+            lambda d: d.apply(commands.VoidTurn(1, (Reason("outage"),))),
+            "voided",
+            "A leader change or an outage",
+            (0, 400, 0),
+        ),
     ],
 )
 def test_receipt_of_a_closed_turn(driver, close_turn, status, reason, amounts):

@@ -90,14 +90,14 @@ def test_promoted_standby_submits_the_committed_result_after_a_slow_gate(driver)
 def test_promoted_standby_pays_only_for_the_chain_time_since_her_promotion(driver):
     driver.commit_result(STANDBY, 2)
     driver.advance_time(2000)
-    driver.apply(commands.ExpireTurn(1, ""))
+    driver.apply(commands.ExpireTurn(1, ()))
     driver.send(STANDBY, commands.WithdrawTurn(2))
     assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
 
 
 def test_expiry_of_a_standby_costs_the_reduced_fee(driver):
     driver.advance_time(2001)
-    driver.apply(commands.ExpireTurn(2, ""))
+    driver.apply(commands.ExpireTurn(2, ()))
     assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
     assert STANDBY.public_key not in driver.state.tickets
 
@@ -197,8 +197,8 @@ def test_earlier_disruption_does_not_excuse_a_false_commitment(driver):
 def test_disrupted_spot_check_costs_neither_deposit_nor_fee(driver):
     resolve_standby(driver, is_spot_checked=True)
     driver.apply(commands.RecordDisruption(2))
-    assert get_refusal_code(driver.apply(commands.ExpireTurn(2, ""))) is ErrorCode.STATE_CONFLICT
-    driver.apply(commands.VoidTurn(2, ""))
+    assert get_refusal_code(driver.apply(commands.ExpireTurn(2, ()))) is ErrorCode.STATE_CONFLICT
+    driver.apply(commands.VoidTurn(2, ()))
     assert driver.get_settlement(2) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     assert pay_next_turn(driver) == 100 + STANDBY_FEE
 
@@ -223,7 +223,7 @@ def test_committed_standby_outlasts_a_holder_with_longer_timeouts(name):
 
 
 def test_standby_that_expires_with_the_holder_pays_the_reduced_fee(driver):
-    expiries = [commands.ExpireTurn(turn_id, "") for turn_id in (1, 2)]
+    expiries = [commands.ExpireTurn(turn_id, ()) for turn_id in (1, 2)]
     driver.apply(*expiries, elapsed_ms=driver.state.parameters.lease_ms + 1)
     assert [driver.state.turns[turn_id].settlement.forfeited for turn_id in (1, 2)] == [100, 10]
 
@@ -233,7 +233,7 @@ def test_promoted_standby_pays_the_full_fee_only_after_a_heartbeat_as_holder(
     driver, excess_ms, expected_fee
 ):
     terms = driver.state.parameters
-    driver.apply(commands.ExpireTurn(1, ""))
+    driver.apply(commands.ExpireTurn(1, ()))
     elapsed_ms = terms.lease_ms + terms.heartbeat_interval_ms + excess_ms
-    driver.apply(commands.ExpireTurn(2, ""), elapsed_ms=elapsed_ms)
+    driver.apply(commands.ExpireTurn(2, ()), elapsed_ms=elapsed_ms)
     assert driver.state.turns[2].settlement.forfeited == expected_fee

@@ -190,8 +190,8 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.sign(key, commands.WithdrawTurn(turn_id)),
             self.driver.sign(key, commands.CommitResult(turn_id, compute_hash("other weights"))),
             commands.ResolveCommitment(turn_id, is_spot_checked=False),
-            commands.ExpireTurn(turn_id, ""),
-            commands.VoidTurn(turn_id, ""),
+            commands.ExpireTurn(turn_id, ()),
+            commands.VoidTurn(turn_id, ()),
             commands.RecordDisruption(turn_id),
         ]
         self.driver.apply(*(candidates[index] for index in order[:count]))
@@ -273,7 +273,7 @@ class LedgerMachine(RuleBasedStateMachine):
             books = driver.get_books()
             assert (books.locked, books.reserved_rewards, driver.state.tickets) == (0, 0, {})
         for turn in driver.state.unfinished_turns:
-            driver.apply(commands.VoidTurn(turn.turn_id, ""))
+            driver.apply(commands.VoidTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):
             driver.report_challenge(challenge_id, is_upheld=False)
         for turn in driver.state.unaudited_turns:
@@ -293,5 +293,6 @@ def test_promises_hold_at_every_index_of_random_histories():
     run_state_machine_as_test(
         lambda: LedgerMachine(coverage), settings=settings(max_examples=150, stateful_step_count=50)
     )
-    expected = {*Outcome, *events.Event.__args__} - {events.NetworkCreated}
+    # A new network has the newest rules, so there are none to activate.
+    expected = {*Outcome, *events.Event.__args__} - {events.NetworkCreated, events.RulesActivated}
     assert expected - coverage.keys() == set()

@@ -113,7 +113,7 @@ def test_submitted_turn_cannot_be_replaced_withdrawn_or_expired(driver):
     for entry in (
         driver.submit_turn(HOLDER, turn_id, 200),
         driver.send(HOLDER, commands.WithdrawTurn(turn_id)),
-        driver.apply(commands.ExpireTurn(turn_id, "")),
+        driver.apply(commands.ExpireTurn(turn_id, ())),
     ):
         assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
@@ -124,7 +124,7 @@ def test_gate_requires_a_submission(driver):
 
 def test_promise_2_late_holder_is_fenced_and_the_replacement_is_the_only_child(driver):
     late_id = driver.start_turn(HOLDER)
-    driver.apply(commands.ExpireTurn(late_id, ""))
+    driver.apply(commands.ExpireTurn(late_id, ()))
     replacement_id = driver.start_turn(STANDBY)
     assert get_refusal_code(driver.submit_turn(HOLDER, late_id)) is ErrorCode.TURN_CLOSED
     driver.submit_turn(STANDBY, replacement_id)
@@ -138,8 +138,8 @@ def test_promise_2_acceptance_is_irrevocable(driver):
     for entry in (
         driver.report_gate(turn_id),
         driver.report_gate(turn_id, GateDecision.REJECT),
-        driver.apply(commands.VoidTurn(turn_id, "")),
-        driver.apply(commands.ExpireTurn(turn_id, "")),
+        driver.apply(commands.VoidTurn(turn_id, ())),
+        driver.apply(commands.ExpireTurn(turn_id, ())),
     ):
         assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
@@ -156,7 +156,7 @@ def test_promise_5_rejected_turn_earns_nothing_and_forfeits_its_deposit(driver):
 
 def test_withdrawal_and_expiry_cost_their_fees(driver):
     driver.send(HOLDER, commands.WithdrawTurn(driver.start_turn(HOLDER)))
-    driver.apply(commands.ExpireTurn(driver.start_turn(STANDBY), ""))
+    driver.apply(commands.ExpireTurn(driver.start_turn(STANDBY), ()))
     assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
     assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 100, 100)
     assert not driver.state.tickets
@@ -167,7 +167,7 @@ def test_voided_turn_is_refunded_and_keeps_the_front_of_the_queue(driver, cause)
     turn_id = driver.start_turn()
     if cause != "outage":
         driver.submit_turn(HOLDER, turn_id)
-    driver.apply(commands.VoidTurn(turn_id, ""))
+    driver.apply(commands.VoidTurn(turn_id, ()))
     assert driver.get_settlement(turn_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     assert driver.get_balance(HOLDER) == INITIAL_BALANCE
     assert driver.state.tickets[HOLDER.public_key] == Ticket(1, has_priority=True)

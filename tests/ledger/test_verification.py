@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.protocol import commands, events
-from tests.ledger.driver import HOLDER, OPERATOR, WINDOW_MS
+from tests.ledger.driver import HOLDER, OPERATOR, WINDOW_MS, forge_entry
 
 
 @pytest.fixture
@@ -47,7 +47,7 @@ def test_removed_field_with_a_default_fails(settled_driver):
     lines = settled_driver.export_lines()
     entry = msgspec.json.decode(lines[0])
     del entry["commands"][0]["genesis"]["parameters"]["deposit"]
-    with pytest.raises(LedgerVerificationError, match=r"Line 1: .*lacks a field"):
+    with pytest.raises(LedgerVerificationError, match=r"Line 1: .*differs from its hash"):
         verify_ledger([msgspec.json.encode(entry), *lines[1:]])
 
 
@@ -55,14 +55,14 @@ def test_repeated_key_fails(settled_driver):
     """The hash covers the last value of a key, and a reader may take the first."""
     *lines, last_line = settled_driver.export_lines()
     altered = last_line.replace(b'"reward":', b'"reward":999,"reward":')
-    with pytest.raises(LedgerVerificationError, match="repeats the key 'reward'"):
+    with pytest.raises(LedgerVerificationError, match="duplicate key 'reward'"):
         verify_ledger([*lines, altered])
 
 
 def test_rehashed_entry_with_an_invented_transfer_fails(settled_driver):
     entry = settled_driver.entries[-1]
-    entry = replace(entry, events=(*entry.events, events.Transfer("external", "a", 1)))
-    settled_driver.entries[-1] = replace(entry, hash=entry.compute_hash())
+    forged_events = (*entry.events, events.Transfer("external", "a", 1))
+    settled_driver.entries[-1] = forge_entry(entry, events=forged_events)
     with pytest.raises(LedgerVerificationError, match="do not follow from its commands"):
         verify_ledger(settled_driver.export_lines())
 

@@ -11,13 +11,13 @@ from collections import Counter
 import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.operator.payout_files import Payment, PayoutError, encode_payments
 from mirelay.operator.payouts import export_payouts
-from mirelay.protocol import commands, events
+from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
-from mirelay.protocol.errors import RequestError
-from tests.ledger.driver import CONTRIBUTORS, HOLDER, OPERATOR, LedgerDriver, get_events
+from tests.ledger.driver import CONTRIBUTORS, HOLDER, OPERATOR, LedgerDriver
 
 PAGE_SIZE = 3
 
@@ -44,8 +44,9 @@ class MockMachine:
         return self.driver.state.payout_batches[start : start + PAGE_SIZE]
 
     async def submit_request(self, key, request):
-        for refusal in get_events(self.driver.send(key, request), events.CommandRefused):
-            raise RequestError(refusal.code, refusal.message)
+        message = self.driver.sign(key, request)
+        decide_command(self.driver.state, message)  # The leader's check, which raises a refusal.
+        self.driver.apply(message)
         if self.loses_reply:
             raise NetworkUnavailableError("No reply")
 

@@ -31,7 +31,7 @@ PUBLIC_TYPES = (
     overview.Overview,
     errors.ErrorBody,
     api.NetworkDescription,
-    entries.LedgerEntry,
+    entries.EntryBody,
 )
 _SCALAR_NAMES = {
     inspect.IntType: "integer",
@@ -39,6 +39,7 @@ _SCALAR_NAMES = {
     inspect.BoolType: "boolean",
     inspect.StrType: "string",
     inspect.NoneType: "null",
+    inspect.DictType: "object",
 }
 
 

@@ -26,10 +26,14 @@ from mirelay.operator.layout import NetworkLayout, save_invite
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol import commands, events
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.entries import ENTRY_DECODER
+from mirelay.protocol.entries import (
+    STORED_ENTRY_DECODER,
+    decode_entry,
+)
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.records import Outcome
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -95,7 +99,7 @@ def list_entry_hashes(path):
 
 
 def test_ledgers_replay_to_their_stored_hashes(directory):
-    """Hashes cover the events, so this fails if a rule or one of its texts has changed."""
+    """This fails if a rule has changed without a new rules version."""
     for path in [directory / "ledger.jsonl", *(directory / "ledgers").iterdir()]:
         assert verify_ledger(load_lines(path)).ledger_hash == list_entry_hashes(path)[-1]
 
@@ -103,22 +107,25 @@ def test_ledgers_replay_to_their_stored_hashes(directory):
 def test_archives_have_every_command_event_and_outcome(tmp_path):
     """A release that adds one of them adds an archive."""
     entries = [
-        ENTRY_DECODER.decode(line)
+        decode_entry(STORED_ENTRY_DECODER.decode(line))
         for path in ARCHIVE_PATHS
         for ledger_path in extract_archive(path, tmp_path / path.name).rglob("*.jsonl")
         for line in load_lines(ledger_path)
     ]
     items = [item for entry in entries for item in (*entry.commands, *entry.events)]
     applied_ids = {item.request_id for item in items if isinstance(item, events.RequestApplied)}
-    requests = [
-        commands.REQUEST_DECODER.decode(item.payload)
+    stored = {
+        json.loads(item.payload)["type"]
         for item in items
         if isinstance(item, SignedMessage) and item.compute_id() in applied_ids
-    ]
-    stored = {type(item) for item in items + requests}
+    }
+    stored |= {item.__struct_config__.tag for item in items}
     stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
     unions = (commands.Command, commands.Request, events.Event)
-    assert {*Outcome, *(member for union in unions for member in union.__args__)} <= stored
+    tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
+    # No release can have stored an activation until one has two rules versions of format 2.
+    unreachable = {"activate_rules", "rules_activated"} if MAX_RULES_VERSION == 2 else set()
+    assert {*Outcome, *tags} - stored == unreachable
 
 
 def test_backup_restores(directory):

@@ -11,7 +11,6 @@ from mirelay.protocol.api import UploadDeclaration
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role, StandbyPolicy
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica import append_filter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.proposer import MAX_QUEUE_LENGTH
@@ -62,10 +61,12 @@ class Network(World):
         self.run_until(lambda: outcomes)
         assert outcomes[0].refusal is None
 
-    def propose_commands(self, *proposed):
+    def propose_commands(self, *proposed, ledger=None):
+        """Successive uncommitted proposals must share one fork of the leader's `ledger`."""
         process = self.leader.process
+        ledger = ledger or process.core.get_ledger().fork()
         time_ms = process.core.proposer.scheduler.clock.time_ms
-        process.node.propose(encode_canonical_json(Proposal(time_ms, proposed)))
+        process.node.propose(ledger.apply_proposal(Proposal(time_ms, proposed)).body)
         process.wake()
 
     def has_converged(self):
@@ -233,13 +234,16 @@ def test_ledger_stops_while_a_committed_blob_is_lost_everywhere(replica_count):
 def test_empty_disk_catches_up_with_a_long_log_at_linear_cost(network):
     """Each blob takes 40 ms, so the leader retransmits every batch several times."""
     segments = [create_blob(f"segment-{index}") for index in range(MAX_BATCH_ENTRIES)]
+    ledger = network.leader.process.core.get_ledger().fork()
     for segment in segments:
         for machine in network.machines:
             machine.blob_sizes[segment.hash] = segment.size_bytes
             machine.process.core.record_stored_blob(segment, machine.process.now_ms)
-        network.propose_commands(create_message(HOLDER, replace(SUBMISSION, segments=(segment,))))
-        network.propose_commands()
-        network.propose_commands()
+        network.propose_commands(
+            create_message(HOLDER, replace(SUBMISSION, segments=(segment,))), ledger=ledger
+        )
+        network.propose_commands(ledger=ledger)
+        network.propose_commands(ledger=ledger)
     network.run_until(network.has_converged)
     machine = network.followers[0]
     network.restart_machine(machine)

@@ -76,14 +76,14 @@ class _Builder:
     def __init__(self):
         self.ledger = Ledger(GENESIS)
         self.state = self.ledger.state
-        self.run = SampleRun([to_json(self.ledger.genesis_entry)], [])
+        self.run = SampleRun([self.ledger.genesis_entry.to_stored_entry()], [])
 
     def commit_commands(self, *entry_commands, step_ms=1000):
         entry = self.ledger.apply_proposal(Proposal(self.state.time_ms + step_ms, entry_commands))
-        self.run.entries.append(to_json(entry))
+        self.run.entries.append(entry.to_stored_entry())
         head = self.ledger.create_head_statement()
         self.record_exchange("/v1/head", head)
-        self.record_exchange("/v1/ledger", [entry])
+        self.record_exchange("/v1/ledger", [entry.to_stored_entry()])
         books = self.state.balances.compute_books()
         self.record_exchange("/v1/status", {"version": head.version, "books": books})
         balance = self.state.balances.get_amount(HOLDER.public_key)
@@ -118,7 +118,7 @@ class _Builder:
         self.commit_commands(commands.AssignTurn(HOLDER.public_key, self.state.head.version))
         turn_id = len(self.state.turns)
         if decision is None:
-            self.commit_commands(commands.ExpireTurn(turn_id, "silent"))
+            self.commit_commands(commands.ExpireTurn(turn_id, ()))
             return
         self.send_request(HOLDER, commands.SubmitTurn(turn_id, (BLOB,), str(turn_id) * 64))
         subject_hash = compute_subject_hash(self.state.turns[turn_id])

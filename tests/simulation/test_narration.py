@@ -17,7 +17,7 @@ def create_assignment(turn_id, *, is_standby):
 
 @pytest.mark.parametrize("has_standby", [False, True])
 async def test_replacement_of_an_abandoned_turn_is_named(has_standby):
-    closure = events.TurnClosed(1, Outcome.ABANDONED, "lease_expired", "", 0, 300, 100)
+    closure = events.TurnClosed(1, Outcome.ABANDONED, "lease_expired", 0, 300, 100, reasons=())
     second = create_assignment(2, is_standby=has_standby)
     promotion = events.RoleChanged(2, TurnRole.HOLDER, 1000)
     later_events = [second, closure, promotion] if has_standby else [closure, second]

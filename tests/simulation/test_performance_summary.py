@@ -109,7 +109,7 @@ def test_standby_fee_separates_paid_from_unpaid_discarded_training():
         for event in (
             events.TurnAssigned(turn_id, "honest", 0, "", 400, 0, True, 0, carried_fee=5),
             events.RoleChanged(turn_id, TurnRole.SUPERSEDED, 0, 20),
-            events.TurnClosed(turn_id, Outcome.SUPERSEDED, "", "", 0, 400, 0, owed_fee),
+            events.TurnClosed(turn_id, Outcome.SUPERSEDED, "", 0, 400, 0, owed_fee, reasons=()),
         ):
             progress.apply_event(event, 10)
     # The last interval is a provisional start that never became a turn.

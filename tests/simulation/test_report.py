@@ -29,10 +29,10 @@ def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     if outcome is not Outcome.ABANDONED:
         progress.apply_event(events.TurnSubmitted(turn_id, (), ""), start_s + 8)
     if outcome is Outcome.PAID:
-        acceptance = events.VersionAccepted(parent + 1, parent, "", turn_id, 0, "")
+        acceptance = events.VersionAccepted(parent + 1, parent, "", turn_id, 0, reasons=())
         progress.apply_event(acceptance, start_s + 10)
     reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
-    closing = events.TurnClosed(turn_id, outcome, reason_code, "", reward, 0, forfeited)
+    closing = events.TurnClosed(turn_id, outcome, reason_code, reward, 0, forfeited, reasons=())
     progress.apply_event(closing, start_s + 10)
     return TurnTrained(turn_id, start_s + 1, start_s + 7, 10, example_count=64)
 
@@ -42,7 +42,9 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     trainings = [play_turn(progress, "honest", 100, Outcome.PAID, reward=90)]
     play_turn(progress, "noise", 110, Outcome.REJECTED, forfeited=400)
     trainings.append(play_turn(progress, "honest", 120, Outcome.PAID, reward=80))
-    progress.apply_event(events.VersionAccepted(3, 2, "", None, 0, "", restored_version=1), 130)
+    progress.apply_event(
+        events.VersionAccepted(3, 2, "", None, 0, reasons=(), restored_version=1), 130
+    )
     play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
     trainings.append(play_turn(progress, "honest", 140, Outcome.ABANDONED, forfeited=10))
     trainings.append(play_turn(progress, "honest", 150, Outcome.REJECTED, forfeited=400))

@@ -13,7 +13,10 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.initial_model import calibrate_model
 from mirelay.operator.initialization import write_network
 from mirelay.protocol.api import MIN_INDEX_HEADER
-from mirelay.protocol.entries import ENTRY_DECODER
+from mirelay.protocol.entries import (
+    STORED_ENTRY_DECODER,
+    decode_entry,
+)
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls_contexts import create_client_context
@@ -188,7 +191,7 @@ class NetworkSession:
         await export_ledger(self.client, path)
         lines = path.read_bytes().splitlines()
         verify_ledger(lines)
-        entries = [ENTRY_DECODER.decode(line) for line in lines]
+        entries = [decode_entry(STORED_ENTRY_DECODER.decode(line)) for line in lines]
         oracle = PromiseOracle(entries[0])
         for entry in entries[1:]:
             oracle.check_entry(entry)

@@ -12,11 +12,12 @@ import click
 import msgspec
 
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.rules_versions import UpgradeRequiredError
 
 _Result = TypeVar("_Result")
 
 # Every error for invalid input derives from ValueError, and every I/O failure from OSError.
-_EXPECTED_ERRORS = (RequestError, ValueError, OSError)
+_EXPECTED_ERRORS = (RequestError, UpgradeRequiredError, ValueError, OSError)
 _SIGNAL_EXIT_CODE_BASE = 128
 # `timeout` signals both its child and its process group, and a held key repeats.
 _DUPLICATE_SIGNAL_S = 1.0

@@ -63,4 +63,6 @@ def verify_entries(file: BinaryIO, as_json: bool) -> None:
         f"{summary.version}, and all {summary.books.funded} funded credits are accounted for.\n"
         f"Network id: {summary.network_id}"
     )
+    if count := summary.retired_entry_count:
+        text += f"\n{count} entries have retired rules. Their own release can check their payments."
     print_result(summary, as_json, text)

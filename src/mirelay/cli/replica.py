@@ -9,6 +9,7 @@ import click
 from mirelay.cli.common import run_command
 from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
+from mirelay.ledger.books import LedgerInvariantError
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
@@ -53,5 +54,5 @@ def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_for
         except UnusableSnapshotError as error:
             _logger.warning("Starting again without the %s", error)
             is_disk_trusted = is_loss_accepted = False  # They apply to one start.
-        except (LogCorruptionError, LogFormatError, LogWriteError) as error:
+        except (LedgerInvariantError, LogCorruptionError, LogFormatError, LogWriteError) as error:
             raise click.ClickException(str(error)) from error

@@ -7,8 +7,6 @@ import ssl
 from collections.abc import Callable
 from typing import Self
 
-import msgspec
-
 from mirelay.client.calls import Call, Observer, Response
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.connection_pool import ConnectionPool
@@ -28,6 +26,7 @@ from mirelay.protocol.api import (
     NetworkDescription,
 )
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Genesis, Parameters
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import T
@@ -104,7 +103,7 @@ class BaseClient:
         """Return the verified description, and adopt the URLs of replaced replicas."""
 
         def decode(response: Response) -> NetworkDescription:
-            description = msgspec.json.decode(response.body, type=NetworkDescription)
+            description = LenientDecoder(NetworkDescription).decode(response.body)
             self._genesis = verify_genesis(description.genesis_entry, self.network_id)
             return description
 

@@ -7,6 +7,7 @@ from typing import Generic
 import msgspec
 
 from mirelay.protocol.errors import ErrorBody, ErrorCode
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import Message, T
 
 MAX_RESPONSE_BYTES = 128 * 1024 * 1024
@@ -62,5 +63,5 @@ Observer = Callable[[Attempt], None]
 
 
 def create_json_decoder(response_type: type[T]) -> Callable[[Response], T]:
-    decoder = msgspec.json.Decoder(response_type)
+    decoder = LenientDecoder(response_type)
     return lambda response: decoder.decode(response.body)

@@ -11,7 +11,12 @@ from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.api import MAX_PAGE_SIZE, Head
-from mirelay.protocol.entries import GENESIS_INDEX, GENESIS_PREVIOUS_HASH, LedgerEntry
+from mirelay.protocol.entries import (
+    GENESIS_INDEX,
+    GENESIS_PREVIOUS_HASH,
+    StoredEntry,
+    compute_entry_hash,
+)
 from mirelay.storage.files import open_atomically
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.snapshot import write_weights
@@ -30,10 +35,12 @@ async def export_ledger(client: NetworkClient, path: Path) -> Head:
     index, previous_hash = GENESIS_INDEX, GENESIS_PREVIOUS_HASH
     with open_atomically(path) as file:
         while index <= head.ledger_index:
-            page = await client.get_ledger(index, min(MAX_PAGE_SIZE, head.ledger_index - index + 1))
+            page = await client.get_stored_entries(
+                index, min(MAX_PAGE_SIZE, head.ledger_index - index + 1)
+            )
             lines = await asyncio.to_thread(_encode_page, page, index, previous_hash, head)
             await asyncio.to_thread(file.write, lines)
-            index, previous_hash = index + len(page), page[-1].hash
+            index, previous_hash = index + len(page), page[-1]["hash"]
         if previous_hash != head.ledger_hash:
             raise InvalidResponseError(
                 f"ledger ends in hash {previous_hash}, but the signed head has {head.ledger_hash}"
@@ -41,16 +48,17 @@ async def export_ledger(client: NetworkClient, path: Path) -> Head:
     return head
 
 
-def _encode_page(page: list[LedgerEntry], start: int, previous_hash: str, head: Head) -> bytes:
+def _encode_page(page: list[StoredEntry], start: int, previous_hash: str, head: Head) -> bytes:
     if not page:
         raise InvalidResponseError(f"ledger page at {start} is empty, below the signed head")
     lines = []
     for index, entry in enumerate(page, start):
-        if entry.previous_hash != previous_hash or entry.hash != entry.compute_hash():
+        hashes = (entry.get("previous_hash"), entry.get("hash"))
+        if hashes != (previous_hash, compute_entry_hash(entry)):
             raise InvalidResponseError(f"ledger entry {index} breaks the hash chain")
-        previous_hash = entry.hash
-        signed_head = head.signed_head if index == head.ledger_index else msgspec.UNSET
-        lines.append(msgspec.structs.replace(entry, signed_head=signed_head))
+        previous_hash = entry["hash"]
+        is_last = index == head.ledger_index
+        lines.append({**entry, "signed_head": head.signed_head} if is_last else entry)
     return msgspec.json.Encoder().encode_lines(lines)
 
 

@@ -39,18 +39,20 @@ from mirelay.protocol.api import (
     ValidatorProblem,
 )
 from mirelay.protocol.commands import Request
-from mirelay.protocol.entries import LedgerEntry
+from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
-_JOB_DECODER: msgspec.json.Decoder[Job | None] = msgspec.json.Decoder(Job | None)
-_SHARD_DECODER: msgspec.json.Decoder[ShardReply | None] = msgspec.json.Decoder(ShardReply | None)
+_JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
+_SHARD_DECODER: LenientDecoder[ShardReply | None] = LenientDecoder(ShardReply | None)
 
 
 class ByteRange(msgspec.Struct, frozen=True):
@@ -64,6 +66,12 @@ class NetworkClient(BaseClient):
 
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._call_replica(REPLICA_STATUS_CALL, replica_id)
+
+    async def get_replica_entry(self, replica_id: int, index: int) -> StoredEntry | None:
+        """Return that replica's own entry, whichever history it belongs to."""
+        decode = create_json_decoder(list[StoredEntry])
+        call = Call("GET", f"/v1/ledger?start={index}&count=1", decode, is_local=True)
+        return next(iter(await self._call_replica(call, replica_id)), None)
 
     async def get_scheduler_status(self, leader_id: int) -> SchedulerStatus:
         call = Call("GET", "/v1/scheduler", create_json_decoder(SchedulerStatus), is_local=True)
@@ -110,15 +118,18 @@ class NetworkClient(BaseClient):
         await self.get_genesis()
 
         def decode(response: Response) -> Head:
-            head = msgspec.json.decode(response.body, type=Head)
+            head = LenientDecoder(Head).decode(response.body)
             verify_head(head, self.network_id, self._membership.members)
             return head
 
         return await self._execute(Call("GET", "/v1/head", decode, min_index=min_index), timeout_s)
 
     async def get_ledger(self, start: int, count: int = MAX_PAGE_SIZE) -> list[LedgerEntry]:
+        return list(map(decode_entry, await self.get_stored_entries(start, count)))
+
+    async def get_stored_entries(self, start: int, count: int = MAX_PAGE_SIZE) -> list[StoredEntry]:
         path = f"/v1/ledger?start={start}&count={count}"
-        return await self._read(path, list[LedgerEntry], is_immutable=True)
+        return await self._read(path, list[StoredEntry], is_immutable=True)
 
     async def get_versions(self, start: int, count: int = MAX_PAGE_SIZE) -> list[Version]:
         return await self._read(f"/v1/versions?start={start}&count={count}", list[Version])
@@ -264,7 +275,8 @@ class NetworkClient(BaseClient):
 
         `secret_data_hash` names the validator's dataset. The default is that of the genesis record.
         """
-        poll = JobPoll(secret_data_hash or (await self.get_genesis()).task.secret_data_hash, job_id)
+        secret_data_hash = secret_data_hash or (await self.get_genesis()).task.secret_data_hash
+        poll = JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION)
         call = Call(
             "POST",
             JOBS_PATH,

@@ -6,24 +6,25 @@ import msgspec
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.protocol.api import Head
-from mirelay.protocol.entries import HEAD_STATEMENT_DECODER, LedgerEntry
+from mirelay.protocol.entries import (
+    HEAD_STATEMENT_DECODER,
+    StoredEntry,
+    compute_entry_hash,
+    decode_entry,
+)
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.events import NetworkCreated
 from mirelay.protocol.network import Genesis, Member, Role
 from mirelay.protocol.signing import Purpose
 from mirelay.protocol.unambiguous_json import require_unambiguous_json
 
 
-def verify_genesis(entry: LedgerEntry, network_id: str) -> Genesis:
-    """Return the genesis record, if `entry` hashes to `network_id`."""
-    if (entry_hash := entry.compute_hash()) != network_id:
+def verify_genesis(entry: StoredEntry, network_id: str) -> Genesis:
+    """Return the genesis record, if the stored bytes of `entry` hash to `network_id`."""
+    if (entry_hash := compute_entry_hash(entry)) != network_id:
         raise InvalidResponseError(
             f"genesis entry has hash {entry_hash}, but the invite has network_id {network_id}"
         )
-    for event in entry.events:
-        if isinstance(event, NetworkCreated):
-            return event.genesis
-    raise InvalidResponseError("genesis entry has no network_created event")
+    return decode_entry(entry).get_genesis()
 
 
 def verify_head(head: Head, network_id: str, members: Iterable[Member]) -> None:

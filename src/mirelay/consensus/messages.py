@@ -117,6 +117,7 @@ class AppendReply(Reply, frozen=True):
     durable_index: Unsigned
     acknowledged_index: Unsigned
     rejection: Rejection | None
+    max_rules_version: Unsigned = 1  # Of the sender's ledger. Consensus does not read it.
 
 
 class TermNotice(Header, frozen=True):

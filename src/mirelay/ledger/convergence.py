@@ -2,6 +2,8 @@
 
 from msgspec import Struct, field
 
+from mirelay.protocol.reasons import Reason
+
 VERDICT_WINDOW = 32
 # Honest turns stop paying at about this share of inconclusive verdicts. A group with a fifth of
 # the queue rarely holds that many turns of a window, and pays for each (journal/stalling.md).
@@ -21,14 +23,12 @@ class VerdictWindow(Struct):
     def record_inconclusive(self, account_id: str) -> None:
         self._account_ids = [*self._account_ids, account_id][-VERDICT_WINDOW:]
 
-    def find_pause_reason(self, account_id: str) -> str | None:
+    def find_pause_reason(self, account_id: str) -> Reason | None:
         """Return why the network must pause after an inconclusive turn of the account, or None."""
         window = [*self._account_ids, account_id][-VERDICT_WINDOW:]
         account_ids = [item for item in window if item is not None]
         account_count = len(set(account_ids))
         if len(account_ids) < PAUSE_INCONCLUSIVE_COUNT or account_count < PAUSE_ACCOUNT_COUNT:
             return None
-        return (
-            f"The model appears to have converged: {len(account_ids)} of the last {len(window)} "
-            f"verdicts, on turns of {account_count} accounts, were inconclusive."
-        )
+        counts = {"inconclusive_count": len(account_ids), "verdict_count": len(window)}
+        return Reason("converged", {**counts, "account_count": account_count})

@@ -39,7 +39,7 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
         case commands.RecordDisruption():
             return turns.record_disruption(state, command)
         case commands.RecordColdStart():
-            return credits.hold_payouts(state)
+            return credits.hold_payouts()
         case commands.ResolveCommitment():
             return standbys.resolve_commitment(state, command)
         case commands.RequeueTicket():
@@ -125,6 +125,8 @@ def _decide_operator_request(
             return administration.set_paused(state, request)
         case commands.ChangeParameters():
             return administration.change_parameters(state, request)
+        case commands.ActivateRules():
+            return administration.activate_rules(state, request.rules_version)
         case commands.SetExcluded():
             return administration.set_excluded(state, request)
         case commands.CloseNetwork():

@@ -1,23 +1,26 @@
-"""Turns committed proposals into hash-linked ledger entries."""
+"""Decides new ledger entries, and applies stored ones."""
 
 from typing import Self
 
-from msgspec.structs import replace
-
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.paging import fork_value
 from mirelay.ledger.rules.administration import void_overdue_turns
 from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.ledger.rules.standbys import promote_standby
 from mirelay.ledger.state import LedgerState
+from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import Command, CreateNetwork
 from mirelay.protocol.entries import (
     GENESIS_INDEX,
     GENESIS_PREVIOUS_HASH,
     LEDGER_FORMAT_VERSION,
+    EntryBody,
     HeadStatement,
     LedgerEntry,
     Proposal,
+    create_entry,
+    decode_body,
 )
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.events import CommandRefused, Event, NetworkCreated
@@ -25,59 +28,92 @@ from mirelay.protocol.network import Genesis
 from mirelay.protocol.signing import SignedMessage
 
 
-def create_genesis_proposal(genesis: Genesis) -> Proposal:
-    return Proposal(0, (CreateNetwork(genesis),))
-
-
 def create_genesis_entry(genesis: Genesis) -> LedgerEntry:
-    """Return ledger entry 1. Its hash is the network id."""
-    proposal = create_genesis_proposal(genesis)
-    return _create_entry(GENESIS_INDEX, GENESIS_PREVIOUS_HASH, proposal, [NetworkCreated(genesis)])
-
-
-def get_genesis(commands: tuple[Command, ...]) -> Genesis:
-    """Return the genesis record from the commands of entry 1."""
-    match commands:
-        case (CreateNetwork(genesis=genesis),):
-            return genesis
-    raise LedgerInvariantError("Entry 1 must hold exactly one create_network command.")
+    """Return entry 1 of a new network. Its hash is the network id."""
+    return create_entry(
+        EntryBody(
+            format_version=LEDGER_FORMAT_VERSION,
+            rules_version=rules_versions.MAX_RULES_VERSION,
+            index=GENESIS_INDEX,
+            previous_hash=GENESIS_PREVIOUS_HASH,
+            time_ms=0,
+            commands=(CreateNetwork(genesis),),
+            events=(NetworkCreated(genesis),),
+        )
+    )
 
 
 class Ledger:
-    """Deterministic: the same proposals give the same hashes on every machine."""
+    """The state after `last_entry`. A `LedgerInvariantError` leaves it unusable."""
 
-    def __init__(self, genesis: Genesis) -> None:
-        self.genesis_entry = self.last_entry = create_genesis_entry(genesis)
-        self.state = LedgerState.from_genesis(self.genesis_entry.hash, genesis)
+    def __init__(self, genesis: Genesis | LedgerEntry) -> None:
+        entry = create_genesis_entry(genesis) if isinstance(genesis, Genesis) else genesis
+        self.state, self.last_entry = LedgerState.from_genesis_entry(entry), entry
 
     @classmethod
     def restore(cls, state: LedgerState, last_entry: LedgerEntry) -> Self:
-        ledger = cls(state.genesis)
+        ledger = cls.__new__(cls)
         ledger.state, ledger.last_entry = state, last_entry
         return ledger
 
+    @property
+    def genesis_entry(self) -> LedgerEntry:
+        return decode_body(self.state.genesis_body)
+
+    @property
+    def has_retired_rules(self) -> bool:
+        """Whether this release cannot decide the next entry."""
+        return self.state.rules_version < rules_versions.MIN_RULES_VERSION
+
+    def fork(self) -> Self:
+        """Return a copy, at constant cost. It is valid until this ledger changes."""
+        return self.restore(fork_value(self.state), self.last_entry)
+
+    def decide_entry(self, proposal: Proposal) -> LedgerEntry:
+        """Return the next entry without applying it, because it may never be committed."""
+        return self.fork().apply_proposal(proposal)
+
     def apply_proposal(self, proposal: Proposal) -> LedgerEntry:
-        """Advance time, apply the commands in order, then pay the turns that are due."""
-        state = self.state
-        if proposal.format_version != LEDGER_FORMAT_VERSION:
-            raise LedgerInvariantError(
-                f"Entry {state.index + 1} has format_version={proposal.format_version}; "
-                f"this release reads {LEDGER_FORMAT_VERSION}."
+        """Decide the next entry, and apply it."""
+        events = self._run_rules(proposal)
+        self.last_entry = create_entry(
+            EntryBody(
+                format_version=LEDGER_FORMAT_VERSION,
+                rules_version=self.state.rules_version,
+                index=self.state.index,
+                previous_hash=self.last_entry.hash,
+                time_ms=proposal.time_ms,
+                commands=proposal.commands,
+                events=events,
             )
-        if proposal.time_ms < state.time_ms:
-            raise LedgerInvariantError(
-                f"Entry {state.index + 1} moves time from {state.time_ms} to {proposal.time_ms}."
-            )
-        state.index += 1
-        state.time_ms = proposal.time_ms
-        events: list[Event] = []
-        for command in proposal.commands:
-            events += self._apply_events(self._decide_or_refuse(command))
-            events += self._apply_events(promote_standby(state))
-        events += self._apply_events(pay_due_turns(state, state.time_ms))
-        events += self._apply_events(void_overdue_turns(state, state.time_ms))
-        self.last_entry = _create_entry(state.index, self.last_entry.hash, proposal, events)
+        )
         return self.last_entry
+
+    def apply_entry(self, entry: LedgerEntry) -> None:
+        """Apply a stored entry. Unless its rules are retired, they must give the same events."""
+        state, previous = self.state, self.last_entry
+        if (entry.index, entry.previous_hash) != (previous.index + 1, previous.hash):
+            raise LedgerInvariantError(
+                f"Entry {entry.index} has previous_hash={entry.previous_hash}, but it follows "
+                f"entry {previous.index} with hash {previous.hash}."
+            )
+        if self.has_retired_rules:
+            self._advance_time(entry.time_ms)
+            self._apply_events(list(entry.events))
+        elif (events := self._run_rules(Proposal(entry.time_ms, entry.commands))) != entry.events:
+            pairs = zip((*entry.events, None), (*events, None), strict=False)
+            stored, decided = next(pair for pair in pairs if pair[0] != pair[1])
+            raise LedgerInvariantError(
+                f"The events of entry {entry.index} do not follow from its commands under this "
+                f"release's rules_version={previous.rules_version}: it has {stored}, "
+                f"expected {decided}."
+            )
+        if entry.rules_version != state.rules_version:
+            raise LedgerInvariantError(
+                f"Entry {entry.index} has rules_version={entry.rules_version}, "
+                f"but {state.rules_version} is active."
+            )
+        self.last_entry = entry
 
     def create_head_statement(self) -> HeadStatement:
         entry, head = self.last_entry, self.state.head
@@ -85,29 +121,41 @@ class Ledger:
             entry.index, entry.hash, entry.time_ms, head.version, head.weights_hash
         )
 
+    def _run_rules(self, proposal: Proposal) -> tuple[Event, ...]:
+        """Advance time, apply the commands in order, then pay the turns that are due."""
+        state = self.state
+        if self.has_retired_rules:
+            raise LedgerInvariantError(
+                f"The network has rules_version={state.rules_version}, and this release needs at "
+                f"least {rules_versions.MIN_RULES_VERSION}. Run the previous release, and "
+                "`mirelay network activate-rules`."
+            )
+        self._advance_time(proposal.time_ms)
+        events: list[Event] = []
+        for command in proposal.commands:
+            events += self._apply_events(self._decide_or_refuse(command))
+            events += self._apply_events(promote_standby(state))
+        events += self._apply_events(pay_due_turns(state, state.time_ms))
+        events += self._apply_events(void_overdue_turns(state, state.time_ms))
+        return tuple(events)
+
+    def _advance_time(self, time_ms: int) -> None:
+        state = self.state
+        if time_ms < state.time_ms:
+            raise LedgerInvariantError(
+                f"Entry {state.index + 1} moves time from {state.time_ms} to {time_ms}."
+            )
+        state.index += 1
+        state.time_ms = time_ms
+
     def _decide_or_refuse(self, command: Command) -> list[Event]:
         try:
             return decide_command(self.state, command)
         except RequestError as error:
             request_id = command.compute_id() if isinstance(command, SignedMessage) else None
-            return [CommandRefused(request_id, error.code, error.body.message)]
+            return [CommandRefused(request_id, error.code)]
 
     def _apply_events(self, events: list[Event]) -> list[Event]:
         for event in events:
             self.state.apply_event(event)
         return events
-
-
-def _create_entry(
-    index: int, previous_hash: str, proposal: Proposal, events: list[Event]
-) -> LedgerEntry:
-    entry = LedgerEntry(
-        format_version=proposal.format_version,
-        index=index,
-        previous_hash=previous_hash,
-        hash="",
-        time_ms=proposal.time_ms,
-        commands=proposal.commands,
-        events=tuple(events),
-    )
-    return replace(entry, hash=entry.compute_hash())

@@ -44,6 +44,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         close_reason=state.closure.explanation if state.closure else None,
         parameters=state.parameters,
         parameters_revision=state.parameters_revision,
+        rules_version=state.rules_version,
         secret_data_hash=state.secret_data_hash,
         challenge_bond=compute_bond(state),
         open_challenge_count=len(state.open_challenges),

@@ -4,9 +4,12 @@ Their items must be immutable, because only an assignment marks a page as change
 that saves them, all pages stay in memory.
 """
 
+import copy
 import zlib
 from collections.abc import Callable, Iterator, MutableMapping, Sequence
-from typing import Generic, TypeVar, overload
+from typing import Generic, Self, TypeVar, overload
+
+import msgspec
 
 ITEMS_PER_PAGE = 64
 
@@ -40,6 +43,14 @@ class PageCache(Generic[_Page]):
         self._resident_pages[self.page_count] = page
         self._changed_numbers.add(self.page_count)
         self.page_count += 1
+
+    def fork(self) -> Self:
+        """Return a cache that copies each page at its first use."""
+        fork = type(self).__new__(type(self))
+        fork.item_count, fork.page_count = self.item_count, self.page_count
+        fork._resident_pages, fork._changed_numbers = {}, set()
+        fork._load_page = lambda number: copy.copy(self.get_page(number))
+        return fork
 
     def take_changed_pages(self) -> dict[int, _Page]:
         numbers, self._changed_numbers = self._changed_numbers, set()
@@ -145,3 +156,19 @@ class PagedList(Sequence[_Item]):
             pages.append_page([])
         pages.get_writable_page(pages.page_count - 1).append(item)
         pages.item_count += 1
+
+
+def fork_value(value: _Item) -> _Item:
+    """Return a copy whose changes leave `value` intact. It is valid until `value` changes.
+
+    The cost does not depend on the size of paged collections.
+    """
+    if type(value) in (int, str, bytes):
+        return value
+    fork = copy.copy(value)
+    if isinstance(fork, msgspec.Struct):
+        for name in () if fork.__struct_config__.frozen else fork.__struct_fields__:
+            setattr(fork, name, fork_value(getattr(fork, name)))
+    elif isinstance(fork, PagedMap | PagedList):
+        fork.pages = fork.pages.fork()
+    return fork

@@ -11,6 +11,7 @@ from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.paging import PagedList, PagedMap
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
 from mirelay.protocol import events
+from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.network import Genesis, Member, Parameters, Role
 from mirelay.protocol.records import (
@@ -36,6 +37,8 @@ class LedgerState(Struct, kw_only=True):
 
     network_id: str
     genesis: Genesis
+    genesis_body: bytes
+    rules_version: int  # The active one. For a turn that exists, use its own.
     parameter_history: list[Parameters]  # Indexed by revision.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
@@ -69,10 +72,13 @@ class LedgerState(Struct, kw_only=True):
     receipts: PagedMap[str, Receipt] = field(default_factory=PagedMap)
 
     @classmethod
-    def from_genesis(cls, network_id: str, genesis: Genesis) -> Self:
+    def from_genesis_entry(cls, entry: LedgerEntry) -> Self:
+        genesis = entry.get_genesis()
         state = cls(
-            network_id=network_id,
+            network_id=entry.hash,
             genesis=genesis,
+            genesis_body=entry.body,
+            rules_version=entry.rules_version,
             parameter_history=[genesis.parameters],
             members={(member.role, member.index): member for member in genesis.members},
             secret_data_hashes=[genesis.task.secret_data_hash],
@@ -181,6 +187,8 @@ class LedgerState(Struct, kw_only=True):
         match event:
             case events.NetworkCreated():
                 raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
+            case events.RulesActivated():
+                self.rules_version = event.rules_version
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
@@ -255,7 +263,8 @@ class LedgerState(Struct, kw_only=True):
 
     def _record_refusal(self, event: events.CommandRefused) -> None:
         if event.request_id is not None:
-            receipt = Receipt(event.request_id, self.index, ErrorBody(event.code, event.message))
+            message = f"Entry {self.index} refused the request: {event.code.replace('_', ' ')}."
+            receipt = Receipt(event.request_id, self.index, ErrorBody(event.code, message))
             self.receipts.setdefault(event.request_id, receipt)
 
     def _open_challenge(self, challenge: Challenge) -> None:
@@ -290,6 +299,7 @@ class LedgerState(Struct, kw_only=True):
             assigned_ms=self.time_ms,
             deadline_ms=event.deadline_ms,
             parameters_revision=self.parameters_revision,
+            rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)

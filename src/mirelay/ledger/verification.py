@@ -1,24 +1,39 @@
 """Offline audit of an exported ledger: hashes, signatures, rules and balances."""
 
 import codecs
-import json
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
-from msgspec.structs import replace
 
+from mirelay.format1.replay import Replay, create_upgrade_body
 from mirelay.ledger.books import LedgerInvariantError
-from mirelay.ledger.machine import Ledger, get_genesis
+from mirelay.ledger.machine import Ledger
 from mirelay.protocol.api import Books
-from mirelay.protocol.entries import ENTRY_DECODER, HEAD_STATEMENT_DECODER, LedgerEntry, Proposal
+from mirelay.protocol.commands import CreateNetwork
+from mirelay.protocol.entries import (
+    GENESIS_PREVIOUS_HASH,
+    HEAD_STATEMENT_DECODER,
+    STORED_ENTRY_DECODER,
+    LedgerEntry,
+    decode_entry,
+)
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
+from mirelay.protocol.rules_versions import UpgradeRequiredError
 from mirelay.protocol.signing import Purpose, SignedMessage
-from mirelay.protocol.types import Message, encode_canonical_json
+from mirelay.protocol.types import Message
+from mirelay.protocol.unambiguous_json import require_unambiguous_json
 
 _SIGNATURE_BATCH_LENGTH = 4096
 _THREAD_COUNT = 4
+_CONTENT_ERRORS = (
+    ValueError,
+    RecursionError,
+    RequestError,
+    LedgerInvariantError,
+    UpgradeRequiredError,
+)
 
 
 class LedgerVerificationError(ValueError):
@@ -34,6 +49,9 @@ class VerificationSummary(Message, frozen=True):
     turn_count: int
     open_turn_count: int
     books: Books
+    rules_version: int
+    # Entries of rules that this release has retired. Everything but those rules was checked.
+    retired_entry_count: int
 
 
 class _SignatureBatch:
@@ -69,19 +87,28 @@ class _SignatureBatch:
 
 
 def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
-    """Replay every command, and require the file to equal the result."""
+    """Check every hash and signature, and decide every entry again."""
     ledger: Ledger | None = None
+    format1_replay, retired_count = Replay(), 0
     is_signed, signatures = False, _SignatureBatch()
     for line_number, raw_line in enumerate(lines, start=1):
         if not (line := raw_line.removeprefix(codecs.BOM_UTF8).strip()):
             continue
         try:
-            entry = _decode_entry(line)
-            ledger = _replay_entry(ledger, entry)
-            signatures.add_entry(line_number, ledger.state.network_id, entry)
-            if is_signed := isinstance(entry.signed_head, SignedMessage):
-                _verify_signed_head(ledger, entry.signed_head)
-        except (ValueError, RecursionError, RequestError, LedgerInvariantError) as error:
+            stored_entry = STORED_ENTRY_DECODER.decode(line)
+            require_unambiguous_json(line)
+            entry = decode_entry(stored_entry)
+            _check_index(ledger, entry)
+            if entry.rules_version == 1 or (ledger and ledger.state.rules_version == 1):
+                _check_format_1(format1_replay, entry)
+            elif ledger is not None:
+                retired_count += ledger.has_retired_rules
+                signatures.add_entry(line_number, ledger.state.network_id, entry)
+            ledger = _apply_entry(ledger, entry)
+            if is_signed := "signed_head" in stored_entry:
+                signed_head = msgspec.convert(stored_entry["signed_head"], SignedMessage)
+                _verify_signed_head(ledger, signed_head)
+        except _CONTENT_ERRORS as error:
             signatures.verify_signatures()  # An earlier line may be invalid too.
             raise LedgerVerificationError(f"Line {line_number}: {error}") from error
         signatures.verify_signatures(_SIGNATURE_BATCH_LENGTH)
@@ -102,47 +129,36 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
         turn_count=len(state.turns),
         open_turn_count=len(state.open_turns),
         books=state.balances.compute_books(),
+        rules_version=state.rules_version,
+        retired_entry_count=retired_count,
     )
 
 
-def _decode_entry(line: bytes) -> LedgerEntry:
-    entry = ENTRY_DECODER.decode(line)
-    # The decoder fills in defaults, which would hide a removed field.
-    fields = json.loads(line, object_pairs_hook=_create_unambiguous_object)
-    if encode_canonical_json(entry) != encode_canonical_json(fields):
-        raise LedgerVerificationError(f"Entry {entry.index} lacks a field.")
-    return entry
-
-
-def _create_unambiguous_object(pairs: list[tuple[str, object]]) -> dict[str, object]:
-    """The hash covers only the last value of a repeated key, and a reader may take the first."""
-    fields: dict[str, object] = {}
-    for key, value in pairs:
-        if key in fields:
-            raise LedgerVerificationError(f"An object repeats the key {key!r}.")
-        fields[key] = value
-    return fields
-
-
-def _replay_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:
+def _check_index(ledger: Ledger | None, entry: LedgerEntry) -> None:
     expected_index = ledger.state.index + 1 if ledger else 1
     if entry.index != expected_index:
         raise LedgerVerificationError(f"Expected entry {expected_index}, got {entry.index}.")
-    if entry.hash != entry.compute_hash():
-        raise LedgerVerificationError(f"The content of entry {entry.index} differs from its hash.")
-    if ledger is None:
-        ledger = Ledger(get_genesis(entry.commands))
+
+
+def _check_format_1(replay: Replay, entry: LedgerEntry) -> None:
+    if entry.format_version == 1:
+        expected_body = replay.append_proposal(entry.body, verify_signatures=True)
     else:
-        if entry.previous_hash != ledger.last_entry.hash:
-            raise LedgerVerificationError(
-                f"previous_hash of entry {entry.index} is not the hash of the entry before it."
-            )
-        ledger.apply_proposal(Proposal(entry.time_ms, entry.commands, entry.format_version))
-    if replace(entry, signed_head=msgspec.UNSET) != ledger.last_entry:
+        expected_body = create_upgrade_body(entry.index, entry.previous_hash, entry.time_ms)
+    if entry.body != expected_body:
         raise LedgerVerificationError(
-            f"The events of entry {entry.index} do not follow from its commands."
+            f"The events of entry {entry.index} do not follow from its commands under format 1."
         )
-    return ledger
+
+
+def _apply_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:
+    if ledger is not None:
+        ledger.apply_entry(entry)
+        return ledger
+    expected = (GENESIS_PREVIOUS_HASH, 0, (CreateNetwork(entry.get_genesis()),))
+    if (entry.previous_hash, entry.time_ms, entry.commands) != expected:
+        raise LedgerVerificationError("Entry 1 is not the start of a ledger.")
+    return Ledger(entry)
 
 
 def _verify_signed_head(ledger: Ledger, signed_head: SignedMessage) -> None:

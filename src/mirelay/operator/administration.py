@@ -31,6 +31,7 @@ from mirelay.operator.parameter_rules import (
     check_upload_time,
 )
 from mirelay.protocol.commands import (
+    ActivateRules,
     ChangeParameters,
     CloseNetwork,
     FundPool,
@@ -44,6 +45,7 @@ from mirelay.protocol.commands import (
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Receipt
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION, require_known_rules
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
@@ -165,6 +167,13 @@ class Operator:
         check_keys(dict(values), Parameters)
         async with self.connect() as client:
             status = await client.get_status()
+        # The request has this release's parameters, which other rules would refuse or reset.
+        require_known_rules(status.rules_version)
+        if status.rules_version < MAX_RULES_VERSION:
+            raise ValueError(
+                f"The network has rules_version={status.rules_version}, and this release has the "
+                f"parameters of {MAX_RULES_VERSION}. Run `mirelay network activate-rules` first."
+            )
         previous, revision = status.parameters, status.parameters_revision
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
         if parameters == previous:
@@ -176,6 +185,10 @@ class Operator:
         return ParameterChange(
             request.revision, previous, parameters, await self._submit_request(request)
         )
+
+    async def activate_rules(self) -> Receipt:
+        """Switch to this release's rules. The leader refuses until every process has them."""
+        return await self._submit_request(ActivateRules(MAX_RULES_VERSION))
 
     async def set_excluded(self, account_id: str, is_excluded: bool, explanation: str) -> Receipt:
         account_id = account_id.strip().lower()

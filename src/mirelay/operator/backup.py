@@ -16,14 +16,13 @@ from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWrit
 from mirelay.consensus.log_files import backup_log, read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
-from mirelay.ledger.machine import create_genesis_entry
-from mirelay.protocol.commands import CreateNetwork
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference, Hash, Message
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
-from mirelay.replica.log_entries import get_named_blobs, iterate_operations
+from mirelay.replica.entry_reader import read_genesis_entry
+from mirelay.replica.log_entries import iterate_operations
 from mirelay.storage.blobs import BlobStore, get_blob_path
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
 
@@ -159,9 +158,9 @@ def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
             if last_entry.index <= max(hard_state.commit_index, 1):
                 committed_entry = last_entry
             for operation in iterate_operations(last_entry):
-                blobs.update((blob.hash, blob) for blob in get_named_blobs(operation))
-                if isinstance(operation, CreateNetwork):
-                    network_id = create_genesis_entry(operation.genesis).hash
+                blobs.update((blob.hash, blob) for blob in operation.named_blobs)
+            if last_entry.index == GENESIS_INDEX:
+                network_id = read_genesis_entry(last_entry).hash
     if last_entry is None or committed_entry is None:
         raise BackupError("The log is empty. Wait until the replica has recovered.")
     if network_id != expected_network_id:

@@ -60,6 +60,7 @@ def list_findings(health: NetworkHealth, wall_time_s: float) -> list[Finding]:
         Finding(stall.code, True, stall.cause, _describe_remedy(stall, health))
         for stall in _list_health_stalls(health)
     ]
+    findings += _check_ledger(health)
     findings += _check_replicas(health, wall_time_s)
     if health.network is not None:
         findings += _check_pool(health.network)
@@ -77,6 +78,19 @@ def _describe_remedy(stall: Stall, health: NetworkHealth) -> str:
     if stall.code == "no_majority" and health.stop is not None:
         return health.stop.remedy
     return _REMEDIES[stall.code].format(network=health.network)
+
+
+def _check_ledger(health: NetworkHealth) -> Iterator[Finding]:
+    if (divergence := health.divergence) is not None:
+        hashes = (f"replica {key} has {value[:16]}" for key, value in divergence.hashes.items())
+        cause = f"The hashes of entry {divergence.ledger_index} disagree: {', '.join(hashes)}."
+        remedy = "Stop each replica of the minority, move its data directory aside, and start it."
+        yield Finding("ledger_diverged", False, cause, remedy)
+    version = min(item.status.max_rules_version if item.status else 0 for item in health.replicas)
+    if health.network is not None and health.network.rules_version < version:
+        cause = f"All replicas support rules version {version}, which is not active."
+        remedy = "Upgrade the validators, and run `mirelay network activate-rules`."
+        yield Finding("rules_inactive", False, cause, remedy)
 
 
 def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Finding]:

@@ -10,6 +10,7 @@ import msgspec
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
+from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.tokens import Invite
 
@@ -45,16 +46,25 @@ class LedgerStop(msgspec.Struct, frozen=True):
     remedy: str
 
 
+class Divergence(msgspec.Struct, frozen=True):
+    """Serving replicas whose entries at `ledger_index` differ."""
+
+    ledger_index: int
+    hashes: dict[int, str]  # By replica id.
+
+
 class NetworkHealth(msgspec.Struct, frozen=True):
     replicas: list[ReplicaHealth]
     network: NetworkStatus | None  # None if no replica serves.
     stop: LedgerStop | None  # None while the ledger can commit.
     scheduler: SchedulerStatus | None  # None without a leader.
+    divergence: Divergence | None = None
 
     @property
     def is_healthy(self) -> bool:
         return (
             self.network is not None
+            and self.divergence is None
             and find_common_leader(self.replicas) is not None
             and not any(replica.problem for replica in self.replicas)
         )
@@ -68,6 +78,7 @@ async def fetch_network_health(invite: Invite) -> NetworkHealth:
     async with NetworkClient(invite, timeout_s=_LEDGER_TIMEOUT_S) as client:
         replicas = add_lags(await fetch_replica_health(client, range(client.replica_count)))
         statuses = [item.status for item in replicas if item.status and item.status.is_serving]
+        divergence = await find_divergence(client, statuses)
         network = scheduler = None
         with contextlib.suppress(NetworkUnavailableError, RequestError):
             if leaders := [status for status in statuses if status.is_leader]:
@@ -76,7 +87,23 @@ async def fetch_network_health(invite: Invite) -> NetworkHealth:
         with contextlib.suppress(NetworkUnavailableError):
             if statuses:
                 network = await client.get_status()
-        return NetworkHealth(replicas, network, find_ledger_stop(replicas), scheduler)
+        return NetworkHealth(replicas, network, find_ledger_stop(replicas), scheduler, divergence)
+
+
+async def find_divergence(
+    client: NetworkClient, statuses: list[ReplicaStatus]
+) -> Divergence | None:
+    """Compare the newest entry that all have applied. Its hash covers every earlier one."""
+    index = min((status.applied_index for status in statuses), default=0)
+    hashes: dict[int, str] = {}
+
+    async def fetch_hash(replica_id: int) -> None:
+        with contextlib.suppress(NetworkUnavailableError, RequestError):
+            if entry := await client.get_replica_entry(replica_id, index):
+                hashes[replica_id] = compute_entry_hash(entry)
+
+    await asyncio.gather(*(fetch_hash(status.replica_id) for status in statuses))
+    return Divergence(index, dict(sorted(hashes.items()))) if len({*hashes.values()}) > 1 else None
 
 
 def add_lags(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:

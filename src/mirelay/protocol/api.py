@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from mirelay.protocol.commands import MAX_SEGMENT_COUNT
-from mirelay.protocol.entries import HeadStatement, LedgerEntry
+from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import Member, Parameters
 from mirelay.protocol.records import Challenge, Ticket, Turn
 from mirelay.protocol.signing import SignedMessage
@@ -43,7 +43,7 @@ class Head(HeadStatement, frozen=True):
 
 
 class NetworkDescription(Message, frozen=True):
-    genesis_entry: LedgerEntry
+    genesis_entry: StoredEntry
     members: tuple[Member, ...]  # Current members, after replacements.
 
 
@@ -92,6 +92,7 @@ class NetworkStatus(Message, frozen=True):
     close_reason: str | None
     parameters: Parameters
     parameters_revision: int
+    rules_version: int = 1
 
 
 class RecoveryState(StrEnum):
@@ -128,6 +129,7 @@ class ReplicaStatus(Message, frozen=True):
     free_disk_bytes: int | None = None
     certificate_expiry_s: int | None = None  # Unix time.
     has_recent_leader: bool = True  # False once it has lacked a leader for longer than an election.
+    max_rules_version: int = 1
 
 
 class ValidatorStatus(Message, frozen=True):
@@ -247,6 +249,7 @@ class JobPoll(Message, frozen=True):
 
     secret_data_hash: Hash  # Of the dataset that the validator has loaded.
     job_id: Identifier | None = None
+    max_rules_version: Positive = 1
 
 
 class ValidatorProblem(Message, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from mirelay.protocol.network import Genesis, Member, Parameters
+from mirelay.protocol.reasons import Reasons
 from mirelay.protocol.records import PayoutBatch
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import (
@@ -158,6 +159,12 @@ class ChangeParameters(_Request, frozen=True, tag="change_parameters"):
     explanation: Text
 
 
+class ActivateRules(_Request, frozen=True, tag="activate_rules"):
+    """Switch to later rules, for good. Open turns keep those under which they were assigned."""
+
+    rules_version: Positive
+
+
 class SetExcluded(_Request, frozen=True, tag="set_excluded"):
     """An excluded account loses its ticket, and can neither queue nor challenge."""
 
@@ -217,6 +224,7 @@ OperatorRequest = (
     | ReplaceMember
     | RevertVersion
     | ChangeParameters
+    | ActivateRules
     | SetExcluded
     | CloseNetwork
     | RecordPayouts
@@ -241,14 +249,14 @@ class ExpireTurn(Message, frozen=True, tag="expire_turn"):
     """The holder is at fault: her heartbeats stopped, or the hard deadline passed."""
 
     turn_id: Natural
-    explanation: Text
+    reasons: Reasons
 
 
 class VoidTurn(Message, frozen=True, tag="void_turn"):
     """The network may be at fault."""
 
     turn_id: Natural
-    explanation: Text
+    reasons: Reasons
 
 
 class RecordDisruption(Message, frozen=True, tag="record_disruption"):

@@ -1,22 +1,37 @@
-"""Outputs of the ledger's state machine. They alone determine its state."""
+"""Outputs of the ledger's state machine. They alone determine its state.
+
+They hold no generated text: an `explanation` field is copied from a signed request.
+"""
 
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters
+from mirelay.protocol.reasons import Reasons, describe_reasons
 from mirelay.protocol.records import Audit, Challenge, Outcome, PayoutBatch, Ticket, TurnRole
 from mirelay.protocol.types import BlobReference, Message
+
+
+class ExplainedEvent(Message, frozen=True, kw_only=True):
+    reasons: Reasons
+
+    @property
+    def explanation(self) -> str:
+        return describe_reasons(self.reasons)
 
 
 class NetworkCreated(Message, frozen=True, tag="network_created"):
     genesis: Genesis
 
 
+class RulesActivated(Message, frozen=True, tag="rules_activated"):
+    rules_version: int
+
+
 class MemberReplaced(Message, frozen=True, tag="member_replaced"):
     member: Member
 
 
-class PauseChanged(Message, frozen=True, tag="pause_changed"):
+class PauseChanged(ExplainedEvent, frozen=True, tag="pause_changed"):
     is_paused: bool
-    explanation: str
 
 
 class ParametersChanged(Message, frozen=True, tag="parameters_changed"):
@@ -119,13 +134,12 @@ class TurnSubmitted(Message, frozen=True, tag="turn_submitted"):
     weights_hash: str
 
 
-class VersionAccepted(Message, frozen=True, tag="version_accepted"):
+class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):
     version: int
     parent_version: int
     weights_hash: str
     turn_id: int | None
     window_end_ms: int
-    explanation: str
     validator_index: int | None = None
     effect_micros: int = 0
     restored_version: int | None = None
@@ -140,18 +154,16 @@ class ChallengeOpened(Message, frozen=True, tag="challenge_opened"):
     challenge: Challenge
 
 
-class ChallengeClosed(Message, frozen=True, tag="challenge_closed"):
+class ChallengeClosed(ExplainedEvent, frozen=True, tag="challenge_closed"):
     challenge_id: int
     turn_id: int
     is_upheld: bool | None  # None: the turn was closed first, and the bond is returned.
-    explanation: str
 
 
-class TurnClosed(Message, frozen=True, tag="turn_closed"):
+class TurnClosed(ExplainedEvent, frozen=True, tag="turn_closed"):
     turn_id: int
     outcome: Outcome
     reason_code: str
-    explanation: str
     reward: int
     refunded: int
     forfeited: int
@@ -167,11 +179,11 @@ class CommandRefused(Message, frozen=True, tag="command_refused"):
 
     request_id: str | None
     code: ErrorCode
-    message: str
 
 
 Event = (
     NetworkCreated
+    | RulesActivated
     | MemberReplaced
     | PauseChanged
     | ParametersChanged

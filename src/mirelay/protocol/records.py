@@ -105,6 +105,7 @@ class Turn(Message, frozen=True):
     dismissed_challenge_count: int = 0
     settlement: Settlement | None = None
     parameters_revision: int = 0  # At assignment. Those parameters are the turn's terms.
+    rules_version: int = 1  # At assignment.
 
     @property
     def role_started_ms(self) -> int:

@@ -1,6 +1,6 @@
 """Field types and the base class that all wire messages share."""
 
-from typing import Annotated, TypeVar
+from typing import Annotated, Protocol, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -22,6 +22,11 @@ Positive = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
 Micros = Annotated[int, Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]
 
 T = TypeVar("T")
+_T_co = TypeVar("_T_co", covariant=True)
+
+
+class Decoder(Protocol[_T_co]):
+    def decode(self, data: bytes | str, /) -> _T_co: ...
 
 
 class Message(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -38,7 +43,7 @@ def encode_canonical_json(value: object) -> bytes:
     return msgspec.json.encode(value, order="sorted")
 
 
-def decode_json(data: bytes | str, decoder: msgspec.json.Decoder[T]) -> T:
+def decode_json(data: bytes | str, decoder: Decoder[T]) -> T:
     """Decode untrusted JSON, and raise `malformed_request` with the offending field."""
     try:
         return decoder.decode(data)

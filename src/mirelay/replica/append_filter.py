@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mirelay.consensus.messages import AppendRequest, Entry
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.inventory import BlobInventory
-from mirelay.replica.log_entries import get_named_blobs, iterate_operations
+from mirelay.replica.log_entries import iterate_operations
 
 
 class AppendFilter:
@@ -60,4 +60,4 @@ class AppendFilter:
     def _list_blobs(self, entry: Entry) -> list[BlobReference]:
         if (blobs := self._entry_blobs.get((entry.index, entry.term))) is not None:
             return blobs
-        return [blob for item in iterate_operations(entry) for blob in get_named_blobs(item)]
+        return [blob for item in iterate_operations(entry) for blob in item.named_blobs]

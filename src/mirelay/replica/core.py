@@ -15,10 +15,10 @@ from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Messag
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.books import LedgerInvariantError
-from mirelay.ledger.machine import Ledger, get_genesis
+from mirelay.ledger.machine import Ledger
 from mirelay.ledger.paging import PagedList
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.commands import ReplaceMember
+from mirelay.protocol import rules_versions
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
@@ -27,11 +27,8 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
+from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.replica.log_entries import (
-    create_rejoin_proposal,
-    decode_operation,
-    decode_proposal,
-    get_named_blobs,
     iterate_operations,
 )
 from mirelay.replica.proposer import Proposer, RequestOutcome
@@ -76,6 +73,7 @@ class ReplicaCore:
         self.proposer: Proposer | None = None
         self._random = random
         self._ledger: Ledger | None = None
+        self._entry_reader = EntryReader(node.get_entries)
         self._applied_term = 0
         # The first request that a leader sent after it had received a message from this process.
         self._first_request: AppendRequest | None = None
@@ -148,6 +146,9 @@ class ReplicaCore:
         if isinstance(message, AppendReply) and self.proposer is not None:
             self.proposer.scheduler.leases.record_follower_reply(message.source)
         node.receive(message, now_ms)
+        if isinstance(message, AppendReply) and self.proposer is not None:
+            support = self.proposer.rules_support
+            support.record_version(Role.REPLICA, message.source, message.max_rules_version)
 
     def record_stored_blob(self, blob: BlobReference, now_ms: int) -> None:
         self.inventory.record_stored(blob)
@@ -186,7 +187,8 @@ class ReplicaCore:
         if write is not None and write.entries:
             self.inventory.truncate_names(write.entries[0].index)
             self._record_entries(write.entries)
-        return Effects(write, self.node.take_messages(), entries, outcomes)
+        messages = list(map(_add_rules_version, self.node.take_messages()))
+        return Effects(write, messages, entries, outcomes)
 
     def _restore_state(self, restored: AppliedState) -> None:
         self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
@@ -217,11 +219,11 @@ class ReplicaCore:
         """Record the blobs and peers of entries that are in the log, committed or not."""
         for entry in entries:
             for operation in iterate_operations(entry):
-                self.inventory.add_names(entry.index, get_named_blobs(operation))
-                if isinstance(operation, ReplaceMember):
+                self.inventory.add_names(entry.index, operation.named_blobs)
+                if member := operation.new_member:
                     # Before the commit: whoever acknowledges a replacement must already refuse
                     # the old process, or the old and the new one could each join a quorum.
-                    self._update_peer(operation.member)
+                    self._update_peer(member)
         self._update_acknowledgment_limit()
 
     def _apply_committed_entries(self) -> list[LedgerEntry]:
@@ -236,25 +238,24 @@ class ReplicaCore:
             applied.append(self._apply_entry(entry))
             self._applied_term = entry.term
             self._entry_hashes.append(applied[-1].hash)
-            self._record_applied_blobs(applied[-1])
+            self._record_applied_blobs(entry)
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:
                 break
         return applied
 
     def _apply_entry(self, entry: Entry) -> LedgerEntry:
-        proposal = decode_proposal(entry)
-        if self._ledger is not None:
-            time_ms = self._ledger.state.time_ms
-            return self._ledger.apply_proposal(proposal or create_rejoin_proposal(entry, time_ms))
-        ledger = Ledger(get_genesis(proposal.commands if proposal else ()))
-        self._set_ledger(ledger)
-        return ledger.genesis_entry
+        if (ledger := self._ledger) is None:
+            ledger = Ledger(read_genesis_entry(entry))
+            self._set_ledger(ledger)
+        else:
+            ledger.apply_entry(self._entry_reader.read_entry(entry, ledger.last_entry))
+        return ledger.last_entry
 
-    def _record_applied_blobs(self, entry: LedgerEntry) -> None:
+    def _record_applied_blobs(self, entry: Entry) -> None:
         """The inventory cannot supply these: it learns an entry only when its write starts."""
-        for command in entry.commands:
-            for blob in get_named_blobs(decode_operation(command)):
+        for operation in iterate_operations(entry):
+            for blob in operation.named_blobs:
                 self._applied_blobs.append(NamedBlob(entry.index, blob))
 
     def _has_caught_up(self) -> bool:
@@ -290,5 +291,14 @@ class ReplicaCore:
             outcomes = [(request_id, error) for request_id in self.proposer.unresolved_ids]
             self.proposer = None
         if self.proposer is None and node.is_ready_leader and self._has_caught_up():
-            self.proposer = Proposer(node, self.get_ledger().state, self.inventory, self._random)
+            self.proposer = Proposer(node, self.get_ledger(), self.inventory, self._random)
+            self.proposer.rules_support.record_version(
+                Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
+            )
         return outcomes
+
+
+def _add_rules_version(message: Message) -> Message:
+    if isinstance(message, AppendReply):
+        return msgspec.structs.replace(message, max_rules_version=rules_versions.MAX_RULES_VERSION)
+    return message

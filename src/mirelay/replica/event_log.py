@@ -40,6 +40,8 @@ def log_entries(entries: Sequence[LedgerEntry]) -> None:
         for event in entry.events:
             if isinstance(event, _LOGGED_EVENTS):
                 fields = msgspec.to_builtins(event)
+                if isinstance(event, events.ExplainedEvent):
+                    fields["explanation"] = event.explanation
                 summary = [f"{name}={fields[name]}" for name in _SUMMARY_FIELDS if name in fields]
                 _logger.info(
                     "Entry %d: %s",

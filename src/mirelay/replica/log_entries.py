@@ -1,46 +1,55 @@
-"""What a consensus log entry means to a replica before it is committed."""
+"""What a consensus log entry means to a replica before it is committed.
+
+Only the few fields that every format and all rules share are decoded.
+"""
 
 from collections.abc import Iterator
 
-from mirelay.consensus.messages import Entry, Rejoin
-from mirelay.protocol import commands
-from mirelay.protocol.entries import GENESIS_INDEX, PROPOSAL_DECODER, Proposal
-from mirelay.protocol.signing import SignedMessage
-from mirelay.protocol.types import BlobReference, decode_json
+import msgspec
 
-Operation = commands.Request | commands.LeaderCommand
+from mirelay.consensus.messages import Entry
+from mirelay.protocol.lenient_json import LenientDecoder
+from mirelay.protocol.network import Genesis, Member
+from mirelay.protocol.types import BlobReference
 
-
-def decode_proposal(entry: Entry) -> Proposal | None:
-    """Return None for the entries that consensus appends for itself."""
-    return PROPOSAL_DECODER.decode(entry.payload) if isinstance(entry.payload, bytes) else None
+_GENESIS_DECODER = LenientDecoder(Genesis)
+_MEMBER_DECODER = LenientDecoder(Member)
 
 
-def create_rejoin_proposal(entry: Entry, time_ms: int) -> Proposal:
-    """Consensus's own entries become ledger entries too, so both logs have the same indexes."""
-    is_cold_start = isinstance(entry.payload, Rejoin) and entry.payload.is_cold_start
-    # The network's first election is a cold start that cannot have lost anything.
-    if is_cold_start and entry.index > GENESIS_INDEX + 1:
-        return Proposal(time_ms, (commands.RecordColdStart(),))
-    return Proposal(time_ms, ())
+class Operation(msgspec.Struct, frozen=True):
+    """A leader's command, or the payload of a signed request."""
+
+    type: str
+    payload: str = ""
+    segments: tuple[BlobReference, ...] = ()
+    genesis: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
+    member: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
+
+    @property
+    def named_blobs(self) -> tuple[BlobReference, ...]:
+        """The blobs that a replica must store before its log may hold this operation."""
+        if self.type == "create_network":
+            return _GENESIS_DECODER.decode(bytes(self.genesis)).blobs
+        return self.segments if self.type == "submit_turn" else ()
+
+    @property
+    def new_member(self) -> Member | None:
+        return _MEMBER_DECODER.decode(bytes(self.member)) if self.type == "replace_member" else None
 
 
-def decode_operation(command: commands.Command) -> Operation:
-    if isinstance(command, SignedMessage):
-        return decode_json(command.payload, commands.REQUEST_DECODER)
-    return command
+class _Payload(msgspec.Struct, frozen=True):
+    commands: tuple[Operation, ...]
+
+
+_OPERATION_DECODER = msgspec.json.Decoder(Operation)
+_PAYLOAD_DECODER = msgspec.json.Decoder(_Payload)
+
+
+def decode_operation(request_payload: str) -> Operation:
+    return _OPERATION_DECODER.decode(request_payload)
 
 
 def iterate_operations(entry: Entry) -> Iterator[Operation]:
-    if proposal := decode_proposal(entry):
-        yield from map(decode_operation, proposal.commands)
-
-
-def get_named_blobs(operation: Operation) -> tuple[BlobReference, ...]:
-    """Return the blobs that a replica must store before its log may hold `operation`."""
-    match operation:
-        case commands.CreateNetwork():
-            return operation.genesis.blobs
-        case commands.SubmitTurn():
-            return operation.segments
-    return ()
+    if isinstance(entry.payload, bytes):
+        for command in _PAYLOAD_DECODER.decode(entry.payload).commands:
+            yield decode_operation(command.payload) if command.type == "signed" else command

@@ -4,23 +4,27 @@ import random
 
 from mirelay.consensus.messages import MAX_PAYLOAD_BYTES
 from mirelay.consensus.node import RaftNode
+from mirelay.format1.replay import create_upgrade_body
 from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.settlement import pay_due_turns
-from mirelay.ledger.state import LedgerState
-from mirelay.protocol.commands import Command, ReportGate
+from mirelay.protocol.commands import Command
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import RulesActivated
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.blobs.inventory import BlobInventory
-from mirelay.replica.log_entries import decode_operation, get_named_blobs
+from mirelay.replica.log_entries import decode_operation
+from mirelay.replica.rules_support import RulesSupport
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
 
 MAX_QUEUE_LENGTH = 2048
 _MAX_URGENT_REQUESTS_PER_SIGNER = 16
 _MAX_BATCH_LENGTH = 128
+_MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES // 6  # The entry also has the events, which quote requests.
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
 # While turns are open, ledger time is recorded this many times per window. A new leader resumes
@@ -38,11 +42,13 @@ class Proposer:
     """
 
     def __init__(
-        self, node: RaftNode, state: LedgerState, inventory: BlobInventory, random: random.Random
+        self, node: RaftNode, ledger: Ledger, inventory: BlobInventory, random: random.Random
     ) -> None:
         self.term = node.term
         self._node = node
-        self._state = state
+        self._ledger = ledger
+        self._state = state = ledger.state
+        self.rules_support = RulesSupport(state)
         self._inventory = inventory
         self._clock = LedgerClock(state.time_ms, node.quorum_contact_ms)
         self.scheduler = Scheduler(state, self._clock, random)
@@ -83,11 +89,14 @@ class Proposer:
         )
         if not is_idle:
             return []
+        if (last := self._ledger.last_entry).format_version == 1:
+            self._node.propose(create_upgrade_body(last.index + 1, last.hash, last.time_ms))
+            return []
         batch, refusals = self._take_batch()
         self._proposed_ids = list(batch)
-        operations = [decode_operation(message) for message in batch.values()]
-        self._is_replicating = any(map(get_named_blobs, operations))
-        self._can_open_window = any(isinstance(item, ReportGate) for item in operations)
+        operations = [decode_operation(message.payload) for message in batch.values()]
+        self._is_replicating = any(item.named_blobs for item in operations)
+        self._can_open_window = any(item.type == "report_gate" for item in operations)
         commands: tuple[Command, ...] = (
             # First, because a disruption lowers the fee of a withdrawal in the batch.
             *self.scheduler.leases.find_disrupted_turns(),
@@ -95,7 +104,8 @@ class Proposer:
             *self.scheduler.plan_commands(),
         )
         if commands or self._is_tick_due():
-            self._node.propose(encode_canonical_json(Proposal(self._clock.time_ms, commands)))
+            entry = self._ledger.decide_entry(Proposal(self._clock.time_ms, commands))
+            self._node.propose(entry.body)
         return refusals
 
     def _is_urgent(self, signer: str) -> bool:
@@ -113,8 +123,10 @@ class Proposer:
         )
 
     def _check_request(self, message: SignedMessage) -> None:
-        decide_command(self._state, message)
-        for blob in get_named_blobs(decode_operation(message)):
+        for event in decide_command(self._state, message):
+            if isinstance(event, RulesActivated):
+                self.rules_support.require_support(event.rules_version)
+        for blob in decode_operation(message.payload).named_blobs:
             if not self._inventory.is_stored(blob):
                 raise RequestError(
                     ErrorCode.SEGMENT_MISSING,
@@ -128,7 +140,7 @@ class Proposer:
         signers: set[str] = set()
         size_bytes = 0
         for request_id, message in list(self._queue.items()):
-            if len(batch) == _MAX_BATCH_LENGTH or size_bytes > MAX_PAYLOAD_BYTES // 2:
+            if len(batch) == _MAX_BATCH_LENGTH or size_bytes > _MAX_BATCH_BYTES:
                 break
             if message.signer in signers:
                 continue

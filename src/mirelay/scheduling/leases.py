@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.commands import MAX_SEGMENT_COUNT, ExpireTurn, RecordDisruption, VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Turn, TurnRole, TurnState
 from mirelay.protocol.types import BlobReference
 from mirelay.scheduling.clock import MAX_STEP_MS, LedgerClock
@@ -154,24 +155,24 @@ class LeaseTable:
         time_ms, lease_ms = self._clock.time_ms, self._state.get_terms(turn).lease_ms
         if time_ms > turn.deadline_ms:
             awaited = "submission" if turn.can_submit else "commitment"
-            cause = f"No {awaited} arrived within {turn.deadline_ms - turn.assigned_ms} ms"
+            cause = Reason(f"no_{awaited}", {"timeout_ms": turn.deadline_ms - turn.assigned_ms})
         # Nobody waits for a superseded turn, so it needs no heartbeats.
         elif not turn.is_superseded and time_ms - self._get_lease(turn).renewed_ms > lease_ms:
-            cause = f"No heartbeat arrived for {lease_ms} ms"
+            cause = Reason("no_heartbeat", {"timeout_ms": lease_ms})
         else:
             return None
         if disruption := self._find_disruption(turn):
-            return VoidTurn(turn.turn_id, f"{cause}, across {disruption}.")
-        return ExpireTurn(turn.turn_id, f"{cause}.")
+            return VoidTurn(turn.turn_id, (cause, disruption))
+        return ExpireTurn(turn.turn_id, (cause,))
 
-    def _find_disruption(self, turn: Turn) -> str | None:
+    def _find_disruption(self, turn: Turn) -> Reason | None:
         start_ms = turn.role_started_ms if turn.role is TurnRole.SPOT_CHECK else turn.assigned_ms
         if self._clock.disrupted_ms >= start_ms:
-            return "a leader change or an outage"
+            return Reason("outage")
         if self._silence_end_ms > start_ms:
-            return "a period without any polls"
+            return Reason("no_polls")
         if self._get_lease(turn).partition_end_ms > start_ms:
-            return "the loss of a replica"
+            return Reason("replica_lost")
         return None
 
     def _check_gate_timeout(self, turn: Turn) -> VoidTurn | None:
@@ -180,4 +181,4 @@ class LeaseTable:
             lease.gate_started_ms = self._clock.time_ms
         if self._clock.time_ms - lease.gate_started_ms <= timeout_ms:
             return None
-        return VoidTurn(turn.turn_id, f"No validator gave a verdict within {timeout_ms} ms.")
+        return VoidTurn(turn.turn_id, (Reason("no_verdict", {"timeout_ms": timeout_ms}),))

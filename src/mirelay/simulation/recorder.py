@@ -54,4 +54,4 @@ def _select_json_body(attempt: Attempt) -> object:
         return attempt.error
     body = attempt.response
     items: Sequence[object] = body if isinstance(body, list | tuple) else [body]
-    return body if all(isinstance(item, Message) for item in items) else None
+    return body if all(isinstance(item, Message | dict) for item in items) else None

@@ -1,7 +1,5 @@
 """Runs those checks of the history checker that need only the final ledger."""
 
-import msgspec
-
 from mirelay.simulation.checker import books, standbys
 from mirelay.simulation.checker.ledger_view import LedgerView
 from tests.deterministic.checkers.violation import ViolationError
@@ -14,7 +12,7 @@ _VIOLATION_KINDS = {
 
 
 def check_export(entries):
-    ledger = LedgerView(msgspec.to_builtins(entries))
+    ledger = LedgerView([entry.to_stored_entry() for entry in entries])
     for check, kind in _VIOLATION_KINDS.items():
         for message in check(ledger, None):
             raise ViolationError(kind, message)

@@ -13,6 +13,7 @@ from mirelay.cli.network.options import (
 )
 from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 
 
 @click.command("pause")
@@ -66,6 +67,15 @@ def change_parameters(
     if change.current.deposit > change.previous.deposit:
         lines.append("A queued contributor gets no turn until she agrees to the higher deposit.")
     print_result(change, as_json, "\n".join(lines))
+
+
+@click.command("activate-rules")
+@directory_option
+@json_option
+def activate_rules(directory: Path, as_json: bool) -> None:
+    """Switch to this release's rules, once every replica and validator runs it. This is final."""
+    receipt = run_command(Operator.load(directory).activate_rules())
+    print_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt, as_json)
 
 
 @click.command("exclude")
@@ -127,6 +137,7 @@ COMMANDS = (
     resume_assignment,
     print_parameters,
     change_parameters,
+    activate_rules,
     exclude_account,
     readmit_account,
     close_network,

@@ -8,13 +8,25 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.network import CALIBRATED_PARAMETERS, Member, Role
+from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 
 
 def set_paused(state: LedgerState, request: commands.SetPaused) -> list[Event]:
     require_open_network(state)
-    explanation = f"The operator {'paused' if request.is_paused else 'resumed'} the network."
-    return [events.PauseChanged(request.is_paused, f"{explanation} {request.explanation}".strip())]
+    action = Reason("operator_paused" if request.is_paused else "operator_resumed")
+    reasons = (action, quote_text(request.explanation))
+    return [events.PauseChanged(request.is_paused, reasons=reasons)]
+
+
+def activate_rules(state: LedgerState, rules_version: int) -> list[Event]:
+    """The leader has checked that every process supports them, which the state does not show."""
+    if rules_version <= state.rules_version:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"rules_version={rules_version} must exceed the active {state.rules_version}.",
+        )
+    return [events.RulesActivated(rules_version)]
 
 
 def change_parameters(state: LedgerState, request: commands.ChangeParameters) -> list[Event]:
@@ -54,7 +66,7 @@ def close_network(state: LedgerState, request: commands.CloseNetwork) -> list[Ev
     result: list[Event] = []
     for turn in state.open_turns:
         if turn.state is not TurnState.ACCEPTED:
-            result += _void_turn(state, turn, "The operator closed the network.")
+            result += _void_turn(state, turn, Reason("operator_closed"))
     # Last, because it cancels the tickets that the voided turns issue.
     return [*result, events.NetworkClosed(request.explanation)]
 
@@ -70,15 +82,15 @@ def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
     for turn in state.open_turns:
         timeout_ms = state.get_terms(turn).gate_timeout_ms
         if time_ms >= max(turn.window_end_ms or 0, state.closure.time_ms) + timeout_ms:
-            explanation = f"The network is closed, and no verdict arrived within {timeout_ms} ms."
+            reason = Reason("verdict_overdue", {"timeout_ms": timeout_ms})
             for challenge in state.get_challenges(turn.turn_id):
-                result += close_challenge(challenge, None, explanation)
-            result += _void_turn(state, turn, explanation)
+                result += close_challenge(challenge, None, (reason,))
+            result += _void_turn(state, turn, reason)
     return result
 
 
-def _void_turn(state: LedgerState, turn: Turn, explanation: str) -> list[Event]:
-    return close_turn(state, turn, Outcome.VOIDED, NETWORK_CLOSED_REASON_CODE, explanation)
+def _void_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:
+    return close_turn(state, turn, Outcome.VOIDED, NETWORK_CLOSED_REASON_CODE, (reason,))
 
 
 def rotate_secret(state: LedgerState, secret_data_hash: str) -> list[Event]:

@@ -46,9 +46,9 @@ def withdraw_credits(
     ]
 
 
-def hold_payouts(state: LedgerState) -> list[Event]:
+def hold_payouts() -> list[Event]:
     """The ledger may have lost batches, so it no longer knows which numbers are unused."""
-    return [] if state.are_payouts_held else [events.PayoutHoldChanged(is_held=True)]
+    return [events.PayoutHoldChanged(is_held=True)]
 
 
 def record_payouts(state: LedgerState, request: commands.RecordPayouts) -> list[Event]:

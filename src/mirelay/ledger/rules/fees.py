@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Turn, TurnRole
 
 # Accounts are free, so the discount of first turns has a quota for the whole network.
@@ -18,7 +19,7 @@ QUOTA_TURN_COUNT = 16
 
 class Fee(NamedTuple):
     amount: int
-    explanation: str
+    reason: Reason
 
 
 def compute_expiry_fee(state: LedgerState, turn: Turn) -> Fee:
@@ -31,7 +32,7 @@ def compute_expiry_fee(state: LedgerState, turn: Turn) -> Fee:
         # The heartbeats stopped, or the deadline was imminent, before the promotion was known.
         return _compute_standby_penalty(parameters, turn)
     overtime_fee = _compute_overtime_fee(parameters, turn, held_ms)
-    return overtime_fee or Fee(parameters.expiry_fee, "The fee is the price of one turn.")
+    return overtime_fee or Fee(parameters.expiry_fee, Reason("fee_expiry"))
 
 
 def compute_withdrawal_fee(state: LedgerState, turn: Turn) -> Fee:
@@ -40,7 +41,7 @@ def compute_withdrawal_fee(state: LedgerState, turn: Turn) -> Fee:
     if turn.role is not TurnRole.HOLDER:
         return _compute_standby_penalty(parameters, turn)
     if turn.is_disrupted:
-        return Fee(parameters.withdrawal_fee, "The fee is reduced because of a network fault.")
+        return Fee(parameters.withdrawal_fee, Reason("fee_disrupted"))
     if turn.submission is None:
         held_ms = state.time_ms - turn.role_started_ms
     else:
@@ -49,9 +50,7 @@ def compute_withdrawal_fee(state: LedgerState, turn: Turn) -> Fee:
         return overtime_fee
     reason = _find_full_price_reason(state, turn)
     amount = compute_regular_fee(parameters, held_ms, has_discount=reason is None)
-    if reason is None:
-        return Fee(amount, "The reduced fee applies.")
-    return Fee(amount, f"The fee is the price of the chain time used, because {reason}.")
+    return Fee(amount, reason or Reason("fee_reduced"))
 
 
 def compute_regular_fee(parameters: Parameters, held_ms: int, *, has_discount: bool) -> int:
@@ -62,11 +61,11 @@ def compute_regular_fee(parameters: Parameters, held_ms: int, *, has_discount: b
 
 def _compute_standby_penalty(parameters: Parameters, turn: Turn) -> Fee:
     if turn.role is TurnRole.SPOT_CHECK:
-        return Fee(parameters.missed_spot_check_fee, "The fee is that of a missed spot check.")
+        return Fee(parameters.missed_spot_check_fee, Reason("fee_missed_spot_check"))
     standby_ms = turn.role_started_ms - turn.assigned_ms
     if turn.role is TurnRole.SUPERSEDED and 4 * standby_ms < 3 * parameters.turn_duration_ms:
-        return Fee(0, f"No fee applies, because the turn was superseded after {standby_ms} ms.")
-    return Fee(parameters.withdrawal_fee, "The reduced fee applies to a standby.")
+        return Fee(0, Reason("fee_waived", {"standby_ms": standby_ms}))
+    return Fee(parameters.withdrawal_fee, Reason("fee_standby"))
 
 
 def _compute_price(parameters: Parameters, duration_ms: int) -> int:
@@ -79,11 +78,11 @@ def _compute_overtime_fee(parameters: Parameters, turn: Turn, held_ms: int) -> F
         return None
     return Fee(
         min(parameters.expiry_fee + _compute_price(parameters, overtime_ms), turn.deposit),
-        f"The fee is the price of one turn plus {overtime_ms} ms of overtime.",
+        Reason("fee_overtime", {"overtime_ms": overtime_ms}),
     )
 
 
-def _find_full_price_reason(state: LedgerState, turn: Turn) -> str | None:
+def _find_full_price_reason(state: LedgerState, turn: Turn) -> Reason | None:
     """An accepted turn earns one discount. Return why `turn` has none, or None."""
     for turn_id in reversed(state.account_turn_ids[turn.account_id]):
         if turn_id == turn.turn_id or state.turns[turn_id].role is TurnRole.SUPERSEDED:
@@ -92,10 +91,11 @@ def _find_full_price_reason(state: LedgerState, turn: Turn) -> str | None:
         if settlement is None or settlement.outcome is Outcome.PAID:
             return None
         if not settlement.outcome.is_no_fault:
-            return f"the account's previous turn {turn_id} was {settlement.outcome}"
+            outcome = settlement.outcome.value
+            return Reason("fee_after_failure", {"turn_id": turn_id, "outcome": outcome})
     if turn.submission is not None:
         # Otherwise new accounts could try a doubtful cheat for the reduced fee.
-        return "the account has no accepted turn"
+        return Reason("fee_first_turn")
     earlier_turns = (state.turns[turn_id] for turn_id in range(turn.turn_id - 1, 0, -1))
     holder_turns = (item for item in earlier_turns if item.role is TurnRole.HOLDER)
     discounted_count = sum(
@@ -106,7 +106,6 @@ def _find_full_price_reason(state: LedgerState, turn: Turn) -> str | None:
     )
     if discounted_count < FIRST_TURN_QUOTA:
         return None
-    return (
-        f"the account has no accepted turn, and {discounted_count} of the network's last "
-        f"{QUOTA_TURN_COUNT} turns had the reduced fee"
+    return Reason(
+        "fee_quota_used", {"discounted_count": discounted_count, "turn_count": QUOTA_TURN_COUNT}
     )

@@ -9,6 +9,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason, Reasons, quote_text
 from mirelay.protocol.records import Audit, Challenge, Outcome, Turn, TurnState
 from mirelay.protocol.subjects import require_subject
 
@@ -21,7 +22,8 @@ def report_audit(
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
     if report.is_harmful:
-        return _overturn_turn(state, turn, "audit_harm", report.explanation, winner=None)
+        reasons = (quote_text(report.explanation),)
+        return _overturn_turn(state, turn, "audit_harm", reasons, winner=None)
     reward = compute_reward(
         state.get_terms(turn), state.recent_effects_micros, report.effect_micros
     )
@@ -76,16 +78,17 @@ def report_challenge(state: LedgerState, report: commands.ReportChallenge) -> li
         )
     turn = state.turns[challenge.turn_id]
     require_subject(report.subject_hash, turn, challenge)
+    finding = quote_text(report.explanation)
     if not report.is_upheld:
-        return close_challenge(challenge, False, report.explanation)
-    explanation = f"Challenge {challenge.challenge_id} was upheld. {report.explanation}"
+        return close_challenge(challenge, False, (finding,))
+    reasons = (Reason("challenge_upheld", {"challenge_id": challenge.challenge_id}), finding)
     # The award is sponsored as far as the deposit was, or a self-challenge would make sponsored
     # credits withdrawable.
     award = state.get_terms(turn).challenge_award
     sponsored_award = min(award, turn.sponsored_deposit)
     sponsored_account = books.get_sponsored_account(challenge.account_id)
     return [
-        *_overturn_turn(state, turn, "challenge_upheld", explanation, winner=challenge),
+        *_overturn_turn(state, turn, "challenge_upheld", reasons, winner=challenge),
         *books.create_transfers(
             (books.FORFEITED_POOL, sponsored_account, sponsored_award),
             (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
@@ -99,36 +102,38 @@ def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[
             ErrorCode.STATE_CONFLICT,
             f"Version {request.version} is not a turn in the lineage of head {state.head.version}.",
         )
-    return _restore_version(state, request.version - 1, request.explanation)
+    return _restore_version(state, request.version - 1, quote_text(request.explanation))
 
 
 def _overturn_turn(
-    state: LedgerState, turn: Turn, reason_code: str, explanation: str, winner: Challenge | None
+    state: LedgerState, turn: Turn, reason_code: str, reasons: Reasons, winner: Challenge | None
 ) -> list[Event]:
     result: list[Event] = []
     for challenge in state.get_challenges(turn.turn_id):
-        result += close_challenge(challenge, True if challenge is winner else None, explanation)
+        result += close_challenge(challenge, True if challenge is winner else None, reasons)
     result += close_turn(
-        state, turn, Outcome.OVERTURNED, reason_code, explanation, forfeited=turn.deposit
+        state, turn, Outcome.OVERTURNED, reason_code, reasons, forfeited=turn.deposit
     )
     if turn.version is not None and state.is_in_lineage(turn.version):
         result += _restore_version(
-            state, turn.parent_version, f"Turn {turn.turn_id} was overturned."
+            state, turn.parent_version, Reason("turn_overturned", {"turn_id": turn.turn_id})
         )
     return result
 
 
-def close_challenge(challenge: Challenge, is_upheld: bool | None, explanation: str) -> list[Event]:
+def close_challenge(challenge: Challenge, is_upheld: bool | None, reasons: Reasons) -> list[Event]:
     destination = books.FORFEITED_POOL if is_upheld is False else challenge.account_id
     return [
-        events.ChallengeClosed(challenge.challenge_id, challenge.turn_id, is_upheld, explanation),
+        events.ChallengeClosed(
+            challenge.challenge_id, challenge.turn_id, is_upheld, reasons=reasons
+        ),
         events.Transfer(
             books.get_bond_account(challenge.challenge_id), destination, challenge.bond
         ),
     ]
 
 
-def _restore_version(state: LedgerState, version: int, explanation: str) -> list[Event]:
+def _restore_version(state: LedgerState, version: int, reason: Reason) -> list[Event]:
     """Append a version with the weights of `version`. Turns on the old head cannot continue."""
     restored = state.versions[version]
     result: list[Event] = [
@@ -138,11 +143,11 @@ def _restore_version(state: LedgerState, version: int, explanation: str) -> list
             weights_hash=restored.weights_hash,
             turn_id=None,
             window_end_ms=state.time_ms,
-            explanation=explanation,
+            reasons=(reason,),
             restored_version=restored.source_version,
         )
     ]
     for turn in state.pending_turns:
-        reason = f"Parent version {turn.parent_version} was reverted."
-        result += close_turn(state, turn, Outcome.VOIDED, "parent_reverted", reason)
+        reasons = (Reason("parent_reverted", {"version": turn.parent_version}),)
+        result += close_turn(state, turn, Outcome.VOIDED, "parent_reverted", reasons)
     return result

@@ -5,6 +5,7 @@ from mirelay.ledger.rules.fees import Fee
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason, Reasons
 from mirelay.protocol.records import Outcome, Ticket, Turn, TurnRole
 
 
@@ -13,7 +14,7 @@ def close_turn(
     turn: Turn,
     outcome: Outcome,
     reason_code: str,
-    explanation: str,
+    reasons: Reasons,
     *,
     forfeited: int = 0,
     reward: int = 0,
@@ -27,7 +28,14 @@ def close_turn(
     owed_fee = _compute_owed_fee(turn, outcome)
     result: list[Event] = [
         events.TurnClosed(
-            turn.turn_id, outcome, reason_code, explanation, reward, refunded, forfeited, owed_fee
+            turn.turn_id,
+            outcome,
+            reason_code,
+            reward,
+            refunded,
+            forfeited,
+            owed_fee,
+            reasons=reasons,
         ),
         *books.create_transfers(
             (deposit_account, books.FORFEITED_POOL, forfeited),
@@ -74,18 +82,16 @@ def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
                 turn,
                 Outcome.PAID,
                 "checks_passed",
-                "The audit passed, and the challenge window closed without an upheld challenge.",
+                (Reason("checks_passed"),),
                 reward=turn.reward,
             )
     return result
 
 
 def abandon_turn(
-    state: LedgerState, turn: Turn, reason_code: str, cause: str, fee: Fee
+    state: LedgerState, turn: Turn, reason_code: str, causes: Reasons, fee: Fee
 ) -> list[Event]:
-    explanation = f"{cause} {fee.explanation}"
+    reasons = (*causes, fee.reason)
     if turn.role is TurnRole.SUPERSEDED and turn.committed_hash is None and not fee.amount:
-        return close_turn(state, turn, Outcome.SUPERSEDED, reason_code, explanation)
-    return close_turn(
-        state, turn, Outcome.ABANDONED, reason_code, explanation, forfeited=fee.amount
-    )
+        return close_turn(state, turn, Outcome.SUPERSEDED, reason_code, reasons)
+    return close_turn(state, turn, Outcome.ABANDONED, reason_code, reasons, forfeited=fee.amount)

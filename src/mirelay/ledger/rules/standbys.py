@@ -6,6 +6,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import Outcome, Turn, TurnRole, TurnState
 
 
@@ -57,24 +58,24 @@ def resolve_commitment(state: LedgerState, command: commands.ResolveCommitment) 
             "expected a superseded turn with a commitment.",
         )
     if not command.is_spot_checked:
-        return _close_superseded_turn(state, turn, "not_checked", "No spot check was drawn.")
+        return _close_superseded_turn(state, turn, "not_checked", Reason("spot_check_not_drawn"))
     deadline_ms = state.time_ms + state.get_terms(turn).turn_timeout_ms
     return [events.RoleChanged(turn.turn_id, TurnRole.SPOT_CHECK, deadline_ms, turn.standby_fee)]
 
 
 def report_spot_check(state: LedgerState, turn: Turn, report: commands.ReportGate) -> list[Event]:
     """An inconclusive check is free, because the result used no chain time."""
+    finding = quote_text(report.explanation)
     if report.decision is GateDecision.REJECT:
-        explanation = f"The spot check failed. {report.explanation}"
+        reasons = (Reason("spot_check_failed"), finding)
         return close_turn(
-            state, turn, Outcome.REJECTED, report.reason_code, explanation, forfeited=turn.deposit
+            state, turn, Outcome.REJECTED, report.reason_code, reasons, forfeited=turn.deposit
         )
-    finding = f"The spot check found no fault. {report.explanation}"
-    return _close_superseded_turn(state, turn, "spot_checked", finding)
+    return _close_superseded_turn(state, turn, "spot_checked", Reason("spot_check_passed"), finding)
 
 
 def _close_superseded_turn(
-    state: LedgerState, turn: Turn, reason_code: str, finding: str
+    state: LedgerState, turn: Turn, reason_code: str, *findings: Reason
 ) -> list[Event]:
-    explanation = f"Another turn became version {turn.parent_version + 1}. {finding}"
-    return close_turn(state, turn, Outcome.SUPERSEDED, reason_code, explanation)
+    reasons = (Reason("superseded", {"version": turn.parent_version + 1}), *findings)
+    return close_turn(state, turn, Outcome.SUPERSEDED, reason_code, reasons)

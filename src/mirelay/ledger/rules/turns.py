@@ -7,13 +7,8 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Turn, TurnState
-
-_WITHDRAWAL_EXPLANATIONS = {
-    WithdrawalCause.STOPPED: "The holder stopped before submitting.",
-    WithdrawalCause.SELF_CHECK: "The holder withdrew because the turn failed her self-check.",
-    WithdrawalCause.OUT_OF_TIME: "The holder withdrew because too little time was left to train.",
-}
 
 
 def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
@@ -65,12 +60,12 @@ def withdraw_turn(
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} awaits the draw of a spot check."
         )
-    cause = _WITHDRAWAL_EXPLANATIONS[request.cause]
+    cause = Reason(f"withdrawn_{request.cause}")
     if turn.is_disrupted and (turn.is_superseded or request.cause is WithdrawalCause.OUT_OF_TIME):
         # A false cause gains nothing, because the expiry of this turn would void it too.
-        explanation = f"{cause} A network fault overlapped the turn."
-        return close_turn(state, turn, Outcome.VOIDED, "network_fault", explanation)
-    return abandon_turn(state, turn, "withdrawn", cause, compute_withdrawal_fee(state, turn))
+        reasons = (cause, Reason("network_fault"))
+        return close_turn(state, turn, Outcome.VOIDED, "network_fault", reasons)
+    return abandon_turn(state, turn, "withdrawn", (cause,), compute_withdrawal_fee(state, turn))
 
 
 def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]:
@@ -80,7 +75,7 @@ def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} was disrupted and can only be voided."
         )
     fee = compute_expiry_fee(state, turn)
-    return abandon_turn(state, turn, "lease_expired", command.explanation, fee)
+    return abandon_turn(state, turn, "lease_expired", command.reasons, fee)
 
 
 def record_disruption(state: LedgerState, command: commands.RecordDisruption) -> list[Event]:
@@ -94,4 +89,4 @@ def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is {turn.state} and cannot be voided."
         )
-    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.explanation)
+    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)

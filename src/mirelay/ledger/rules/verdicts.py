@@ -8,6 +8,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.events import Event
+from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import INCONCLUSIVE_REASON_CODE, Outcome, Turn, TurnRole, TurnState
 from mirelay.protocol.subjects import require_subject
 
@@ -22,15 +23,16 @@ def report_gate(
     first_turn, *standby_turns = state.pending_turns
     if turn is not first_turn or turn.submission is None:
         raise books.LedgerInvariantError(f"The submitted turn {turn.turn_id} is not the holder's.")
+    finding = quote_text(report.explanation)
     if report.decision is GateDecision.INCONCLUSIVE:
-        return _close_inconclusive_turn(state, turn, report.explanation)
+        return _close_inconclusive_turn(state, turn, finding)
     if report.decision is GateDecision.REJECT:
         return close_turn(
             state,
             turn,
             Outcome.REJECTED,
             report.reason_code,
-            report.explanation,
+            (finding,),
             forfeited=turn.deposit,
         )
     return [
@@ -40,7 +42,7 @@ def report_gate(
             weights_hash=turn.submission.weights_hash,
             turn_id=turn.turn_id,
             window_end_ms=state.time_ms + state.get_terms(turn).window_ms,
-            explanation=report.explanation,
+            reasons=(finding,),
             validator_index=validator_index,
             effect_micros=report.effect_micros,
         ),
@@ -48,12 +50,12 @@ def report_gate(
     ]
 
 
-def _close_inconclusive_turn(state: LedgerState, turn: Turn, finding: str) -> list[Event]:
+def _close_inconclusive_turn(state: LedgerState, turn: Turn, finding: Reason) -> list[Event]:
     """Treat the turn as withdrawn. A refund would let a cheater hold the chain at no cost."""
-    cause = f"The gate was inconclusive, so the turn counts as withdrawn. {finding}"
+    causes = (Reason("gate_inconclusive"), finding)
     fee = compute_withdrawal_fee(state, turn)
-    result = abandon_turn(state, turn, INCONCLUSIVE_REASON_CODE, cause, fee)
+    result = abandon_turn(state, turn, INCONCLUSIVE_REASON_CODE, causes, fee)
     pause_reason = state.recent_verdicts.find_pause_reason(turn.account_id)
     if pause_reason is not None and state.pause_reason is None:
-        result.append(events.PauseChanged(True, pause_reason))
+        result.append(events.PauseChanged(True, reasons=(pause_reason,)))
     return result

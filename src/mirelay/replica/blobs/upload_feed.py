@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from mirelay.protocol.api import MAX_REQUEST_BYTES, MAX_WAIT_MS
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import BlobReference, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
@@ -18,7 +19,7 @@ UPLOADS_PATH = "/internal/v1/uploads"
 
 Uploads = tuple[BlobReference, ...]
 
-_UPLOADS_DECODER = msgspec.json.Decoder(Uploads)
+_UPLOADS_DECODER = LenientDecoder(Uploads)
 _POLL_TIMEOUT = aiohttp.ClientTimeout(total=MAX_WAIT_MS / 1000 + 2)
 
 

@@ -6,9 +6,8 @@ from pathlib import Path
 
 from mirelay.consensus.log import create_genesis_write
 from mirelay.consensus.log_store import SqliteLogStore
-from mirelay.ledger.machine import create_genesis_proposal
+from mirelay.ledger.machine import create_genesis_entry
 from mirelay.protocol.network import Genesis
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import create_directory
 
@@ -53,6 +52,6 @@ def initialize_data_directory(
         raise ValueError(f"blob_paths lacks the genesis blobs {sorted(absent_hashes)}.")
     log = SqliteLogStore(layout.log_path)
     try:
-        log.write(create_genesis_write(encode_canonical_json(create_genesis_proposal(genesis))))
+        log.write(create_genesis_write(create_genesis_entry(genesis).body))
     finally:
         log.close()

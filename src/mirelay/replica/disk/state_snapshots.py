@@ -19,7 +19,6 @@ from mirelay.consensus.log_files import remove_database
 from mirelay.consensus.log_store import SqliteLogStore, VerifiedPrefix
 from mirelay.ledger.paging import ITEMS_PER_PAGE
 from mirelay.protocol.entries import LedgerEntry
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.core import AppliedState, ReplicaCore
 from mirelay.replica.disk.snapshot_codec import SnapshotCodec, describe_type
 from mirelay.replica.disk.snapshot_database import PageId, SnapshotDatabase, UnusableSnapshotError
@@ -79,7 +78,7 @@ class StateSnapshots:
         if self._database.read_error is not None:
             raise self._database.read_error  # A request handler found it.
         for entry in entries:
-            self._unsaved_entries[entry.index] = encode_canonical_json(entry)
+            self._unsaved_entries[entry.index] = entry.encode_json()
             self._unsaved_count += 1 + len(entry.commands)
             self._last_index = entry.index
         if self._pending_write is None and self._unsaved_count >= SNAPSHOT_INTERVAL_COUNT:

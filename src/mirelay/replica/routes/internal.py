@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
@@ -19,6 +18,7 @@ from mirelay.protocol.api import (
     ShardExchange,
 )
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
@@ -27,8 +27,8 @@ from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_until
 from mirelay.replica.serving.poll_batches import POLLS_PATH, answer_poll_batch
 
-_JOB_POLL_DECODER = msgspec.json.Decoder(JobPoll)
-_SHARD_EXCHANGE_DECODER = msgspec.json.Decoder(ShardExchange)
+_JOB_POLL_DECODER = LenientDecoder(JobPoll)
+_SHARD_EXCHANGE_DECODER = LenientDecoder(ShardExchange)
 
 
 class InternalApi:
@@ -91,7 +91,9 @@ class InternalApi:
     async def poll_jobs(self, request: web.Request) -> web.Response:
         identity = get_caller_identity(request)
         poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
-        scheduler = self._core.get_proposer().scheduler
+        proposer = self._core.get_proposer()
+        proposer.rules_support.admit_validator(identity.index, poll.max_rules_version)
+        scheduler = proposer.scheduler
         # A job that began before a rotation may end on the old dataset.
         if poll.job_id is None:
             scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)

@@ -55,7 +55,8 @@ class ReadApi:
     async def get_network(self, request: web.Request) -> web.Response:
         ledger = self._core.get_ledger()
         members = tuple(ledger.state.members.values())
-        return create_json_response(api.NetworkDescription(ledger.genesis_entry, members))
+        genesis_entry = ledger.genesis_entry.to_stored_entry()
+        return create_json_response(api.NetworkDescription(genesis_entry, members))
 
     async def get_status(self, request: web.Request) -> web.Response:
         return create_json_response(create_network_status(self._state))

@@ -11,6 +11,7 @@ from mirelay.protocol import api
 from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, REPLACEMENTS_HEADER, RecoveryState
 from mirelay.protocol.network import Role, count_replica_replacements
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
@@ -86,6 +87,7 @@ class StatusApi:
             repair_error=self._repair.fetcher.fetch_error if core.has_needed_blobs else None,
             free_disk_bytes=self._measure_free_disk(),
             certificate_expiry_s=self._certificate_expiry_s,
+            max_rules_version=MAX_RULES_VERSION,
             has_recent_leader=self._leadership.has_recent_leader,
         )
 

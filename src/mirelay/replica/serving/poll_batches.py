@@ -17,6 +17,7 @@ from aiohttp import web
 from mirelay.protocol import api
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, Checkpoint
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body
@@ -49,8 +50,8 @@ class RefusedPoll(Message, frozen=True, tag="refused"):
 
 PollResult = AnsweredPoll | RefusedPoll
 _QueuedPoll = tuple[VerifiedPoll, asyncio.Future[PollResult | None]]
-_POLLS_DECODER = msgspec.json.Decoder(list[VerifiedPoll])
-_RESULTS_DECODER = msgspec.json.Decoder(list[PollResult])
+_POLLS_DECODER = LenientDecoder(list[VerifiedPoll])
+_RESULTS_DECODER = LenientDecoder(list[PollResult])
 
 
 def answer_poll(runtime: ReplicaRuntime, poll: VerifiedPoll) -> api.PresenceReply:

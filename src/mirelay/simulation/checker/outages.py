@@ -62,7 +62,7 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
             if not is_holder_faulted and any(a < end_s and start_s < b for a, b in intervals):
                 yield (
                     f"turn {turn_id} cost its honest holder {closed['forfeited']} credits during "
-                    f"an outage: {closed['explanation']}"
+                    f"an outage: {closed['reasons']}"
                 )
 
 

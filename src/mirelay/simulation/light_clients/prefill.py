@@ -12,17 +12,18 @@ from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
+from mirelay.ledger.machine import Ledger
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.entry_reader import read_genesis_entry
 from mirelay.simulation.light_clients.accounts import create_registration
 
 _BATCH_LENGTH = 128  # Of a proposal's commands, as under a leader.
@@ -43,9 +44,9 @@ async def prefill_ledger(layout: NetworkLayout, proposals: Iterable[Proposal]) -
         for index in range(layout.count_nodes(Role.REPLICA))
     )
     with closing(SqliteLogStore(source.log_path)) as log:
+        ledger = Ledger(read_genesis_entry(log.get_entries(1, 2, max_bytes=0)[0]))
         entries = (
-            Entry(index, 1, encode_canonical_json(proposal))
-            for index, proposal in enumerate(proposals, log.get_last_index() + 1)
+            Entry(item.index, 1, item.body) for item in map(ledger.apply_proposal, proposals)
         )
         while batch := tuple(itertools.islice(entries, _ENTRIES_PER_WRITE)):
             log.write(LogWrite(HardState(term=1, commit_index=batch[-1].index), batch))

@@ -39,7 +39,7 @@ async def observe_replica(
             entry_hashes: list[str] = []
             while len(entry_hashes) < ledger_index:
                 page = await client.get_ledger(len(entry_hashes) + 1)
-                entry_hashes += [entry.compute_hash() for entry in page]
+                entry_hashes += [entry.hash for entry in page]
             versions: list[Version] = []
             while page_of_versions := await client.get_versions(len(versions)):
                 versions += page_of_versions

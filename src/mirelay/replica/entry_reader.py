@@ -1,0 +1,66 @@
+"""Turns committed log entries into ledger entries. Both have the same indexes."""
+
+from collections.abc import Callable
+
+from mirelay.consensus.messages import Entry, Rejoin
+from mirelay.format1.replay import Replay
+from mirelay.protocol.entries import ENTRY_HEADER_DECODER, GENESIS_INDEX, LedgerEntry, decode_body
+
+# Consensus appends a `Rejoin` before its predecessor is applied, so no leader can encode its body.
+# These bytes are part of format 2: they never change, and all rules must give their events.
+_REJOIN_CONTENT = b'"commands":[],"events":[]'
+_COLD_START_CONTENT = (
+    b'"commands":[{"type":"record_cold_start"}],'
+    b'"events":[{"is_held":true,"type":"payout_hold_changed"}]'
+)
+_REJOIN_BODY = (
+    b'{%s,"format_version":2,"index":%d,"previous_hash":"%s","rules_version":%d,"time_ms":%d}'
+)
+
+
+class EntryReader:
+    """`get_entries` returns a non-empty prefix of a range of the log."""
+
+    def __init__(self, get_entries: Callable[[int, int], list[Entry]]) -> None:
+        self._get_entries = get_entries
+        self._replay: Replay | None = None
+
+    def read_entry(self, entry: Entry, previous: LedgerEntry) -> LedgerEntry:
+        payload = entry.payload
+        if previous.format_version == 1 and (isinstance(payload, Rejoin) or _is_format_1(payload)):
+            return decode_body(self._replay_format_1(entry))
+        self._replay = None
+        if isinstance(payload, bytes):
+            return decode_body(payload)
+        content = _COLD_START_CONTENT if _is_cold_start(entry) else _REJOIN_CONTENT
+        values = (entry.index, previous.hash.encode(), previous.rules_version, previous.time_ms)
+        return decode_body(_REJOIN_BODY % (content, *values))
+
+    def _replay_format_1(self, entry: Entry) -> bytes:
+        replay = self._replay = self._replay or Replay()
+        while replay.index + 1 < entry.index:  # After a start from a state snapshot.
+            for earlier_entry in self._get_entries(replay.index + 1, entry.index):
+                _append_entry(replay, earlier_entry)
+        return _append_entry(replay, entry)
+
+
+def read_genesis_entry(entry: Entry) -> LedgerEntry:
+    if isinstance(payload := entry.payload, Rejoin):
+        raise ValueError("The first entry of the log has no payload.")
+    return decode_body(Replay().append_proposal(payload) if _is_format_1(payload) else payload)
+
+
+def _is_format_1(payload: bytes) -> bool:
+    return ENTRY_HEADER_DECODER.decode(payload).format_version == 1
+
+
+def _is_cold_start(entry: Entry) -> bool:
+    """The network's first election does not count, because it cannot have lost anything."""
+    is_marked = isinstance(entry.payload, Rejoin) and entry.payload.is_cold_start
+    return is_marked and entry.index > GENESIS_INDEX + 1
+
+
+def _append_entry(replay: Replay, entry: Entry) -> bytes:
+    if isinstance(entry.payload, bytes):
+        return replay.append_proposal(entry.payload)
+    return replay.append_rejoin(_is_cold_start(entry))

@@ -1,0 +1,38 @@
+"""The newest rules that each operator process has reported to this leader."""
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Member, Role
+from mirelay.protocol.rules_versions import UpgradeRequiredError
+
+
+class RulesSupport:
+    def __init__(self, state: LedgerState) -> None:
+        self._state = state
+        # A member includes its generation, so a replacement must report for itself.
+        self._max_versions: dict[Member, int] = {}
+
+    def record_version(self, role: Role, index: int, max_rules_version: int) -> None:
+        self._max_versions[self._state.members[role, index]] = max_rules_version
+
+    def admit_validator(self, index: int, max_rules_version: int) -> None:
+        """The refusal is final, so it ends the validator's process."""
+        self.record_version(Role.VALIDATOR, index, max_rules_version)
+        if max_rules_version < (active_version := self._state.rules_version):
+            error = UpgradeRequiredError("rules_version", active_version, max_rules_version)
+            raise RequestError(ErrorCode.UNSUPPORTED_VERSION, str(error))
+
+    def require_support(self, rules_version: int) -> None:
+        """Refuse an activation that would stop a replica or a validator."""
+        problems = []
+        for member in self._state.members.values():
+            if (max_version := self._max_versions.get(member)) is None:
+                problems.append(f"{member.role} {member.index} has not reported to the leader")
+            elif max_version < rules_version:
+                problems.append(f"{member.role} {member.index} supports up to {max_version}")
+        if problems:
+            raise RequestError(
+                ErrorCode.STATE_CONFLICT,
+                f"Cannot activate rules_version={rules_version}: {', '.join(problems)}. "
+                "Upgrade and start every replica and validator first.",
+            )
