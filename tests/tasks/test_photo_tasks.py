@@ -181,3 +181,7 @@ def test_position_embeddings_of_another_image_size_are_resampled(class_runner, t
     loaded = load_checkpoint(class_runner, tmp_path / "model", 0).get_tensors()["pos_embed"]
     expected = [[5, 5], [-0.5, -0.5], [-0.5, 0.5], [0.5, -0.5], [0.5, 0.5]]
     np.testing.assert_allclose(loaded[0, :, :2], expected, atol=0.05)
+
+
+def test_depth_overrides_the_preset():
+    assert len(load_task("masked-photos", OPTIONS | {"depth": 1}).create_model().blocks) == 1

@@ -43,6 +43,7 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     learning_rate_share: ClassVar[float] = 1.0  # Of the preset's learning rate.
 
     preset: str = "mini"
+    depth: Annotated[int, Meta(ge=1, le=64)] | None = None
     image_size: Annotated[int, Meta(ge=8, le=512)] | None = None
     patch_size: Annotated[int, Meta(ge=2, le=64)] | None = None
     learning_rate: Annotated[float, Meta(gt=0, le=1)] | None = None
@@ -63,6 +64,7 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     def resolve_preset(self) -> Preset:
         preset = PRESETS[self.preset]
         return preset._replace(
+            depth=self.depth or preset.depth,
             image_size=self.image_size or preset.image_size,
             patch_size=self.patch_size or preset.patch_size,
             learning_rate=self.learning_rate or self.learning_rate_share * preset.learning_rate,
