@@ -27,7 +27,8 @@ def _pack_tensor(tensor: Tensor) -> _Loader:
         device, dtype, shape = tensor.device, tensor.dtype, tensor.shape
         return lambda: load().to(device, dtype).reshape(shape)
     # Without `detach`, a saved output would form a reference cycle with its node.
-    return functools.partial(_get_unmodified_tensor, tensor.detach(), tensor._version)
+    with torch._C.DisableTorchFunction():  # It is not a read that prevents early updates.
+        return functools.partial(_get_unmodified_tensor, tensor.detach(), tensor._version)
 
 
 def _create_loader(node: Any) -> _Loader | None:
