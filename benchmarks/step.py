@@ -7,8 +7,11 @@ OMP_NUM_THREADS=4 python benchmarks/step.py large-classification large-masked-ph
 import argparse
 import contextlib
 import functools
+import operator
 import statistics
 import timeit
+import tomllib
+from pathlib import Path
 
 import numpy as np
 import torch
@@ -22,10 +25,9 @@ from mirelay.tasks.runner import ModelRunner
 CLASSES = {"class_names": list("abcdefghij")}
 LARGE = {"preset": "large", "image_size": 128}
 WORKLOADS = {
-    "classification": ("photo-classes", CLASSES | {"image_size": 32, "patch_size": 8}),
-    "fine-tuning": ("photo-classes", CLASSES | {"image_size": 64, "patch_size": 16}),
-    "masked-photos": ("masked-photos", {"image_size": 32, "patch_size": 4}),
-    "text": ("next-byte", {"sequence_length": 64}),
+    path.stem: operator.itemgetter("name", "options")(tomllib.loads(path.read_text())["task"])
+    for path in (Path(__file__).parents[1] / "scenarios/real").glob("*.toml")
+} | {
     "large-classification": ("photo-classes", CLASSES | LARGE),
     "large-masked-photos": ("masked-photos", LARGE),
 }
@@ -37,7 +39,7 @@ MIN_ROUND_DURATION_S = 1.5
 class RandomDataset:
     def __init__(self, options):
         torch.manual_seed(0)
-        size, length = options.get("image_size", 1), options.get("sequence_length", 1)
+        size, length = options.get("image_size", 1), options.get("sequence_length", 64)
         self._columns = {
             "images": torch.randint(256, (EXAMPLE_COUNT, size, size, 3), dtype=torch.uint8),
             "labels": torch.randint(10, (EXAMPLE_COUNT,)),
