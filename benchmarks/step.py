@@ -12,13 +12,16 @@ import statistics
 import timeit
 import tomllib
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import torch
 from torch.utils.flop_counter import FlopCounterMode
 
+from mirelay.tasks import cpu_kernels
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.backend_selection import select_training_backend
+from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 
@@ -112,6 +115,34 @@ def compare_backends(name):
             )
 
 
+def remove_kernel(function):
+    return mock.patch.dict(cpu_kernels._REPLACEMENTS, {function: function})
+
+
+def compare_changes(name):
+    """Print the step's duration without each change, over its duration with all of them."""
+    with start_session(*load_workload(name), Backend(precision="bfloat16")) as session:
+        removals = {
+            "linear": remove_kernel(torch.nn.functional.linear),
+            "attention": remove_kernel(torch.nn.functional.scaled_dot_product_attention),
+            "patches": remove_kernel(torch.nn.functional.conv2d),
+            "gather": remove_kernel(torch.Tensor.take_along_dim),
+            "model": mock.patch.object(session._model, "_is_optimized", False, create=True),
+            "recomputation": mock.patch.object(session, "_is_recomputing", False),
+        }
+        session.run_step()
+        pair_count = max(ROUND_COUNT, int(1 / measure_duration(session.run_step)))
+        print(name, end=":")
+        for change, removal in removals.items():
+            ratios = []
+            for _ in range(pair_count):
+                with removal:
+                    duration_s = timeit.timeit(session.run_step, number=1)
+                ratios.append(duration_s / timeit.timeit(session.run_step, number=1))
+            print(f" {change} {statistics.median(ratios):.3f}", end="", flush=True)
+        print()
+
+
 def report_selection(name):
     runner, weights, dataset = load_workload(name)
     duration_s = timeit.timeit(lambda: select_training_backend(runner, weights, dataset), number=1)
@@ -128,7 +159,11 @@ def report_selection(name):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="+", choices=WORKLOADS)
-    parser.add_argument("--select", action="store_true", help="Time the automatic choice.")
+    reports = {"backends": compare_backends, "changes": compare_changes, "choice": report_selection}
+    parser.add_argument("--report", choices=reports, default="backends")
+    parser.add_argument("--retain-memory", action="store_true", help="Affects all backends.")
     arguments = parser.parse_args()
+    if arguments.retain_memory:
+        retain_freed_memory()
     for workload_name in arguments.workloads:
-        (report_selection if arguments.select else compare_backends)(workload_name)
+        reports[arguments.report](workload_name)

@@ -50,6 +50,16 @@ def test_linear_layer_equals_torch(precision, batch_shape, weight_shape):
     assert_equal_to_torch(lambda *inputs: functional.linear(*inputs).mul_(2), shapes, precision)
 
 
+@pytest.mark.parametrize("precision", TOLERANCES)
+@pytest.mark.parametrize(("image_size", "stride"), [(6, (2, 3)), (7, (2, 3)), (6, (1, 3))])
+def test_patch_embedding_equals_torch(precision, image_size, stride):
+    def apply_convolution(*inputs):
+        return functional.conv2d(*inputs, stride, (0, 0), (1, 1), 1).view(2, -1)
+
+    shapes = [(2, 3, image_size, image_size), (5, 3, 2, 3), (5,)]
+    assert_equal_to_torch(apply_convolution, shapes, precision)
+
+
 @pytest.mark.parametrize("name", ATTENTION_OPTIONS)
 def test_attention_equals_torch(name):
     def apply_attention(*inputs):

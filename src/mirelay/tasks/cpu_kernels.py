@@ -21,13 +21,7 @@ class CpuKernelMode(TorchFunctionMode):
     def __torch_function__(
         self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
     ) -> Any:
-        if func is functional.linear:
-            func = _apply_linear
-        elif func is functional.scaled_dot_product_attention:
-            func = _apply_attention
-        elif func is Tensor.take_along_dim or func is torch.take_along_dim:
-            func = _take_along_dim
-        return func(*args, **(kwargs or {}))
+        return _REPLACEMENTS.get(func, func)(*args, **(kwargs or {}))
 
 
 def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
@@ -66,15 +60,10 @@ class _OnednnLinear(torch.autograd.Function):
         input, weight = ctx.saved_tensors
         gradient = gradient.contiguous()
         return (
-            None if weight is None else _compute_input_gradient(gradient, weight),
+            None if weight is None else _multiply(gradient, weight.T),
             None if input is None else _compute_weight_gradient(gradient, input),
             gradient.sum(dim=0) if ctx.needs_input_grad[2] else None,
         )
-
-
-def _compute_input_gradient(gradient: Tensor, weight: Tensor) -> Tensor:
-    # In bfloat16, torch's own product already runs on oneDNN.
-    return gradient @ weight if weight.dtype is torch.bfloat16 else _multiply(gradient, weight.T)
 
 
 def _compute_weight_gradient(gradient: Tensor, input: Tensor) -> Tensor:
@@ -84,6 +73,23 @@ def _compute_weight_gradient(gradient: Tensor, input: Tensor) -> Tensor:
     if gradient.numel() <= input.numel():
         return _multiply(gradient.T, input.T)
     return _multiply(input.T, gradient.T).T
+
+
+def _apply_convolution(*args: Any, **kwargs: Any) -> Tensor:
+    """Embed disjoint patches by one product. The convolution kernels need many input channels."""
+    match args:
+        case (images, weight, bias, (height, width), (0, 0), (1, 1), 1) if (
+            images.ndim == 4
+            and weight.shape[2:] == (height, width)
+            and height > 1
+            and images.shape[2] % height == images.shape[3] % width == 0
+        ):
+            grid = images.to(_get_compute_dtype(images)).permute(0, 2, 3, 1)
+            patches = grid.unflatten(2, (-1, width)).unflatten(1, (-1, height)).transpose(2, 3)
+            outputs = _apply_linear(patches.flatten(3), weight.permute(0, 2, 3, 1).flatten(1), bias)
+            outputs = outputs.permute(0, 3, 1, 2)
+            return outputs.contiguous() if images.is_contiguous() else outputs
+    return functional.conv2d(*args, **kwargs)
 
 
 def _apply_attention(
@@ -143,3 +149,12 @@ def _take_along_dim(
 def _get_compute_dtype(tensor: Tensor) -> torch.dtype:
     is_cast = torch.is_autocast_enabled("cpu") and tensor.dtype is not torch.float64
     return torch.get_autocast_dtype("cpu") if is_cast else tensor.dtype
+
+
+_REPLACEMENTS: dict[object, Any] = {
+    functional.linear: _apply_linear,
+    functional.conv2d: _apply_convolution,
+    functional.scaled_dot_product_attention: _apply_attention,
+    torch.take_along_dim: _take_along_dim,
+    Tensor.take_along_dim: _take_along_dim,
+}

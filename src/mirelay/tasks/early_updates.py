@@ -7,7 +7,11 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.overrides import TorchFunctionMode
+from torch.overrides import (
+    TorchFunctionMode,
+    _get_current_function_mode_stack,
+    _pop_mode_temporarily,
+)
 
 
 def apply_gradients(optimizer: Optimizer) -> None:
@@ -33,10 +37,18 @@ def backpropagate_mean_loss(
     with ExitStack() as hooks:
         for parameter in [] if detector.has_unrecorded_read else early_parameters:
             hook = parameter.register_post_accumulate_grad_hook(  # type: ignore[no-untyped-call]
-                lambda _: apply_gradients(optimizer)
+                lambda _: _apply_early_gradients(optimizer)
             )
             hooks.callback(hook.remove)
         _run_backward_pass(loss)
+
+
+def _apply_early_gradients(optimizer: Optimizer) -> None:
+    # An active mode would intercept each of the optimizer's reads of `grad`, for all parameters.
+    with ExitStack() as stack:
+        for _ in _get_current_function_mode_stack():  # type: ignore[no-untyped-call]
+            stack.enter_context(_pop_mode_temporarily())
+        apply_gradients(optimizer)
 
 
 def _run_backward_pass(loss: Tensor) -> None:
