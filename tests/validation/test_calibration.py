@@ -42,6 +42,17 @@ def test_step_count_is_measured_and_progress_is_reported(monkeypatch):
     assert progress_values[-1] == 1
 
 
+@pytest.mark.parametrize(("turn_index", "step_duration_s"), [(1, 3), (1, 0.5), (3, 3)])
+def test_one_outlying_turn_does_not_set_the_step_count(monkeypatch, turn_index, step_duration_s):
+    progress_values = []
+    times = itertools.accumulate(
+        step_duration_s if len(progress_values) == turn_index else 1 for _ in itertools.count()
+    )
+    monkeypatch.setattr("mirelay.tasks.runner.time", SimpleNamespace(monotonic=times.__next__))
+    _, calibration = run_calibration(step_count=None, on_progress=progress_values.append)
+    assert calibration.step_count == 12
+
+
 @pytest.mark.parametrize(
     ("has_shifted_data", "expected_decision"),
     [(False, GateDecision.REJECT), (True, GateDecision.INCONCLUSIVE)],

@@ -89,16 +89,15 @@ def calibrate(
     trainer = _WarmupTrainer(runner, training_data, bits_per_parameter, seed, on_progress)
     weights = initial_weights or runner.create_initial_weights(seed)
     limits = (_MAX_STEP_COUNT, turn_seconds) if step_count is None else (step_count, math.inf)
-    # The first turn of a process is slower than later ones, so the second sets step_count.
+    # The first turn of a process is slow, and other load can slow any single one, so the median of
+    # the next three sets step_count (journal/step-speed.md).
     weights, _ = trainer.train_turn(weights, *limits)
-    weights, step_count = trainer.train_turn(weights, *limits)
-    if len(training_data) < (required_count := runner.count_required_examples(step_count)):
-        raise CalibrationError(
-            f"training_data has {len(training_data)} examples, but one turn of {step_count} "
-            f"steps needs {required_count}; add examples, or set a lower step_count"
-        )
-    for _ in range(_UNMEASURED_TURN_COUNT - 2):
-        weights, _ = trainer.train_turn(weights, step_count)
+    timed_counts = []
+    for _ in range(_UNMEASURED_TURN_COUNT - 1):
+        weights, timed_count = trainer.train_turn(weights, *limits)
+        timed_counts.append(timed_count)
+        _check_example_count(runner, training_data, statistics.median_low(timed_counts))
+    step_count = statistics.median_low(timed_counts)
 
     evaluator = Evaluator(runner, np.random.default_rng([seed, 1]))
     history = History(weights)
@@ -167,6 +166,14 @@ class _WarmupTrainer:
         if self._on_progress is not None:
             self._on_progress(self._turn_count / _TURN_COUNT)
         return child, result.step_count
+
+
+def _check_example_count(runner: ModelRunner, training_data: Dataset, step_count: int) -> None:
+    if len(training_data) < (required_count := runner.count_required_examples(step_count)):
+        raise CalibrationError(
+            f"training_data has {len(training_data)} examples, but one turn of {step_count} "
+            f"steps needs {required_count}; add examples, or set a lower step_count"
+        )
 
 
 def _check_datasets(training_data: Dataset, secret_data: Dataset, public_data: Dataset) -> None:
