@@ -3,6 +3,7 @@
 import pytest
 
 from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE, find_violations
+from mirelay.simulation.faults.settings import FaultKind, get_affected_roles
 from mirelay.simulation.history import AccountCreated, FaultInjected, MajorityOutage, Outage
 from tests.simulation.sample_run import HOLDER, create_sample_run
 
@@ -188,11 +189,11 @@ def count_time_in_a_partition_without_majority(run):
     run.records.append(MajorityOutage(10.0, 13.0))
 
 
-def add_fault_during_expiry(run, name, account_ids):
+def add_fault_during_expiry(run, name, account_ids, kind="pause", has_fired=True):
     end_s = run.find_entry(run.find_events("turn_closed", turn_id=3)[0])["time_ms"] / 1000
     run.records.append(
         FaultInjected(
-            "pause", name, "none", (name,), account_ids, end_s - 1, end_s, True, False, ()
+            kind, name, "none", (name,), account_ids, end_s - 1, end_s, has_fired, False, ()
         )
     )
 
@@ -346,11 +347,15 @@ def test_concurrent_reads_and_minority_outages_are_not_violations():
     assert find_violations(*run.create_views()) == []
 
 
-def test_holder_whose_own_machine_failed_may_pay_a_fee():
+@pytest.mark.parametrize("has_fired", [True, False])
+@pytest.mark.parametrize("kind", [kind for kind in FaultKind if get_affected_roles(kind, "holder")])
+def test_only_a_fault_that_disables_the_holder_excuses_a_fee(kind, has_fired):
     run = create_sample_run()
     charge_for_an_outage(run)
-    add_fault_during_expiry(run, "honest-0", {"honest-0": HOLDER.public_key})
-    assert find_violations(*run.create_views()) == []
+    add_fault_during_expiry(run, "honest-0", {"honest-0": HOLDER.public_key}, kind, has_fired)
+    tolerated_kinds = ("wrong_clock", "corrupt_blob", "corrupt_snapshot", "partial_partition")
+    expected = [] if has_fired and kind not in tolerated_kinds else ["check_outage_costs"]
+    assert [violation.check for violation in find_violations(*run.create_views())] == expected
 
 
 @pytest.mark.parametrize(

@@ -45,6 +45,14 @@ class Exchange(Record, frozen=True, tag="exchange"):
     response: Any = None
 
 
+class RequestSent(Record, frozen=True, tag="request_sent"):
+    """Precedes each attempt to send a signed request, because SIGKILL loses its `Exchange`."""
+
+    client_id: str
+    sent_s: float  # Equal to that of the `Exchange`.
+    request: Any
+
+
 class Outage(Record, frozen=True, tag="outage"):
     """An interval throughout which a replica could not communicate with any other replica."""
 
@@ -220,6 +228,7 @@ class ResourcesSampled(Record, frozen=True, tag="resources_sampled"):
 _DECODER = msgspec.json.Decoder(
     _Header
     | Exchange
+    | RequestSent
     | Outage
     | MajorityOutage
     | FaultInjected

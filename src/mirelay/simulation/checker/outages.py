@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from mirelay.simulation.checker.exchanges import select_requests
 from mirelay.simulation.checker.ledger_view import LedgerView
+from mirelay.simulation.faults.settings import FaultKind
 from mirelay.simulation.history import (
     AccountCreated,
     Exchange,
@@ -13,6 +14,18 @@ from mirelay.simulation.history import (
     History,
     Outage,
     TurnTrained,
+)
+
+# These stop a contributor's process, or cut it off from every replica. No other kind excuses a fee.
+_DISABLING_KINDS = (
+    FaultKind.KILL,
+    FaultKind.PAUSE,
+    FaultKind.PARTITION,
+    FaultKind.LOST_REPLIES,
+    FaultKind.POWER_LOSS,
+    FaultKind.TORN_WRITE,
+    FaultKind.FAILED_FSYNC,
+    FaultKind.SLOW_DISK,
 )
 
 
@@ -25,6 +38,7 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
     honest_ids = {account.account_id for account in accounts if account.behavior == "honest"}
     trained_ids = {item.turn_id for item in history.select_records(TurnTrained) if item.is_finished}
     faults, exchanges = history.select_records(FaultInjected), history.select_records(Exchange)
+    disabling_faults = [f for f in faults if f.has_fired and f.kind in _DISABLING_KINDS]
     intervals = [(f.start_s, f.end_s) for f in faults if len(f.account_ids) < len(f.node_names)]
     intervals += [(outage.start_s, outage.end_s) for outage in history.select_records(Outage)]
     polls = defaultdict(list)
@@ -55,7 +69,7 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
             )
             is_holder_faulted = any(
                 fault.start_s < end_s and start_s < _find_recovery_s(fault, polls[name])
-                for fault in faults
+                for fault in disabling_faults
                 for name, faulted_id in fault.account_ids.items()
                 if faulted_id == account_id
             )
