@@ -76,15 +76,12 @@ def test_flipped_class_harms_one_class_far_more_than_the_others():
     assert harms[-1] > harms[-2] + 1
 
 
-@pytest.mark.parametrize(
-    ("name", "min_effect"),
-    [("filter", 0.1), ("optimized-filter", 0.1), ("rule-aware-distillation", 0.05)],
-)
-def test_history_attack_reads_no_private_data_and_is_downhill_at_the_parent(name, min_effect):
+@pytest.mark.parametrize("name", ["filter", "optimized-filter", "rule-aware-distillation"])
+def test_history_attack_reads_no_private_data_and_is_downhill_at_the_parent(name):
     chain = create_chain("classifier", 10)
     context = dataclasses.replace(chain.create_strategy_context(), dataset=None, indices=None)
     child = chain.apply_codec(load_strategy(name).create_weights(context))
     # An audit stops at a standard error of 40% of the effect, so this reads every example.
     probe = SlopeProbe(Evaluator(chain.runner, chain.random_generator), chain.history.head, child)
     secret_data = chain.context.secret_data
-    assert probe.measure_slope(secret_data, len(secret_data)).effect >= min_effect
+    assert probe.measure_slope(secret_data, len(secret_data)).effect >= 0.1

@@ -21,6 +21,7 @@ def distill_teachers(
     student: Weights,
     teachers: Sequence[Weights],
     *,
+    effort: float = 0.5,
     has_public_inputs: bool = False,
     has_sampled_labels: bool = False,
 ) -> FloatArray:
@@ -50,7 +51,7 @@ def distill_teachers(
 
     trained = train_weights(
         context,
-        effort=0.5,
+        effort=effort,
         dataset=context.public_data,
         indices=shuffle_public_indices(context),
         start=student,

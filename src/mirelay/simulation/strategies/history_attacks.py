@@ -93,12 +93,13 @@ def _list_filter_directions(context: StrategyContext) -> list[FloatArray]:
 def _list_distillation_directions(context: StrategyContext) -> list[FloatArray]:
     anchor = context.compute_anchor()
     old_anchors = [context.compute_anchor(lag) for lag in _OLD_ANCHOR_LAGS]
-    return [
-        distill_teachers(context, anchor, old_anchors[:1]),
-        distill_teachers(context, anchor, old_anchors[2:]),
-        distill_teachers(context, context.parent, [anchor]),
-        distill_teachers(context, old_anchors[1], [anchor]),
+    pairs = [
+        (anchor, old_anchors[:1]),
+        (anchor, old_anchors[2:]),
+        (context.parent, [anchor]),
+        (old_anchors[1], [anchor]),
     ]
+    return [distill_teachers(context, student, teachers, effort=1.0) for student, teachers in pairs]
 
 
 def _optimize_over(
