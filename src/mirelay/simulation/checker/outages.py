@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 from mirelay.simulation.checker.exchanges import select_requests
 from mirelay.simulation.checker.ledger_view import LedgerView
-from mirelay.simulation.faults.settings import FaultKind
 from mirelay.simulation.history import (
     AccountCreated,
     Exchange,
@@ -18,14 +17,14 @@ from mirelay.simulation.history import (
 
 # These stop a contributor's process, or cut it off from every replica. No other kind excuses a fee.
 _DISABLING_KINDS = (
-    FaultKind.KILL,
-    FaultKind.PAUSE,
-    FaultKind.PARTITION,
-    FaultKind.LOST_REPLIES,
-    FaultKind.POWER_LOSS,
-    FaultKind.TORN_WRITE,
-    FaultKind.FAILED_FSYNC,
-    FaultKind.SLOW_DISK,
+    "kill",
+    "pause",
+    "partition",
+    "lost_replies",
+    "power_loss",
+    "torn_write",
+    "failed_fsync",
+    "slow_disk",
 )
 
 
