@@ -9,9 +9,15 @@ from mirelay.tasks.linear_kernels import MIN_WEIGHT_COUNT, use_onednn_kernels
 INPUT_SIZE = 256
 
 
+@pytest.fixture
+def enable_on_avx2(monkeypatch):
+    monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
+
+
 @pytest.mark.parametrize("batch_shape", [(), (0,), (5,), (2, 3)])
 @pytest.mark.parametrize("has_bias", [True, False])
 @pytest.mark.parametrize("is_frozen", [True, False])
+@pytest.mark.usefixtures("enable_on_avx2")
 def test_outputs_and_gradients_match_the_default_kernels(batch_shape, has_bias, is_frozen):
     torch.manual_seed(0)
     large_layer = nn.Linear(INPUT_SIZE, MIN_WEIGHT_COUNT // INPUT_SIZE, bias=has_bias)
@@ -26,6 +32,16 @@ def test_outputs_and_gradients_match_the_default_kernels(batch_shape, has_bias, 
         outputs.square().sum().backward()
         results.append([outputs, *(parameter.grad for parameter in candidate.parameters())])
     torch.testing.assert_close(*results, atol=1e-3, rtol=1e-4)
+
+
+@pytest.mark.skipif(not torch.backends.mkldnn.is_available(), reason="torch has no oneDNN")
+@pytest.mark.parametrize("capability", ["AVX2", "AVX512"])
+def test_onednn_runs_only_with_avx512(monkeypatch, capability):
+    monkeypatch.setattr(torch.backends.cpu, "get_cpu_capability", lambda: capability)
+    layer = nn.Linear(INPUT_SIZE, MIN_WEIGHT_COUNT // INPUT_SIZE)
+    use_onednn_kernels(layer)
+    operation = layer(torch.ones(2, INPUT_SIZE)).grad_fn.name()
+    assert operation == {"AVX2": "AddmmBackward0", "AVX512": "ToDenseBackward0"}[capability]
 
 
 def apply_with_autocast(layer, inputs):
@@ -47,6 +63,7 @@ def compute_input_gradient(layer, inputs):
 @pytest.mark.parametrize(
     "compute_outputs", [apply_with_autocast, apply_to_sparse_inputs, compute_input_gradient]
 )
+@pytest.mark.usefixtures("enable_on_avx2")
 def test_operations_that_onednn_lacks_use_the_default_kernels(compute_outputs):
     torch.manual_seed(0)
     reference = nn.Linear(INPUT_SIZE, MIN_WEIGHT_COUNT // INPUT_SIZE)

@@ -27,6 +27,7 @@ pytestmark = pytest.mark.filterwarnings(
 def optimize_small_tensors(monkeypatch):
     monkeypatch.setattr("mirelay.tasks.runner._MIN_EARLY_UPDATE_SIZE", WIDTH**2)
     monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
+    monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
 
 
 class SequenceDataset:

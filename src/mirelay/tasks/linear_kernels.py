@@ -1,11 +1,10 @@
 """Runs large linear layers on oneDNN, which torch uses by default only for convolutions.
 
-The default matrix product is MKL's, which reaches a third of oneDNN's speed on AMD processors
-(journal/full-size-validation.md). Both compute in float32.
+The default matrix product is MKL's, which reaches a third of oneDNN's speed on AMD processors with
+AVX-512 (journal/full-size-validation.md). Both compute in float32.
 """
 
 import functools
-import platform
 
 import torch
 from torch import Tensor, nn
@@ -13,11 +12,14 @@ from torch import Tensor, nn
 # Below this size, the layout conversions cost as much as the faster product saves.
 MIN_WEIGHT_COUNT = 1 << 18
 
+# With AVX2 alone, oneDNN makes a step up to a quarter slower (journal/step-speed.md).
+CPU_CAPABILITIES = ("AVX512",)
+
 
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
     is_available = torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
-    if not is_available or platform.machine() not in ("x86_64", "AMD64"):
+    if not is_available or torch.backends.cpu.get_cpu_capability() not in CPU_CAPABILITIES:
         return
     for module in model.modules():
         # Another `forward` may apply operations that oneDNN's layout does not support.
