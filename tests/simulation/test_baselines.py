@@ -163,3 +163,10 @@ def test_stored_baseline_is_reused_only_for_equal_inputs(create_scenario, inputs
 def test_incomparable_inputs_are_refused(create_scenario, directory, tmp_path, fields, message):
     with pytest.raises(ConfigError, match=message):
         prepare_inputs(create_scenario(**fields), tmp_path, directory / "model")
+
+
+def test_diverged_baseline_is_refused_and_not_stored(create_scenario, inputs, tmp_path):
+    scenario = create_scenario(pooled={"step_count": 2, "task_options": {"learning_rate": 1e30}})
+    with pytest.raises(ConfigError, match="Lower its learning rate"):
+        BaselineCache(scenario, inputs, tmp_path).obtain_pooled(lambda: None)
+    assert not list(tmp_path.iterdir())

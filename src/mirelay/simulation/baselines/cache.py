@@ -1,11 +1,13 @@
 """Stores the result of each baseline under a hash of its inputs, so that later runs reuse it."""
 
+import math
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal
 
 from blake3 import blake3
 
+from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import Message, encode_canonical_json
 from mirelay.simulation.baselines.runs import (
     BaselineInputs,
@@ -83,6 +85,10 @@ def _obtain_records(
     records = []
     for record in new_records:
         on_record()
+        if not math.isfinite(record.test_loss):
+            raise ConfigError(
+                f"Baseline {path.stem} has test_loss={record.test_loss}. Lower its learning rate."
+            )
         records.append(record)
     write_file_atomically(path, encode_canonical_json(_BaselineFile(records)))
     return records

@@ -35,7 +35,8 @@ def create_task(name: str, options: dict[str, Any]) -> Task:
         members["create_training_loss"] = functools.partial(_create_training_loss, task)
     if isinstance(task, LabelFlippingTask):
         members["flip_labels"] = functools.partial(_flip_labels, task)
-    return cast(Task, SimpleNamespace(**members))
+    adapted_type = type(type(task).__name__, (SimpleNamespace,), {})  # Errors cite this name.
+    return cast(Task, adapted_type(**members))
 
 
 # The task's own methods may require its own type of dataset, so they receive the source.
