@@ -195,7 +195,7 @@ def _load_scenario(
     def resolve_path(override: Path | None, value: str | None) -> str | None:
         if override is not None:
             return str(override.absolute())
-        return str(path.absolute().parent / value) if value else None
+        return str(path.absolute().parent / os.path.expanduser(value)) if value else None  # noqa: PTH111
 
     fields = msgspec.to_builtins(load_config(path, Scenario))
     fields["task"]["checkpoint"] = resolve_path(checkpoint_path, fields["task"]["checkpoint"])

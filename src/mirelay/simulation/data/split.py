@@ -52,6 +52,7 @@ def split_dataset(dataset: Dataset, settings: DatasetSettings, seed: int) -> Spl
     )
     groups = _list_groups(dataset, skewed)
     owners = _assign_owners(groups, skewed_sizes, settings.group_concentration, generator)
+    # Rounding miscounts each owner by a few examples, which this moves to the adjacent collection.
     cheater, *collections = np.split(
         skewed[np.argsort(owners, kind="stable")], np.cumsum(skewed_sizes)[:-1]
     )
@@ -92,11 +93,6 @@ def _assign_owners(
     owners = np.empty_like(groups)
     ranks = np.arange(len(groups))
     owners[np.argsort(groups, kind="stable")] = ends.searchsorted(ranks, "right") % len(sizes)
-    # Rounding leaves each size wrong by a few examples, so move every excess to a deficit.
-    order, actual_sizes = np.argsort(owners, kind="stable"), np.bincount(owners, None, len(sizes))
-    limits = actual_sizes.cumsum() - actual_sizes + sizes
-    deficits = np.repeat(np.arange(len(sizes)), np.maximum(sizes - actual_sizes, 0))
-    owners[order[ranks >= limits[owners[order]]]] = deficits
     return owners
 
 
