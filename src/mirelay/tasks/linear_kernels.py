@@ -1,7 +1,7 @@
 """Runs large linear layers on oneDNN, which torch uses by default only for convolutions.
 
-The default matrix product is MKL's, which reaches a third of oneDNN's speed on AMD processors
-(journal/full-size-validation.md). Both compute in float32.
+The default matrix product is MKL's, which reaches a third of oneDNN's speed on AMD processors with
+AVX-512 (journal/full-size-validation.md). Both compute in float32.
 """
 
 import functools
@@ -17,11 +17,13 @@ IS_ONEDNN_AVAILABLE: bool = (
     torch.backends.mkldnn.is_available()  # type: ignore[no-untyped-call]
     and platform.machine() in ("x86_64", "AMD64")
 )
+# With AVX2 alone, oneDNN makes a step up to a quarter slower (journal/step-speed.md).
+CPU_CAPABILITIES = ("AVX512",)
 
 
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
-    if not IS_ONEDNN_AVAILABLE:
+    if not IS_ONEDNN_AVAILABLE or torch.backends.cpu.get_cpu_capability() not in CPU_CAPABILITIES:
         return
     for module in model.modules():
         # Another `forward` may apply operations that oneDNN's layout does not support.
