@@ -6,7 +6,7 @@ OMP_NUM_THREADS=4 python benchmarks/step.py large-classification large-masked-ph
 
 import argparse
 import contextlib
-import functools
+import math
 import operator
 import statistics
 import timeit
@@ -70,17 +70,25 @@ def start_session(runner, weights, dataset, backend):
     return runner.start_session(weights, dataset, np.arange(len(dataset)), seed=0)
 
 
-def measure_duration(function):
-    durations = []
-    while sum(durations) < MIN_ROUND_DURATION_S:
-        durations.append(timeit.timeit(function, number=1))
-    return statistics.median(durations)
+def measure_durations(functions):
+    """Alternate the calls, so that all see the same load on the machine. Return the medians."""
+    rows = []
+    while np.sum(rows) < MIN_ROUND_DURATION_S * len(functions):
+        rows.append([timeit.timeit(function, number=1) for function in functions])
+    return np.median(rows, axis=0)
 
 
-def measure_product_rate():
+def create_products(operation_count):
+    """Return a function that runs about this many operations as large products, and its count."""
     inputs, weight = torch.randn(2048, 1024).bfloat16(), torch.randn(4096, 1024).bfloat16()
-    multiply = functools.partial(torch.nn.functional.linear, inputs, weight)
-    return 2 * inputs.numel() * len(weight) / measure_duration(multiply)
+    product_size = 2 * inputs.numel() * len(weight)
+    product_count = math.ceil(operation_count / product_size)
+
+    def run_products():
+        for _ in range(product_count):
+            torch.nn.functional.linear(inputs, weight)
+
+    return run_products, product_count * product_size
 
 
 def count_operations(session):
@@ -104,9 +112,11 @@ def compare_backends(name):
         for session in sessions:
             session.run_step()
         print(f"{name}, {operation_count / 1e9:.1f} GFLOP: {'; '.join(map(str, backends))}")
+        run_products, product_operation_count = create_products(operation_count)
         for _ in range(ROUND_COUNT):
-            durations = [measure_duration(session.run_step) for session in sessions]
-            rate = measure_product_rate()
+            steps = [session.run_step for session in sessions]
+            *durations, products_s = measure_durations([*steps, run_products])
+            rate = product_operation_count / products_s
             print(
                 *(f"{duration_s * 1e3:7.1f} ms" for duration_s in durations),
                 f"{durations[0] / durations[-1]:5.2f}x,",
@@ -131,7 +141,7 @@ def compare_changes(name):
             "recomputation": mock.patch.object(session, "_is_recomputing", False),
         }
         session.run_step()
-        pair_count = max(ROUND_COUNT, int(1 / measure_duration(session.run_step)))
+        pair_count = max(ROUND_COUNT, int(1 / measure_durations([session.run_step])[0]))
         print(name, end=":")
         for change, removal in removals.items():
             ratios = []
@@ -152,7 +162,7 @@ def report_selection(name):
         start_session(runner, weights, dataset, REFERENCE_BACKEND) as reference,
     ):
         for _ in range(ROUND_COUNT):
-            old_s, new_s = (measure_duration(item.run_step) for item in (reference, selected))
+            old_s, new_s = measure_durations([reference.run_step, selected.run_step])
             print(f"  reference {old_s * 1e3:.1f} ms, selected {new_s * 1e3:.1f} ms", flush=True)
 
 

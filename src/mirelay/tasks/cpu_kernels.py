@@ -1,5 +1,6 @@
 """Replaces the CPU kernels that are far below the roofline (journal/step-kernels.md)."""
 
+import functools
 import math
 from typing import Any
 
@@ -27,8 +28,7 @@ class CpuKernelMode(TorchFunctionMode):
 def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
     dtype = _get_compute_dtype(input)
     if not (
-        IS_ONEDNN_AVAILABLE
-        and dtype in (torch.float32, torch.bfloat16)
+        _has_onednn_kernel(dtype)
         and is_dense_matrix(input)
         and is_dense_matrix(weight)
         and (input.dtype is weight.dtype or torch.is_autocast_enabled("cpu"))
@@ -39,6 +39,14 @@ def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> 
     bias = None if bias is None else bias.to(dtype).contiguous()
     rows = input.to(dtype).flatten(0, -2).contiguous()
     return _multiply(rows, weight.to(dtype).contiguous(), bias).view(*input.shape[:-1], -1)
+
+
+@functools.cache
+def _has_onednn_kernel(dtype: torch.dtype) -> bool:
+    return IS_ONEDNN_AVAILABLE and (
+        dtype is torch.float32
+        or (dtype is torch.bfloat16 and torch.ops.mkldnn._is_mkldnn_bf16_supported())
+    )
 
 
 def _multiply(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
