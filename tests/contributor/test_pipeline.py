@@ -8,6 +8,7 @@ import weakref
 from types import SimpleNamespace
 
 import pytest
+from mirelay.scheduling.streams import StreamTable
 from msgspec.structs import replace
 
 from mirelay.contributor.examples import UsedExamples
@@ -15,7 +16,6 @@ from mirelay.contributor.loop import Contributor
 from mirelay.contributor.work import Milestone, train_weights
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Outcome, TurnRole
-from mirelay.scheduling.streams import StreamTable
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.protocol_cheaters.holders import LateHolder
 from mirelay.validator import jobs

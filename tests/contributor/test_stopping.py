@@ -5,6 +5,7 @@ import contextlib
 import threading
 
 import pytest
+from mirelay.scheduling.standbys import StandbyPlanner
 
 from mirelay.contributor.stopping import run_with_orderly_stop
 from mirelay.contributor.trainer import Trainer
@@ -12,7 +13,6 @@ from mirelay.contributor.work import Milestone
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Outcome, TurnRole
-from mirelay.scheduling.standbys import StandbyPlanner
 from tests.contributor.network import EXAMPLES_PER_TURN, TIMEOUT_S
 from tests.contributor.test_pipeline import (
     ScriptedContributor,

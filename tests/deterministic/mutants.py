@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+from mirelay.scheduling.streams import TurnStream
 from msgspec.structs import replace
 
 from mirelay.consensus.node import RaftNode
@@ -16,7 +17,6 @@ from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.leases import LeaseTable
-from mirelay.scheduling.streams import TurnStream
 from tests.deterministic import process
 
 

@@ -13,6 +13,7 @@ from hypothesis.stateful import (
     rule,
     run_state_machine_as_test,
 )
+from mirelay.simulation.checker.standbys import check_standby_fees
 from msgspec.structs import replace
 
 from mirelay.ledger.statement import create_statement
@@ -24,7 +25,6 @@ from mirelay.protocol.network import Role, StandbyPolicy
 from mirelay.protocol.records import Outcome, PayoutBatch
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.ledger_view import LedgerView
-from mirelay.simulation.checker.standbys import check_standby_fees
 from tests.ledger.driver import (
     BOND,
     CONTRIBUTORS,
@@ -169,7 +169,7 @@ class LedgerMachine(RuleBasedStateMachine):
             driver.assign_turn(key)
         driver.advance_time(elapsed_ms)
         self.finish_first_pending_turn(keys[0], GateDecision.ACCEPT)
-        for turn in driver.state.unfinished_turns:
+        for turn in driver.state.pending_turns:
             turn_id, key = turn.turn_id, KEYS_BY_ACCOUNT[turn.account_id]
             steps = [
                 driver.sign(
@@ -272,7 +272,7 @@ class LedgerMachine(RuleBasedStateMachine):
             driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms)
             books = driver.get_books()
             assert (books.locked, books.reserved_rewards, driver.state.tickets) == (0, 0, {})
-        for turn in driver.state.unfinished_turns:
+        for turn in driver.state.pending_turns:
             driver.apply(commands.VoidTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):
             driver.report_challenge(challenge_id, is_upheld=False)

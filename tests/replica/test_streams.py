@@ -2,10 +2,11 @@
 
 import asyncio
 
+from mirelay.protocol.cipher import apply_keystream
+
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import commands
 from mirelay.protocol.api import QueueState
-from mirelay.protocol.cipher import apply_keystream
 from tests.replica.raw_http import format_upload
 from tests.support.waiting import wait_until
 

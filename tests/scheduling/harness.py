@@ -56,7 +56,7 @@ class Harness:
         assert self.state.receipts[message.compute_id()].refusal is None
 
     def poll_presence(self, account_id, *, has_head=True, device_id="laptop"):
-        turn = self.state.find_unfinished_turn(account_id)
+        turn = self.state.find_pending_turn(account_id)
         presence = Presence(
             device_id,
             next(self._sequences),
@@ -89,7 +89,7 @@ class Harness:
 
     def assign_turn(self, account_id):
         self.run_for(STEP_MS, [account_id])
-        return self.state.find_unfinished_turn(account_id)
+        return self.state.find_pending_turn(account_id)
 
     def upload_segment(self, turn, name, index=0, *, is_final=False, is_stored=True):
         segment = create_blob(name)

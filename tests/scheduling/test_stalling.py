@@ -51,7 +51,7 @@ def test_reported_download_keeps_others_out_for_one_turn_at_most():
     harness.presence_fields = {account_id: {"ready_in_ms": 500} for account_id in cheaters}
     harness.run_for(100, unready=cheaters)
     harness.run_for(3200, [honest], cheaters)
-    assert harness.state.find_unfinished_turn(honest) is not None
+    assert harness.state.find_pending_turn(honest) is not None
 
 
 def test_device_that_is_ready_only_between_assignments_loses_its_call_and_its_seniority():
@@ -65,7 +65,7 @@ def test_device_that_is_ready_only_between_assignments_loses_its_call_and_its_se
         harness.accept_turn(turn)
         harness.apply_request(honest, commands.JoinQueue(nonce=str(turn_index)))
         harness.run_for(600, [honest], [cheater])
-        turn = harness.state.find_unfinished_turn(honest)
+        turn = harness.state.find_pending_turn(honest)
     assert harness.state.tickets[cheater].number > ticket.number
 
 
@@ -101,7 +101,7 @@ def test_group_that_goes_offline_when_called_cannot_fill_the_draw():
         abandon_calls(harness, group_ids, [honest])
         if harness.state.turns:
             break
-    assert harness.state.find_unfinished_turn(honest) is not None
+    assert harness.state.find_pending_turn(honest) is not None
     for account_id in group_ids:
         assert harness.state.tickets[account_id] == tickets[account_id]
         assert harness.state.balances.get_amount(account_id) == 10_000

@@ -91,7 +91,7 @@ def test_acceptance_releases_no_key_of_a_stream_that_differs_from_the_submission
 
 def test_promoted_standby_has_no_key_released_before_the_submission():
     harness, turn, (standby, successor) = start_turn(standby_policy=StandbyPolicy.ALWAYS)
-    standby_turn = harness.state.find_unfinished_turn(standby)
+    standby_turn = harness.state.find_pending_turn(standby)
     segment = harness.upload_segment(standby_turn, "standby", is_final=True)
     harness.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
     harness.run_for(100, [standby, successor])
@@ -198,7 +198,7 @@ def test_paused_network_starts_nobody_provisionally():
 
 def test_nobody_gets_the_key_of_a_superseded_turn():
     harness, turn, (standby, *followers) = start_turn(4, standby_policy=StandbyPolicy.ALWAYS)
-    standby_turn = harness.state.find_unfinished_turn(standby)
+    standby_turn = harness.state.find_pending_turn(standby)
     segment = harness.upload_segment(standby_turn, "standby", is_final=True)
     harness.upload_segment(turn, f"turn-{turn.turn_id}", is_final=True)
     harness.submit_turn(turn)

@@ -4,16 +4,8 @@ import json
 
 from blake3 import blake3
 
-from mirelay.format1 import rules, settlement
+from mirelay.format1 import rules, settlement, upgrade
 from mirelay.format1.state import Json, State
-
-
-def create_upgrade_body(index: int, previous_hash: str, time_ms: int) -> bytes:
-    """Return the entry of format 2 that must follow the last one of format 1."""
-    return (
-        b'{"commands":[],"events":[{"rules_version":2,"type":"rules_activated"}],'
-        b'"format_version":2,"index":%d,"previous_hash":"%s","rules_version":2,"time_ms":%d}'
-    ) % (index, previous_hash.encode(), time_ms)
 
 
 class Replay:
@@ -36,6 +28,11 @@ class Replay:
     def append_rejoin(self, is_cold_start: bool) -> bytes:
         commands = [{"type": "record_cold_start"}] if is_cold_start else []
         return self._append_entry(self._time_ms, commands)
+
+    def create_upgrade_body(self) -> bytes:
+        if self._state is None:
+            raise ValueError("The ledger has no entry of format 1 to upgrade from.")
+        return upgrade.create_upgrade_body(self._state, self.index + 1, self._hash)
 
     def _verify_signatures(self, commands: list[Json]) -> None:
         for command in commands:

@@ -7,7 +7,6 @@ from mirelay.ledger.rules import (
     assignment,
     credits,
     review,
-    standbys,
     tickets,
     turns,
     verdicts,
@@ -40,8 +39,6 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return turns.record_disruption(state, command)
         case commands.RecordColdStart():
             return credits.hold_payouts()
-        case commands.ResolveCommitment():
-            return standbys.resolve_commitment(state, command)
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
@@ -83,9 +80,6 @@ def _decide_contributor_request(
             return tickets.leave_queue(state, account_id)
         case commands.SubmitTurn():
             return turns.submit_turn(state, account_id, request)
-        case commands.CommitResult():
-            turn = turns.get_timely_turn(state, account_id, request.turn_id)
-            return standbys.commit_result(state, turn, request.weights_hash)
         case commands.WithdrawTurn():
             return turns.withdraw_turn(state, account_id, request)
         case commands.WithdrawCredits():

@@ -6,8 +6,8 @@ from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.paging import fork_value
 from mirelay.ledger.rules.administration import void_overdue_turns
+from mirelay.ledger.rules.assignment import promote_successor
 from mirelay.ledger.rules.settlement import pay_due_turns
-from mirelay.ledger.rules.standbys import promote_standby
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import Command, CreateNetwork
@@ -134,7 +134,7 @@ class Ledger:
         events: list[Event] = []
         for command in proposal.commands:
             events += self._apply_events(self._decide_or_refuse(command))
-            events += self._apply_events(promote_standby(state))
+            events += self._apply_events(promote_successor(state))
         events += self._apply_events(pay_due_turns(state, state.time_ms))
         events += self._apply_events(void_overdue_turns(state, state.time_ms))
         return tuple(events)

@@ -25,7 +25,6 @@ from mirelay.protocol.records import (
     Submission,
     Ticket,
     Turn,
-    TurnRole,
     TurnState,
     Version,
     Withdrawal,
@@ -59,8 +58,6 @@ class LedgerState(Struct, kw_only=True):
     agreed_deposits: PagedMap[str, int] = field(default_factory=PagedMap)
     tickets: PagedMap[str, Ticket] = field(default_factory=PagedMap)
     last_ticket_number: int = 0
-    # By account: standby fees that no turn carries now.
-    owed_fees: PagedMap[str, int] = field(default_factory=PagedMap)
     turns: PagedMap[int, Turn] = field(default_factory=PagedMap)
     _open_turn_ids: list[int] = field(default_factory=list)
     versions: PagedList[Version] = field(default_factory=PagedList)
@@ -109,14 +106,10 @@ class LedgerState(Struct, kw_only=True):
         return [self.turns[turn_id] for turn_id in self._open_turn_ids]
 
     @property
-    def unfinished_turns(self) -> list[Turn]:
-        """The pending turns and the superseded ones. An account has at most one."""
-        return [turn for turn in self.open_turns if turn.state is not TurnState.ACCEPTED]
-
-    @property
     def pending_turns(self) -> list[Turn]:
-        """The turns that compete to become the head's child. The first one has priority."""
-        return [turn for turn in self.unfinished_turns if not turn.is_superseded]
+        """The pipeline: the holder, then her successors by seniority. An account has one at most."""
+        states = (TurnState.TRAINING, TurnState.SUBMITTED)
+        return [turn for turn in self.open_turns if turn.state in states]
 
     @property
     def unaudited_turns(self) -> list[Turn]:
@@ -151,8 +144,8 @@ class LedgerState(Struct, kw_only=True):
             )
         return turn
 
-    def find_unfinished_turn(self, account_id: str) -> Turn | None:
-        return next((turn for turn in self.unfinished_turns if turn.account_id == account_id), None)
+    def find_pending_turn(self, account_id: str) -> Turn | None:
+        return next((turn for turn in self.pending_turns if turn.account_id == account_id), None)
 
     def list_recent_turns(self, account_id: str, max_count: int) -> list[Turn]:
         """Return the account's newest turns, oldest first."""
@@ -224,10 +217,6 @@ class LedgerState(Struct, kw_only=True):
                 self._open_turn(event)
             case events.RoleChanged():
                 self._change_role(event)
-            case events.ResultCommitted():
-                self._update_turn(
-                    event.turn_id, committed_hash=event.weights_hash, deadline_ms=event.deadline_ms
-                )
             case events.TurnDisrupted():
                 self._update_turn(event.turn_id, is_disrupted=True)
             case events.TurnSubmitted():
@@ -294,33 +283,22 @@ class LedgerState(Struct, kw_only=True):
             deposit=event.deposit,
             sponsored_deposit=event.sponsored_deposit,
             ticket_number=self.tickets.pop(event.account_id).number,
-            role=TurnRole.STANDBY if event.is_standby else TurnRole.HOLDER,
-            carried_fee=event.carried_fee,
             assigned_ms=self.time_ms,
-            deadline_ms=event.deadline_ms,
             parameters_revision=self.parameters_revision,
             rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)
-        self._add_owed_fee(event.account_id, -event.carried_fee)
-
-    def _add_owed_fee(self, account_id: str, amount: int) -> None:
-        if total := self.owed_fees.pop(account_id, 0) + amount:
-            self.owed_fees[account_id] = total
 
     def _change_role(self, event: events.RoleChanged) -> None:
-        # Disruptions are public, so an earlier one would make a false commitment risk-free.
-        is_disrupted = (
-            self.turns[event.turn_id].is_disrupted and event.role is not TurnRole.SPOT_CHECK
-        )
         self._update_turn(
             event.turn_id,
             role=event.role,
-            role_changed_ms=self.time_ms,
+            parent_version=self.head.version,
+            parent_hash=self.head.weights_hash,
+            promoted_ms=self.time_ms,
+            due_ms=event.due_ms,
             deadline_ms=event.deadline_ms,
-            standby_fee=event.standby_fee,
-            is_disrupted=is_disrupted,
         )
 
     def _append_version(self, event: events.VersionAccepted) -> None:
@@ -365,11 +343,9 @@ class LedgerState(Struct, kw_only=True):
             forfeited=event.forfeited,
             time_ms=self.time_ms,
             ledger_index=self.index,
-            owed_fee=event.owed_fee,
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
-        self._add_owed_fee(turn.account_id, event.owed_fee)
         if event.outcome is Outcome.PAID and turn.audit is not None:
             self.recent_effects_micros.append(turn.audit.effect_micros)
             del self.recent_effects_micros[:-PAY_HISTORY_LENGTH]

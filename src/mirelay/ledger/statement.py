@@ -25,7 +25,7 @@ def create_statement(state: LedgerState, account_id: str) -> Statement:
     return Statement(
         account_id=account_id,
         vouchers=get_inflow(books.EXTERNAL),
-        rewards=get_inflow(books.RESERVED),
+        rewards=get_inflow(books.RESERVED) + get_inflow(books.REWARD_POOL),
         challenge_awards=get_inflow(books.FORFEITED_POOL),
         forfeited_deposits=-get_inflow(books.DEPOSIT) - locked_deposits,
         forfeited_bonds=-get_inflow(books.BOND) - locked_bonds,

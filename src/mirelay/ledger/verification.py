@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
-from mirelay.format1.replay import Replay, create_upgrade_body
+from mirelay.format1.replay import Replay
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol.api import Books
@@ -144,7 +144,7 @@ def _check_format_1(replay: Replay, entry: LedgerEntry) -> None:
     if entry.format_version == 1:
         expected_body = replay.append_proposal(entry.body, verify_signatures=True)
     else:
-        expected_body = create_upgrade_body(entry.index, entry.previous_hash, entry.time_ms)
+        expected_body = replay.create_upgrade_body()
     if entry.body != expected_body:
         raise LedgerVerificationError(
             f"The events of entry {entry.index} do not follow from its commands under format 1."

@@ -34,7 +34,7 @@ _REMEDIES = {
         "min_client_version={network.parameters.min_client_version}."
     ),
     "all_downloading": (
-        "Wait for their downloads. If this recurs, raise call_count with `network set`."
+        "Wait for their downloads. The leader calls more devices in each interval."
     ),
 }
 

@@ -1,7 +1,7 @@
 """What a set of parameters costs per day (journal/operator-commands.md)."""
 
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
-from mirelay.protocol.network import Parameters, StandbyPolicy
+from mirelay.protocol.network import Parameters
 from mirelay.protocol.types import Message
 
 _DAY_MS = 86_400_000
@@ -19,7 +19,7 @@ class DailyEstimate(Message, frozen=True):
 
 
 def compute_daily_turn_count(parameters: Parameters) -> int:
-    return _DAY_MS // parameters.turn_duration_ms
+    return _DAY_MS // parameters.interval_ms
 
 
 def estimate_day(
@@ -27,17 +27,15 @@ def estimate_day(
 ) -> DailyEstimate:
     """`node_count` counts replicas and validators. All but the leader download each turn."""
     turn_count = compute_daily_turn_count(parameters)
-    has_standbys = parameters.standby_policy is not StandbyPolicy.NEVER
-    # A called contributor loads a snapshot and the versions after it, and then follows the streams
-    # of holders and standbys until her own turn.
-    stream_count = parameters.call_count * (2 if has_standbys else 1)
-    download_bytes = snapshot_bytes + (SNAPSHOT_INTERVAL // 2 + stream_count) * turn_bytes
-    standby_fee = parameters.standby_fee if has_standbys else 0
+    # A contributor loads a snapshot and the versions after it, and then every version that is
+    # accepted during her call and her turn.
+    followed_count = parameters.call_count + parameters.pipeline_depth
+    download_bytes = snapshot_bytes + (SNAPSHOT_INTERVAL // 2 + followed_count) * turn_bytes
     return DailyEstimate(
         turn_count=turn_count,
         disk_bytes=turn_count * turn_bytes,
         traffic_bytes=turn_count * (download_bytes + (node_count - 1) * turn_bytes),
-        reward_credits=turn_count * (parameters.max_reward + standby_fee),
+        reward_credits=turn_count * parameters.max_reward,
         turn_bytes=turn_bytes,
         snapshot_bytes=snapshot_bytes,
     )

@@ -7,7 +7,7 @@ without invalidating a recorded ledger, and simulations can explore unsafe value
 from collections.abc import Iterator
 
 from mirelay.protocol.config_files import ConfigError
-from mirelay.protocol.network import CLIENT_VERSION, Parameters, StandbyPolicy
+from mirelay.protocol.network import CLIENT_VERSION, Parameters
 
 _MIN_LEASE_MS = 1000  # Four heartbeats, each with a round trip to another continent.
 _COMMIT_MS = 1000  # The least time for encoding, the self-check and the submission.
@@ -60,11 +60,6 @@ def _list_incentive_violations(parameters: Parameters) -> Iterator[str]:
         yield (
             f"Stalling pays: withdrawal_fee={parameters.withdrawal_fee} must be from 1 to "
             f"expiry_fee={fee}, or holding the chain is free, or vanishing is the cheaper exit."
-        )
-    if parameters.standby_policy is not StandbyPolicy.NEVER and parameters.standby_fee > reward:
-        yield (
-            f"Discarded work pays best: standby_fee={parameters.standby_fee}, which is rarely "
-            f"checked, must be at most max_reward={reward}."
         )
     if parameters.window_ms < parameters.turn_duration_ms:
         yield (

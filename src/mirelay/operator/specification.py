@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from mirelay.protocol.config_files import ConfigError, check_keys, format_misplaced_key
-from mirelay.protocol.network import REPLICA_COUNTS, Parameters
+from mirelay.protocol.network import DEFAULT_PIPELINE_DEPTH, REPLICA_COUNTS, Parameters
 from mirelay.protocol.node_config import MetricsAddress
 from mirelay.protocol.types import Message, Natural, Positive
 
@@ -111,8 +111,11 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         turn_ms = self.parameters.get("turn_duration_ms")
         if not isinstance(turn_ms, int):  # The conversion below refuses another type.
             turn_ms = round(self.turn_seconds * 1000)
+        depth = self.parameters.get("pipeline_depth")
+        if not isinstance(depth, int) or depth < 1:
+            depth = DEFAULT_PIPELINE_DEPTH
         fields = {
-            **_derive_durations(turn_ms),
+            **_derive_durations(turn_ms, depth),
             "max_upload_bytes": max_upload_bytes,
             "reference_effect_micros": reference_effect_micros,
             **self.parameters,
@@ -134,14 +137,13 @@ def check_distinct_ports(replicas: Sequence[ReplicaSpecification]) -> None:
                 raise ValueError(f"{key}={port} duplicates {first_key} on host {host}")
 
 
-def _derive_durations(turn_ms: int) -> Mapping[str, int]:
+def _derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
     # The constant terms are slack for process start-up and overloaded machines, which does not
     # shrink with the turn.
     return {
         "turn_duration_ms": turn_ms,
-        "turn_timeout_ms": turn_ms * 3 // 2 + 20_000,
+        "turn_timeout_ms": turn_ms + max(3000, turn_ms // pipeline_depth),
         "lease_ms": max(3000, turn_ms // 18),
-        "call_timeout_ms": turn_ms + 20_000,
         "gate_timeout_ms": 3 * turn_ms + 60_000,
         "window_ms": 5 * turn_ms,
     }

@@ -5,10 +5,9 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from mirelay.protocol.commands import MAX_SEGMENT_COUNT
 from mirelay.protocol.entries import HeadStatement, StoredEntry
-from mirelay.protocol.network import Member, Parameters
-from mirelay.protocol.records import Challenge, Ticket, Turn
+from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
+from mirelay.protocol.records import Challenge, Ticket, Turn, Version
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
 
@@ -55,7 +54,6 @@ class Account(Message, frozen=True):
     turn_ids: tuple[int, ...]  # The newest `MAX_PAGE_SIZE`, oldest first.
     max_deposit: int | None = None  # What she agreed to when she last joined the queue.
     exclusion_reason: str | None = None
-    owed_fee: int = 0  # Standby fees that the reward of her next turn includes.
 
     @property
     def total_balance(self) -> int:
@@ -169,15 +167,13 @@ class Presence(Message, frozen=True):
 
     device_id: Identifier  # Random, and stable across restarts of one installation.
     sequence: Natural  # Increases with every poll of a device, across restarts too.
-    # The weights that the device holds, ready to train: the head, or its provisional parent.
+    # The weights that the device holds, ready to train.
     weights_hash: Hash | None = None
     turn_id: Natural | None = None  # The turn that the device works on.
-    progress: Annotated[float, Meta(ge=0, le=1)] = 0.0
-    # A called device's estimate of the time until it has the head and the first pending stream.
-    ready_in_ms: Natural = 0
+    progress: Annotated[float, Meta(ge=0, le=1)] = 0.0  # 1 only after the last step.
     # The `revision` of the last reply. The leader holds the poll while that is still current.
     seen_revision: Identifier | None = None
-    client_version: Positive = 1
+    client_version: Positive = MIN_CLIENT_VERSION
     is_available: bool = True  # If false, the device counts as offline, so it misses no call.
 
 
@@ -185,19 +181,7 @@ class QueueState(StrEnum):
     IDLE = "idle"  # No ticket and no turn.
     WAITING = "waiting"
     CALLED = "called"  # Obtain the head, then poll again at once with its hash.
-    PROVISIONAL = "provisional"  # Train on the stream `provisional_stream_id`, with no deposit.
     ASSIGNED = "assigned"  # `turn` is in training or awaits the gate.
-
-
-class Stream(Message, frozen=True):
-    """The segments of a turn, which called devices download encrypted while they arrive."""
-
-    stream_id: str  # Secret. Whoever knows it can download the ciphertext.
-    turn_id: int
-    parent_hash: str
-    segments: tuple[BlobReference, ...]  # The last one may still be arriving.
-    weights_hash: str | None = None  # The holder's claim, once all segments are stored.
-    key: str | None = None  # For provisional successors, and for all once the turn is accepted.
 
 
 class PresenceReply(Message, frozen=True):
@@ -206,23 +190,18 @@ class PresenceReply(Message, frozen=True):
     time_ms: int
     head_version: int
     head_hash: str
-    position: int | None = None  # Online tickets that are more senior.
+    position: int | None = None  # More senior online tickets or, with a turn, pending turns.
     turn: Turn | None = None
-    # For called and provisional devices: the stream that produced the head, if the leader has it,
-    # and then those of the pending turns in priority order.
-    streams: tuple[Stream, ...] = ()
-    provisional_stream_id: str | None = None
-    # Set for a called, provisional or assigned device. It changes with every field but the times.
+    head: Version | None = None  # For a called or assigned device, as is `revision`.
+    # Changes with every field but `time_ms`.
     revision: str | None = None
 
 
 class UploadDeclaration(Message, frozen=True):
-    """Declares a segment of the turn's stream, and discards the later ones if it is new."""
+    """Names the segment that a chunk belongs to, and the turn whose quota it uses."""
 
     turn_id: Natural
     segment: BlobReference
-    segment_index: Annotated[int, Meta(ge=0, lt=MAX_SEGMENT_COUNT)] = 0
-    weights_hash: Hash | None = None  # Marks the final segment.
 
 
 class UploadStatus(Message, frozen=True):
@@ -233,7 +212,6 @@ class JobKind(StrEnum):
     GATE = "gate"
     AUDIT = "audit"
     CHALLENGE = "challenge"
-    SPOT_CHECK = "spot_check"
 
 
 class Job(Message, frozen=True):

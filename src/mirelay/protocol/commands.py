@@ -7,7 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from mirelay.protocol.network import Genesis, Member, Parameters
+from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters
 from mirelay.protocol.reasons import Reasons
 from mirelay.protocol.records import PayoutBatch
 from mirelay.protocol.signing import SignedMessage
@@ -60,7 +60,7 @@ class JoinQueue(_Request, frozen=True, tag="join_queue"):
     """An account that has a ticket keeps it, and changes only its `max_deposit`."""
 
     max_deposit: Positive | None = None  # Default: the deposit at the time of the commit.
-    client_version: Positive = 1
+    client_version: Positive = MIN_CLIENT_VERSION
 
 
 class LeaveQueue(_Request, frozen=True, tag="leave_queue"):
@@ -70,13 +70,6 @@ class LeaveQueue(_Request, frozen=True, tag="leave_queue"):
 class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
     turn_id: Natural
     segments: Annotated[tuple[BlobReference, ...], Meta(min_length=1, max_length=MAX_SEGMENT_COUNT)]
-    weights_hash: Hash
-
-
-class CommitResult(_Request, frozen=True, tag="commit_result"):
-    """A standby's commitment to the weights that she would submit."""
-
-    turn_id: Natural
     weights_hash: Hash
 
 
@@ -212,7 +205,6 @@ ContributorRequest = (
     | JoinQueue
     | LeaveQueue
     | SubmitTurn
-    | CommitResult
     | WithdrawTurn
     | WithdrawCredits
     | OpenChallenge
@@ -269,13 +261,6 @@ class RecordColdStart(Message, frozen=True, tag="record_cold_start"):
     """The replicas resumed without a majority of confirmed disks, so entries may be lost."""
 
 
-class ResolveCommitment(Message, frozen=True, tag="resolve_commitment"):
-    """The result of the leader's draw for a superseded standby who has committed."""
-
-    turn_id: Natural
-    is_spot_checked: bool
-
-
 class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
     account_id: PublicKey
 
@@ -287,7 +272,6 @@ LeaderCommand = (
     | VoidTurn
     | RecordDisruption
     | RecordColdStart
-    | ResolveCommitment
     | RequeueTicket
 )
 Command = SignedMessage | LeaderCommand

@@ -98,7 +98,7 @@ class TicketCancelled(Message, frozen=True, tag="ticket_cancelled"):
 
 
 class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
-    """Consumes the account's ticket."""
+    """Consumes the account's ticket. The turn starts as a successor."""
 
     turn_id: int
     account_id: str
@@ -106,21 +106,13 @@ class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
     parent_hash: str
     deposit: int
     sponsored_deposit: int
-    is_standby: bool
-    deadline_ms: int
-    carried_fee: int = 0  # Owed standby fees, which are reserved with the reward.
 
 
 class RoleChanged(Message, frozen=True, tag="role_changed"):
     turn_id: int
     role: TurnRole
-    deadline_ms: int
-    standby_fee: int = 0
-
-
-class ResultCommitted(Message, frozen=True, tag="result_committed"):
-    turn_id: int
-    weights_hash: str
+    parent_version: int | None  # None only in format 1, where a turn's parent never changed.
+    due_ms: int
     deadline_ms: int
 
 
@@ -167,7 +159,6 @@ class TurnClosed(ExplainedEvent, frozen=True, tag="turn_closed"):
     reward: int
     refunded: int
     forfeited: int
-    owed_fee: int = 0  # Added to the standby fees that the account's next reward includes.
 
 
 class RequestApplied(Message, frozen=True, tag="request_applied"):
@@ -200,7 +191,6 @@ Event = (
     | TicketCancelled
     | TurnAssigned
     | RoleChanged
-    | ResultCommitted
     | TurnDisrupted
     | TurnSubmitted
     | VersionAccepted

@@ -2,33 +2,28 @@
 
 from collections.abc import Iterable
 from enum import StrEnum
+from typing import Annotated
+
+from msgspec import Meta
 
 from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
 
 REPLICA_COUNTS = (1, 3, 5)
 # Increment it with each change to the contributor that an operator may need to require.
-CLIENT_VERSION = 1
+CLIENT_VERSION = 2
+MIN_CLIENT_VERSION = 2  # The first that can be a successor. Part of the rules.
+MAX_PIPELINE_DEPTH = 16
+DEFAULT_PIPELINE_DEPTH = 4
 # The gate's thresholds were measured with these, so they keep the values of the genesis record.
 CALIBRATED_PARAMETERS = ("centibits_per_parameter", "reference_effect_micros")
-
-
-class StandbyPolicy(StrEnum):
-    """Which holders get a standby."""
-
-    # Both alternatives discard less training, but a failed holder can then cost a whole turn. They
-    # suit a small network of regular contributors (journal/pipeline.md).
-    NEVER = "never"
-    ON_SUSPICION = "on_suspicion"
-    ALWAYS = "always"
 
 
 class Parameters(Message, frozen=True, kw_only=True):
     """Amounts are integer credits. Durations are in ledger time."""
 
-    turn_duration_ms: Positive  # How long a holder trains.
-    turn_timeout_ms: Positive  # Hard deadline from assignment to submission.
+    turn_duration_ms: Positive  # How long a member of a full pipeline trains.
+    turn_timeout_ms: Positive  # `turn_duration_ms` plus the slack of a late holder.
     lease_ms: Positive  # Longest silence between two heartbeats.
-    call_timeout_ms: Positive  # How long a called contributor may take to obtain the head.
     gate_timeout_ms: Positive  # A submission without a verdict by then is voided.
     window_ms: Positive  # Challenge window, from acceptance.
     max_upload_bytes: Positive  # Total size of one submission's segments.
@@ -36,23 +31,13 @@ class Parameters(Message, frozen=True, kw_only=True):
     centibits_per_parameter: Positive = 225  # Codec budget that contributors use.
     deposit: Positive = 400
     max_reward: Positive = 100
-    withdrawal_fee: Natural = 10  # The reduced fee of an abandoned turn.
-    expiry_fee: Natural = 100  # The price of one turn duration of chain time.
+    withdrawal_fee: Natural = 10  # The minimum fee of an abandoned turn.
+    expiry_fee: Natural = 100  # The price of one interval as the holder.
     challenge_bond: Positive = 100
     min_client_version: Positive = 1  # An older client gets no ticket and no turn.
     max_audit_backlog: Positive = 5
-    call_count: Positive = 3  # Contributors who prefetch the head at the same time.
-    standby_policy: StandbyPolicy = StandbyPolicy.ALWAYS
-    standby_fee: Natural = 20  # For one turn duration as a superseded standby.
-    # The stages of the handoff. Turn one off only to measure its gain (journal/pipeline.md).
-    # The holder uploads while she trains, which removes most of her upload from the gap.
-    is_streaming_enabled: bool = True
-    # Called devices download the encrypted segments as they arrive, which removes their download.
-    is_following_enabled: bool = True
-    # The successor trains before the verdict, which removes the self-check, commit and gate.
-    is_provisional_start_enabled: bool = True
-    # Calls and successors follow each device's `ready_in_ms`, so no turn waits for a slow download.
-    are_calls_timed: bool = True
+    # Contributors who train at the same time. 1 is the strict relay.
+    pipeline_depth: Annotated[int, Meta(ge=1, le=MAX_PIPELINE_DEPTH)] = DEFAULT_PIPELINE_DEPTH
 
     def __post_init__(self) -> None:
         for name in ("withdrawal_fee", "expiry_fee"):
@@ -74,27 +59,29 @@ class Parameters(Message, frozen=True, kw_only=True):
         return self.deposit // 2
 
     @property
-    def missed_spot_check_fee(self) -> int:
-        return self.deposit // 2
-
-    def compute_spot_check_probability(self, standby_fee: int) -> float:
-        """The expected loss of a false commitment is twice its expected fee."""
-        return 2 * standby_fee / max(2 * standby_fee + self.missed_spot_check_fee, 1)
+    def interval_ms(self) -> int:
+        """The planned time between two versions."""
+        return max(self.turn_duration_ms // self.pipeline_depth, 1)
 
     @property
     def slack_ms(self) -> int:
-        """The time between the end of training and the hard deadline."""
+        """The time between a holder's `due_ms` and her `deadline_ms`."""
         return self.turn_timeout_ms - self.turn_duration_ms
 
     @property
-    def self_check_ms(self) -> int:
-        """The part of the slack that a holder may use between her result and its submission."""
-        return self.slack_ms // 4
+    def call_count(self) -> int:
+        """The calls while none is skipped. Each then has two turn durations to obtain the head."""
+        return 2 * self.pipeline_depth + 1
 
     @property
-    def regular_hold_ms(self) -> int:
-        """Overtime starts after it."""
-        return self.turn_duration_ms + self.self_check_ms
+    def call_timeout_ms(self) -> int:
+        """How long a call lasts after it was skipped. It delays nobody, so it suits slow links."""
+        return 8 * self.turn_duration_ms + 20_000
+
+    def compute_fee(self, held_ms: int) -> int:
+        """Return the fee of a turn that is abandoned after `held_ms` as the holder."""
+        price = self.expiry_fee * held_ms // self.interval_ms
+        return min(max(price, self.withdrawal_fee), self.deposit)
 
     @property
     def heartbeat_interval_ms(self) -> int:

@@ -20,35 +20,19 @@ _TEMPLATES = {
     "challenge_upheld": "Challenge {challenge_id} was upheld.",
     "turn_overturned": "Turn {turn_id} was overturned.",
     "parent_reverted": "Parent version {version} was reverted.",
-    "withdrawn_stopped": "The holder stopped before submitting.",
+    "rules_upgraded": "The network was upgraded during the turn.",
+    "withdrawn_stopped": "The contributor stopped before submitting.",
     "withdrawn_self_check": "The holder withdrew because the turn failed her self-check.",
     "withdrawn_out_of_time": "The holder withdrew because too little time was left to train.",
     "network_fault": "A network fault overlapped the turn.",
     "no_submission": "No submission arrived within {timeout_ms} ms.",
-    "no_commitment": "No commitment arrived within {timeout_ms} ms.",
     "no_heartbeat": "No heartbeat arrived for {timeout_ms} ms.",
     "no_verdict": "No validator gave a verdict within {timeout_ms} ms.",
     "outage": "A leader change or an outage overlapped the turn.",
     "no_polls": "A period without any polls overlapped the turn.",
     "replica_lost": "The loss of a replica overlapped the turn.",
-    "superseded": "Another turn became version {version}.",
-    "spot_check_not_drawn": "No spot check was drawn.",
-    "spot_check_failed": "The spot check failed.",
-    "spot_check_passed": "The spot check found no fault.",
-    "fee_expiry": "The fee is the price of one turn.",
-    "fee_overtime": "The fee is the price of one turn plus {overtime_ms} ms of overtime.",
-    "fee_reduced": "The reduced fee applies.",
-    "fee_disrupted": "The fee is reduced because of a network fault.",
-    "fee_after_failure": "The fee is the price of the chain time used, because the account's "
-    "previous turn {turn_id} was {outcome}.",
-    "fee_first_turn": "The fee is the price of the chain time used, because the account has no "
-    "accepted turn.",
-    "fee_quota_used": "The fee is the price of the chain time used, because the account has no "
-    "accepted turn, and {discounted_count} of the network's last {turn_count} turns had the "
-    "reduced fee.",
-    "fee_standby": "The reduced fee applies to a standby.",
-    "fee_missed_spot_check": "The fee is that of a missed spot check.",
-    "fee_waived": "No fee applies, because the turn was superseded after {standby_ms} ms.",
+    "fee_minimum": "The minimum fee applies.",
+    "fee_held": "The fee is the price of {held_ms} ms as the holder.",
 }
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Turn, TurnRole, TurnState
+from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 from mirelay.protocol.types import Message
 
 
@@ -15,7 +15,7 @@ class TurnReceipt(Message, frozen=True):
     reason: str
     evidence: tuple[str, ...]
     deposit: int
-    reward: int | None  # None until the audit has set it. It includes earlier standby fees.
+    reward: int | None  # None until the audit has set it.
     refunded: int
     forfeited: int
     # Ledger time. Before acceptance it is unknown. An open audit or challenge postpones it.
@@ -71,7 +71,7 @@ def _describe_open_turn(turn: Turn) -> str:
     if turn.state is TurnState.TRAINING:
         return _describe_training_turn(turn)
     if turn.state is TurnState.SUBMITTED:
-        return f"The submission awaits the {'spot check' if turn.is_superseded else 'gate'}."
+        return "The submission awaits the gate."
     conditions = ["the challenge window"]
     if turn.audit is None:
         conditions.append("the audit")
@@ -81,23 +81,12 @@ def _describe_open_turn(turn: Turn) -> str:
 
 
 def _describe_training_turn(turn: Turn) -> str:
-    deadline = f"by ledger time {turn.deadline_ms / 1000:.1f} s"
-    if turn.role is TurnRole.HOLDER:
-        return f"The submission is due {deadline}."
-    if turn.role is TurnRole.SPOT_CHECK:
-        return f"The result was drawn for a spot check, and its submission is due {deadline}."
-    if turn.committed_hash is None:
-        return f"The turn's role is {turn.role}, and the commitment is due {deadline}."
-    if turn.role is TurnRole.STANDBY:
-        return "The standby's result awaits the outcome of the holder's turn."
-    return "The turn is superseded, and awaits the draw of a spot check."
+    if turn.deadline_ms is None:
+        return "The turn trains as a successor until the turns before it have ended."
+    return f"The submission is due by ledger time {turn.deadline_ms / 1000:.1f} s."
 
 
 def _describe_evidence(turn: Turn) -> Iterator[str]:
-    if turn.carried_fee:
-        yield f"Carries standby fees of {turn.carried_fee} from earlier turns."
-    if turn.committed_hash is not None:
-        yield f"Committed to weights {turn.committed_hash[:16]} as a standby."
     if (submission := turn.submission) is not None:
         held_s = (submission.time_ms - turn.assigned_ms) / 1000
         yield (
@@ -113,7 +102,8 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
     if (settlement := turn.settlement) is not None:
         held_s = (settlement.time_ms - turn.assigned_ms) / 1000
         yield f"Closed by ledger entry {settlement.ledger_index}, {held_s:.1f} s after assignment."
-        if settlement.outcome.is_no_fault and settlement.reason_code != NETWORK_CLOSED_REASON_CODE:
+        if (
+            settlement.outcome is Outcome.VOIDED
+            and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
+        ):
             yield "That entry issued a ticket with priority, unless the account was excluded."
-        if settlement.owed_fee:
-            yield f"The account's next reward includes standby fees of {settlement.owed_fee}."

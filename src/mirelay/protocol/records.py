@@ -14,18 +14,12 @@ class Outcome(StrEnum):
     REJECTED = "rejected"
     OVERTURNED = "overturned"
     ABANDONED = "abandoned"
-    SUPERSEDED = "superseded"
     VOIDED = "voided"
 
     @property
     def is_forfeiture(self) -> bool:
         """Whether the whole deposit is lost."""
         return self in (Outcome.REJECTED, Outcome.OVERTURNED)
-
-    @property
-    def is_no_fault(self) -> bool:
-        """Whether the turn ended unpaid through no fault of its owner, who keeps her seniority."""
-        return self in (Outcome.SUPERSEDED, Outcome.VOIDED)
 
 
 class TurnState(StrEnum):
@@ -36,17 +30,13 @@ class TurnState(StrEnum):
 
 
 class TurnRole(StrEnum):
-    """What the owner of a turn in training does with her result."""
-
-    HOLDER = "holder"  # Submit it.
-    STANDBY = "standby"  # Commit to it, and keep it in case the role changes.
-    SUPERSEDED = "superseded"  # Another turn was accepted. Stop at the next step, and commit.
-    SPOT_CHECK = "spot_check"  # Submit the committed result.
+    HOLDER = "holder"  # The senior pending turn. Its submission is the head's only possible child.
+    SUCCESSOR = "successor"  # Trains, and rebases on each new version.
 
 
 class Ticket(Message, frozen=True):
     number: int  # Lower is more senior.
-    has_priority: bool = False  # Set after a turn that was superseded or voided.
+    has_priority: bool = False  # Set after a turn that was voided.
 
 
 class Submission(Message, frozen=True):
@@ -72,7 +62,6 @@ class Settlement(Message, frozen=True):
     forfeited: int
     time_ms: int
     ledger_index: int
-    owed_fee: int = 0  # Added to the standby fees that the account's next reward includes.
 
 
 class Turn(Message, frozen=True):
@@ -80,20 +69,18 @@ class Turn(Message, frozen=True):
 
     turn_id: int
     account_id: str
-    parent_version: int
+    parent_version: int  # The head at the assignment, and then the head at the promotion.
     parent_hash: str
     deposit: int
     sponsored_deposit: int  # The part of `deposit` that came from sponsored credits.
     ticket_number: int
     assigned_ms: int
-    deadline_ms: int
     state: TurnState = TurnState.TRAINING
-    role: TurnRole = TurnRole.HOLDER
-    role_changed_ms: int | None = None
-    committed_hash: str | None = None  # Of a standby's result.
-    standby_fee: int = 0  # What the commitment earns. It is set when the turn is superseded.
-    carried_fee: int = 0  # Standby fees of earlier turns, which this turn's reward includes.
-    is_disrupted: bool = False  # A network fault overlapped its training, or its spot check.
+    role: TurnRole = TurnRole.SUCCESSOR
+    promoted_ms: int | None = None  # When it became the holder, which also sets the next two.
+    due_ms: int | None = None  # When the submission should arrive.
+    deadline_ms: int | None = None  # When the turn expires without one.
+    is_disrupted: bool = False  # A network fault overlapped its training.
     submission: Submission | None = None
     gate_validator_index: int | None = None
     gate_explanation: str | None = None  # Of an accepted turn.
@@ -108,28 +95,9 @@ class Turn(Message, frozen=True):
     rules_version: int = 1  # At assignment.
 
     @property
-    def role_started_ms(self) -> int:
-        return self.assigned_ms if self.role_changed_ms is None else self.role_changed_ms
-
-    @property
     def reward(self) -> int | None:
         """What the turn is paid if its remaining checks pass, or None before the audit."""
-        return None if self.audit is None else self.audit.reward + self.carried_fee
-
-    @property
-    def can_submit(self) -> bool:
-        """Whether the role sends a submission. The other roles send a commitment."""
-        return self.role in (TurnRole.HOLDER, TurnRole.SPOT_CHECK)
-
-    @property
-    def is_superseded(self) -> bool:
-        """Whether another turn on the same parent was accepted."""
-        return self.role in (TurnRole.SUPERSEDED, TurnRole.SPOT_CHECK)
-
-    @property
-    def is_awaiting_draw(self) -> bool:
-        """Whether the leader has yet to decide on a spot check."""
-        return self.role is TurnRole.SUPERSEDED and self.committed_hash is not None
+        return None if self.audit is None else self.audit.reward
 
 
 class Version(Message, frozen=True):

@@ -291,7 +291,9 @@ class ReplicaCore:
             outcomes = [(request_id, error) for request_id in self.proposer.unresolved_ids]
             self.proposer = None
         if self.proposer is None and node.is_ready_leader and self._has_caught_up():
-            self.proposer = Proposer(node, self.get_ledger(), self.inventory, self._random)
+            self.proposer = Proposer(
+                node, self.get_ledger(), self.inventory, self._entry_reader, self._random
+            )
             self.proposer.rules_support.record_version(
                 Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
             )

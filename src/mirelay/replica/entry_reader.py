@@ -28,7 +28,7 @@ class EntryReader:
     def read_entry(self, entry: Entry, previous: LedgerEntry) -> LedgerEntry:
         payload = entry.payload
         if previous.format_version == 1 and (isinstance(payload, Rejoin) or _is_format_1(payload)):
-            return decode_body(self._replay_format_1(entry))
+            return decode_body(_append_entry(self._replay_until(entry.index), entry))
         self._replay = None
         if isinstance(payload, bytes):
             return decode_body(payload)
@@ -36,12 +36,16 @@ class EntryReader:
         values = (entry.index, previous.hash.encode(), previous.rules_version, previous.time_ms)
         return decode_body(_REJOIN_BODY % (content, *values))
 
-    def _replay_format_1(self, entry: Entry) -> bytes:
+    def create_upgrade_body(self, index: int) -> bytes:
+        """Return the body of entry `index`. Every earlier entry must have format 1."""
+        return self._replay_until(index).create_upgrade_body()
+
+    def _replay_until(self, stop_index: int) -> Replay:
         replay = self._replay = self._replay or Replay()
-        while replay.index + 1 < entry.index:  # After a start from a state snapshot.
-            for earlier_entry in self._get_entries(replay.index + 1, entry.index):
-                _append_entry(replay, earlier_entry)
-        return _append_entry(replay, entry)
+        while replay.index + 1 < stop_index:  # After a start from a state snapshot.
+            for entry in self._get_entries(replay.index + 1, stop_index):
+                _append_entry(replay, entry)
+        return replay
 
 
 def read_genesis_entry(entry: Entry) -> LedgerEntry:

@@ -4,7 +4,6 @@ import random
 
 from mirelay.consensus.messages import MAX_PAYLOAD_BYTES
 from mirelay.consensus.node import RaftNode
-from mirelay.format1.replay import create_upgrade_body
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.settlement import pay_due_turns
@@ -16,6 +15,7 @@ from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.blobs.inventory import BlobInventory
+from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
 from mirelay.replica.rules_support import RulesSupport
 from mirelay.scheduling.clock import LedgerClock
@@ -42,7 +42,12 @@ class Proposer:
     """
 
     def __init__(
-        self, node: RaftNode, ledger: Ledger, inventory: BlobInventory, random: random.Random
+        self,
+        node: RaftNode,
+        ledger: Ledger,
+        inventory: BlobInventory,
+        entry_reader: EntryReader,
+        random: random.Random,
     ) -> None:
         self.term = node.term
         self._node = node
@@ -50,6 +55,7 @@ class Proposer:
         self._state = state = ledger.state
         self.rules_support = RulesSupport(state)
         self._inventory = inventory
+        self._entry_reader = entry_reader
         self._clock = LedgerClock(state.time_ms, node.quorum_contact_ms)
         self.scheduler = Scheduler(state, self._clock, random)
         self._queue: dict[str, SignedMessage] = {}
@@ -90,7 +96,7 @@ class Proposer:
         if not is_idle:
             return []
         if (last := self._ledger.last_entry).format_version == 1:
-            self._node.propose(create_upgrade_body(last.index + 1, last.hash, last.time_ms))
+            self._node.propose(self._entry_reader.create_upgrade_body(last.index + 1))
             return []
         batch, refusals = self._take_batch()
         self._proposed_ids = list(batch)
@@ -115,7 +121,7 @@ class Proposer:
         """
         is_awaited = (
             self._state.is_operator_or_validator(signer)
-            or self._state.find_unfinished_turn(signer) is not None
+            or self._state.find_pending_turn(signer) is not None
         )
         return is_awaited and (
             sum(message.signer == signer for message in self._queue.values())

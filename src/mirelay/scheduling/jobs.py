@@ -1,4 +1,4 @@
-"""Distribution of gates, audits, challenges and spot checks over the validators."""
+"""Distribution of gates, audits and challenges over the validators."""
 
 from dataclasses import dataclass, field
 
@@ -131,12 +131,7 @@ def _list_jobs(state: LedgerState) -> list[Job]:
         Job(f"challenge-{item.challenge_id}", JobKind.CHALLENGE, state.turns[item.turn_id], item)
         for item in first_challenges.values()
     ]
-    spot_checks = [
-        Job(f"spot-check-{turn.turn_id}", JobKind.SPOT_CHECK, turn)
-        for turn in state.unfinished_turns
-        if turn.state is TurnState.SUBMITTED and turn.is_superseded
-    ]
-    return gates + audits + challenges + spot_checks
+    return gates + audits + challenges
 
 
 def _create_job_state(job: Job, time_ms: int) -> _JobState:

@@ -1,4 +1,4 @@
-"""Leases, upload quotas and gate timeouts of the unfinished turns."""
+"""Leases, upload quotas and gate timeouts of the pending turns."""
 
 from dataclasses import dataclass, field
 
@@ -6,7 +6,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.commands import MAX_SEGMENT_COUNT, ExpireTurn, RecordDisruption, VoidTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Turn, TurnRole, TurnState
+from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import BlobReference
 from mirelay.scheduling.clock import MAX_STEP_MS, LedgerClock
 from mirelay.scheduling.partitions import FollowerContacts
@@ -26,7 +26,7 @@ def get_partial_name(turn_id: int, segment_hash: str) -> str:
 @dataclass(slots=True)
 class _Lease:
     renewed_ms: int
-    is_acknowledged: bool = False  # Whether a poll of the holder has named the turn.
+    is_acknowledged: bool = False  # Whether a poll of the member has named the turn.
     segments: list[BlobReference] = field(default_factory=list)
     gate_started_ms: int | None = None
     partition_end_ms: int = -1  # The end of the last silence that began with a follower's outage.
@@ -51,6 +51,11 @@ class LeaseTable:
             for name in (segment.hash, get_partial_name(turn_id, segment.hash))
         }
 
+    def list_segments(self) -> list[BlobReference]:
+        """Return the segments that the pending turns have declared, the holder's first."""
+        turns = self._state.pending_turns
+        return [segment for turn in turns for segment in self._get_lease(turn).segments]
+
     def record_poll(self) -> None:
         """Note that some contributor reached the leader."""
         self._detect_silence()
@@ -59,8 +64,8 @@ class LeaseTable:
     def record_follower_reply(self, replica_id: int) -> None:
         self._followers.record_reply(replica_id, self._clock.time_ms)
 
-    def record_holder_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
-        """Until the holder has learned of her turn, her polls count without naming it."""
+    def record_member_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
+        """Until the member has learned of her turn, her polls count without naming it."""
         lease = self._get_lease(turn)
         is_named = reported_turn_id == turn.turn_id
         if is_named or not lease.is_acknowledged:
@@ -96,7 +101,7 @@ class LeaseTable:
         self._detect_silence()
         return [
             RecordDisruption(turn.turn_id)
-            for turn in self._state.unfinished_turns
+            for turn in self._state.pending_turns
             if turn.state is TurnState.TRAINING
             and not turn.is_disrupted
             and self._find_disruption(turn) is not None
@@ -104,14 +109,13 @@ class LeaseTable:
 
     def find_expired_turns(self) -> list[ExpireTurn | VoidTurn]:
         self._detect_silence()
-        turns = self._state.unfinished_turns
+        turns = self._state.pending_turns
         self._leases = {turn.turn_id: self._get_lease(turn) for turn in turns}
         commands = [
             self._check_lease(turn)
             if turn.state is TurnState.TRAINING
             else self._check_gate_timeout(turn)
             for turn in turns
-            if not turn.is_awaiting_draw
         ]
         return [command for command in commands if command is not None]
 
@@ -153,11 +157,9 @@ class LeaseTable:
 
     def _check_lease(self, turn: Turn) -> ExpireTurn | VoidTurn | None:
         time_ms, lease_ms = self._clock.time_ms, self._state.get_terms(turn).lease_ms
-        if time_ms > turn.deadline_ms:
-            awaited = "submission" if turn.can_submit else "commitment"
-            cause = Reason(f"no_{awaited}", {"timeout_ms": turn.deadline_ms - turn.assigned_ms})
-        # Nobody waits for a superseded turn, so it needs no heartbeats.
-        elif not turn.is_superseded and time_ms - self._get_lease(turn).renewed_ms > lease_ms:
+        if turn.deadline_ms is not None and time_ms > turn.deadline_ms:
+            cause = Reason("no_submission", {"timeout_ms": turn.deadline_ms - turn.assigned_ms})
+        elif time_ms - self._get_lease(turn).renewed_ms > lease_ms:
             cause = Reason("no_heartbeat", {"timeout_ms": lease_ms})
         else:
             return None
@@ -166,7 +168,7 @@ class LeaseTable:
         return ExpireTurn(turn.turn_id, (cause,))
 
     def _find_disruption(self, turn: Turn) -> Reason | None:
-        start_ms = turn.role_started_ms if turn.role is TurnRole.SPOT_CHECK else turn.assigned_ms
+        start_ms = turn.assigned_ms
         if self._clock.disrupted_ms >= start_ms:
             return Reason("outage")
         if self._silence_end_ms > start_ms:

@@ -6,13 +6,14 @@ from dataclasses import dataclass
 
 from mirelay.ledger.rules.eligibility import find_poll_refusal
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.api import DRAW_SIZE, Presence
+from mirelay.protocol.api import Presence
 from mirelay.protocol.errors import ErrorCode, RequestError
 
 # A new leader estimates the front of the queue from the tickets of this many turns.
 _RECENT_TURN_COUNT = 16
-# The mean wait of a ticket that is already in the draw. See journal/stalling.md.
-_DEFERRAL_TURN_COUNT = DRAW_SIZE
+# Added to the number of a deferred ticket, which ranks it behind all others.
+_DEFERRAL_OFFSET = 2**48
+_MAX_FAILURE_COUNT = 6
 
 
 @dataclass(slots=True)
@@ -28,11 +29,8 @@ class Device:
 
 @dataclass(slots=True)
 class _Deferral:
-    """Until the ledger has `end_turn_count` turns, a ticket is ranked under `rank_number`."""
-
-    abandoned_call_count: int = 0
-    rank_number: int = 0
-    end_turn_count: int = 0
+    failure_count: int = 0
+    end_turn_count: int = 0  # The account is deferred until the ledger has this many turns.
 
 
 class PresenceTable:
@@ -95,32 +93,30 @@ class PresenceTable:
         refusal = find_poll_refusal(self._state, account_id, device.presence.client_version)
         return None if refusal else device
 
-    def record_abandoned_call(self, account_id: str) -> None:
-        """Record that a called device went offline. From the second time on, defer its ticket.
+    def record_failures(self, account_id: str, count: int) -> None:
+        """Record wasted calls or turns. From the second one on, defer the account.
 
-        The ledger's ticket is unchanged. The deferral doubles each time, so a group that takes
-        every call and no turn fills the draw ever more rarely.
+        It misses 3, 15, 63, ... rounds of the online queue. The ledger's ticket is unchanged.
         """
         deferral = self._deferrals.setdefault(account_id, _Deferral())
-        if len(self._state.turns) < deferral.end_turn_count:
-            return  # A short queue still calls a deferred ticket.
-        if deferral.abandoned_call_count:
-            turn_count = _DEFERRAL_TURN_COUNT * 2 ** (deferral.abandoned_call_count - 1)
-            deferral.end_turn_count = len(self._state.turns) + turn_count
-            deferral.rank_number = self._state.last_ticket_number + 1
-        deferral.abandoned_call_count += 1
+        deferral.failure_count = min(deferral.failure_count + count, _MAX_FAILURE_COUNT)
+        round_count = 4 ** (deferral.failure_count - 1) - 1
+        deferral.end_turn_count = len(self._state.turns) + round_count * self.online_count
 
-    def clear_deferral(self, account_id: str) -> None:
-        self._deferrals.pop(account_id, None)
+    def record_success(self, account_id: str) -> None:
+        """An accepted turn ends a deferral, and cancels one failure."""
+        if (deferral := self._deferrals.pop(account_id, None)) and deferral.failure_count > 1:
+            self._deferrals[account_id] = _Deferral(deferral.failure_count - 1)
+
+    def is_deferred(self, account_id: str) -> bool:
+        deferral = self._deferrals.get(account_id)
+        return deferral is not None and len(self._state.turns) < deferral.end_turn_count
 
     def find_rank_number(self, account_id: str) -> int | None:
         """Return the number that orders the account in the queue, or None without a ticket."""
         if (ticket := self._state.tickets.get(account_id)) is None:
             return None
-        deferral = self._deferrals.get(account_id)
-        if deferral is None or len(self._state.turns) >= deferral.end_turn_count:
-            return ticket.number
-        return max(ticket.number, deferral.rank_number)
+        return ticket.number + (_DEFERRAL_OFFSET if self.is_deferred(account_id) else 0)
 
     def get_position(self, rank_number: int, time_ms: int) -> int:
         """Return the number of more senior online tickets, as of their last polls."""

@@ -14,19 +14,16 @@ from mirelay.protocol.api import (
     Presence,
     PresenceReply,
     QueueState,
-    Stream,
     UploadDeclaration,
 )
 from mirelay.protocol.commands import AssignTurn, LeaderCommand
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.records import Turn
 from mirelay.scheduling.calls import CallList
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.jobs import JobTable
 from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.presence import PresenceTable
-from mirelay.scheduling.standbys import StandbyPlanner
-from mirelay.scheduling.streams import StreamTable
-from mirelay.scheduling.successors import SuccessorList
 
 _MAX_POLL_INTERVAL_MS = 300_000
 _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and cause a retry.
@@ -34,7 +31,7 @@ _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and 
 
 def compute_waiting_interval_ms(parameters: Parameters, position: int) -> int:
     """Poll often enough to notice a call in the draw, and ever less often behind it."""
-    base_ms = min(parameters.turn_duration_ms, parameters.call_timeout_ms) // 4
+    base_ms = parameters.turn_duration_ms // 4
     interval_ms = base_ms * (1 + max(position - DRAW_SIZE, 0) // 32)
     return max(parameters.heartbeat_interval_ms, min(interval_ms, _MAX_POLL_INTERVAL_MS))
 
@@ -48,37 +45,36 @@ class Scheduler:
         self.presence = PresenceTable(state)
         self.leases = LeaseTable(state, clock)
         self.jobs = JobTable(state)
-        self.streams = StreamTable(state, clock, random)
         self.calls = CallList(state, self.presence, random)
-        self._standbys = StandbyPlanner(state, clock, self.presence, random)
-        self._successors = SuccessorList(state, self.calls, self._standbys.get_standby_count)
         self._upload_count = 0
+        self._vacancy_start_ms: int | None = None
 
     @property
     def fingerprint(self) -> object:
-        """Differs whenever soft state has changed that a held poll or download waits for."""
-        return self._upload_count, self.calls.account_ids, self._successors.account_ids
+        """Differs whenever soft state has changed that a held poll waits for."""
+        return self._upload_count, self.calls.account_ids
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
         self.presence.record_poll(account_id, presence, time_ms)
         self.leases.record_poll()
-        if turn := self._state.find_unfinished_turn(account_id):
-            self.leases.record_holder_poll(turn, presence.turn_id)
+        if turn := self._state.find_pending_turn(account_id):
+            self.leases.record_member_poll(turn, presence.turn_id)
         if presence.is_available:
-            self.calls.call_priority_ticket(account_id, time_ms)
+            self.calls.record_poll(account_id, time_ms)
 
     def create_presence_reply(
         self, account_id: str, *, is_overloaded: bool = False
     ) -> PresenceReply:
         state, time_ms = self._state, self.clock.time_ms
-        turn = state.find_unfinished_turn(account_id)
+        turn = state.find_pending_turn(account_id)
         rank_number = self.presence.find_rank_number(account_id)
         interval_ms, position = state.parameters.heartbeat_interval_ms, None
         if turn is not None:
             queue_state = QueueState.ASSIGNED
             interval_ms = state.get_terms(turn).heartbeat_interval_ms
+            position = state.pending_turns.index(turn)
         elif rank_number is None:
             queue_state = QueueState.IDLE
         elif account_id in self.calls:
@@ -94,77 +90,59 @@ class Scheduler:
         reply = PresenceReply(
             queue_state, interval_ms, 0, head.version, head.weights_hash, position, turn
         )
-        if queue_state is QueueState.CALLED:
-            reply = self._add_streams(reply, account_id)
-        is_active = queue_state in (QueueState.CALLED, QueueState.ASSIGNED)
-        revision = blake3(msgspec.json.encode(reply)).hexdigest(8) if is_active else None
-        return replace(reply, time_ms=time_ms, revision=revision)
+        if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
+            revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
+            reply = replace(reply, head=head, revision=revision)
+        return replace(reply, time_ms=time_ms)
 
     def authorize_upload(self, account_id: str, declaration: UploadDeclaration) -> None:
         turn = get_own_training_turn(self._state, account_id, declaration.turn_id)
         self.leases.reserve_upload(turn, declaration.segment)
         # An upload can saturate a home link and delay the heartbeats behind it.
         self.leases.renew_lease(turn)
-        self.streams.declare_segment(turn, declaration)
-        self._upload_count += 1
 
-    def record_upload(self, declaration: UploadDeclaration, received_bytes: int) -> None:
-        """The last chunk of a stream selects its successors, even while a proposal commits."""
+    def record_stored_segment(self) -> None:
         self._upload_count += 1
-        if received_bytes == declaration.segment.size_bytes:
-            self.streams.record_stored_segment(declaration.turn_id, declaration.segment)
-            self._update_successors()
 
     def plan_commands(self) -> list[LeaderCommand]:
         """Return the commands that are due. Call it only when every proposal has been applied."""
-        state, time_ms = self._state, self.clock.time_ms
-        self._update_successors()
-        offered_stream = self.streams.offered_stream
-        offered_hash = offered_stream.weights_hash if offered_stream else None
+        time_ms = self.clock.time_ms
         commands: list[LeaderCommand] = [
             *self.leases.find_expired_turns(),
-            *self.calls.update_calls(time_ms, offered_hash),
+            *self.calls.update_calls(time_ms),
         ]
-        can_assign = (
-            not commands
-            and offered_stream is None  # A standby would start after the holder has finished.
+        if commands or not self._has_vacancy():
+            self._vacancy_start_ms = None
+            return commands
+        if self._vacancy_start_ms is None:
+            self._vacancy_start_ms = time_ms
+        if (account_id := self.calls.select_account(time_ms, self._vacancy_start_ms)) is None:
+            return []
+        return [AssignTurn(account_id, self._state.head.version)]
+
+    def _has_vacancy(self) -> bool:
+        state = self._state
+        return (
+            sum(map(self._is_training, state.pending_turns)) < state.parameters.pipeline_depth
             and find_assignment_blocker(state) is None
-            and all(
-                self._standbys.get_standby_count(turn.account_id) for turn in state.pending_turns
-            )
-            and self.jobs.list_online_validators(time_ms)
+            and bool(self.jobs.list_online_validators(self.clock.time_ms))
         )
-        if can_assign and (account_id := self._successors.select_account(time_ms)):
-            commands.append(AssignTurn(account_id, state.head.version))
-        return [*self._standbys.draw_spot_checks(), *commands]
 
-    def _update_successors(self) -> None:
-        self.streams.update_streams()
-        self._successors.update_successors(self.streams.offered_stream, self.clock.time_ms)
-
-    def _add_streams(self, reply: PresenceReply, account_id: str) -> PresenceReply:
-        """Only a successor gets the key of a submission that is not yet a version."""
-        self.streams.update_streams()
-        is_following = self._state.parameters.is_following_enabled
-        streams: list[Stream] = []
-        if is_following and (accepted_stream := self.streams.accepted_stream):
-            streams.append(accepted_stream.describe_for(account_id, has_key=True))
-        is_successor = self._successors.is_current(account_id)
-        parent = self.streams.provisional_stream if is_successor else None
-        streams += [
-            stream.describe_for(account_id, has_key=stream is parent)
-            for stream in self.streams.pending_streams
-            if is_following or stream is parent
-        ]
-        return replace(
-            reply,
-            state=QueueState.CALLED if parent is None else QueueState.PROVISIONAL,
-            streams=tuple(streams),
-            provisional_stream_id=None if parent is None else parent.compute_id(account_id),
+    def _is_training(self, turn: Turn) -> bool:
+        """A holder who only uploads, or awaits her verdict, does not count toward the depth."""
+        time_ms = self.clock.time_ms
+        if turn.due_ms is None:
+            return True
+        if turn.submission is not None or time_ms >= turn.due_ms:
+            return False
+        device = self.presence.find_online_device(turn.account_id, time_ms)
+        return device is None or (device.presence.turn_id, device.presence.progress) != (
+            turn.turn_id,
+            1,
         )
 
     def _compute_waiting_interval(self, position: int) -> int:
         parameters = self._state.parameters
-        if position < DRAW_SIZE and self.calls.count_vacancies(self.clock.time_ms):
+        if position < DRAW_SIZE and self.calls.count_missing_calls():
             return parameters.heartbeat_interval_ms  # The next draw is imminent.
         return compute_waiting_interval_ms(parameters, position)

@@ -34,7 +34,8 @@ def estimate_wait(
     position = scheduler.online_ticket_count if position is None else position
     ticket_count = max(scheduler.online_ticket_count, position + 1)
     if ticket_count == 1:
-        busy_ms = parameters.turn_timeout_ms if scheduler.pending_turn_count else 0
+        is_full = scheduler.pending_turn_count >= parameters.pipeline_depth
+        busy_ms = parameters.interval_ms + parameters.slack_ms if is_full else 0
         return WaitEstimate(0.0, busy_ms / 1000)
 
     times_ms = sorted(turn.accepted_ms for turn in ledger.recent_turns if turn.accepted_ms)
@@ -51,10 +52,7 @@ def estimate_wait(
 
 
 def count_turns_ahead(position: int, ticket_count: int, call_count: int) -> tuple[int, int]:
-    """Return the low and the high quantile, for a queue that keeps its length.
-
-    Each version draws one ticket, also with standbys, because a standby returns without a draw.
-    """
+    """Return the low and the high quantile, for a queue that keeps its length."""
     ineligible_count = max(position - DRAW_SIZE + 1, 0)
     candidate_count = min(ticket_count, DRAW_SIZE) - call_count + 1
     if candidate_count <= 1:

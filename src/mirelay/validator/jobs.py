@@ -29,17 +29,14 @@ from mirelay.protocol.types import MAX_TEXT_LENGTH, T, to_micros
 from mirelay.validation.audit import audit_turn, measure_public_loss
 from mirelay.validation.context import ValidationContext
 from mirelay.validation.evidence import evaluate_evidence
-from mirelay.validation.gate import GateResult, check_submission
+from mirelay.validation.gate import check_submission
 from mirelay.validation.history import History
-from mirelay.validation.spot_check import check_standby_result
 from mirelay.validator.history_cache import HistoryCache
 from mirelay.validator.sharding import ShardCoordinator
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, create_child
 
 _P = ParamSpec("_P")
-
-_Check = Callable[[ValidationContext, History, Weights, np.random.Generator], GateResult]
 
 
 class JobRunner:
@@ -77,16 +74,9 @@ class JobRunner:
         seed = job.seed or _create_secret_generator().bytes(32).hex()
         generator = np.random.default_rng(int(seed, 16))
         arguments = (history, turn, segments, turn.submission.weights_hash, generator)
-        if job.kind is JobKind.SPOT_CHECK:
-            # The chain does not wait for a spot check, so the leader does not shard one.
-            sibling = await self._synchronizer.get_weights(turn.parent_version + 1)
-            check = functools.partial(check_standby_result, sibling=sibling)
-            return await self._run_in_executor(judge_submission, self.context, *arguments, check)
         mapper = self._shards.create_mapper(job.job_id, seed, is_sharded=job.seed is not None)
         context = dataclasses.replace(self.context, map_examples=mapper)
-        report = await self._run_in_executor(
-            judge_submission, context, *arguments, check_submission
-        )
+        report = await self._run_in_executor(judge_submission, context, *arguments)
         self._shards.record_gate(mapper)
         return report
 
@@ -142,7 +132,6 @@ def judge_submission(
     segments: Sequence[bytes],
     declared_hash: str,
     random_generator: np.random.Generator,
-    check: _Check = check_submission,
 ) -> ReportGate:
     """Decode hash-verified `segments` onto `history.head`, and run `check` on the result."""
     create_report = functools.partial(ReportGate, turn.turn_id, compute_subject_hash(turn))
@@ -156,7 +145,7 @@ def judge_submission(
     if (actual_hash := child.compute_hash()) != declared_hash:
         explanation = f"The segments decode to {actual_hash}, but weights_hash is {declared_hash}."
         return create_report(GateDecision.REJECT, "hash_mismatch", explanation, 0)
-    result = check(context, history, child, random_generator)
+    result = check_submission(context, history, child, random_generator)
     return create_report(
         result.decision,
         result.reason_code.value,

@@ -1,4 +1,4 @@
-"""The start of a turn: when one can be assigned, and the credits that it locks."""
+"""The start of a turn: its assignment, the credits that it locks, and its promotion."""
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_deposit
@@ -7,8 +7,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.network import StandbyPolicy
-from mirelay.protocol.records import TurnState
+from mirelay.protocol.records import TurnRole
 
 
 def find_assignment_blocker(state: LedgerState) -> str | None:
@@ -24,12 +23,10 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
         return f"The reward pool has {pool} credits, and a turn reserves {parameters.max_reward}."
     if len(state.unaudited_turns) >= parameters.max_audit_backlog:
         return f"{len(state.unaudited_turns)} accepted turns await their audit."
-    # A second standby would create priority tickets faster than holders use them.
-    max_standby_count = 0 if parameters.standby_policy is StandbyPolicy.NEVER else 1
-    if len(pending_turns) > max_standby_count or any(
-        turn.state is TurnState.SUBMITTED for turn in pending_turns
-    ):
-        return f"Turn {pending_turns[0].turn_id} is in progress."
+    # The additional turn is that of a holder who has finished training.
+    depth = parameters.pipeline_depth
+    if len(pending_turns) >= depth + (depth > 1):
+        return f"{len(pending_turns)} turns are in progress, and pipeline_depth={depth}."
     return None
 
 
@@ -48,10 +45,6 @@ def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]
     sponsored_account = books.get_sponsored_account(account_id)
     sponsored_deposit = min(state.balances.get_amount(sponsored_account), parameters.deposit)
     deposit_account = books.get_deposit_account(turn_id)
-    # Fees that the pool cannot pay now remain owed.
-    spare_amount = state.balances.get_amount(books.REWARD_POOL) - parameters.max_reward
-    carried_fee = min(state.owed_fees.get(account_id, 0), spare_amount)
-    reserved_amount = parameters.max_reward + carried_fee
     return [
         events.TurnAssigned(
             turn_id=turn_id,
@@ -60,13 +53,30 @@ def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]
             parent_hash=state.head.weights_hash,
             deposit=parameters.deposit,
             sponsored_deposit=sponsored_deposit,
-            is_standby=bool(state.pending_turns),
-            deadline_ms=state.time_ms + parameters.turn_timeout_ms,
-            carried_fee=carried_fee,
         ),
         *books.create_transfers(
             (sponsored_account, deposit_account, sponsored_deposit),
             (account_id, deposit_account, parameters.deposit - sponsored_deposit),
-            (books.REWARD_POOL, books.get_reserve_account(turn_id), reserved_amount),
+            (books.REWARD_POOL, books.get_reserve_account(turn_id), parameters.max_reward),
         ),
     ]
+
+
+def promote_successor(state: LedgerState) -> list[Event]:
+    """Make the senior pending turn the holder, unless it already is.
+
+    She is due one interval after the head's author was, so the gate's time does not slow the
+    chain. After a delay or a failure, she still gets half an interval.
+    """
+    turn = next(iter(state.pending_turns), None)
+    if turn is None or turn.role is TurnRole.HOLDER:
+        return []
+    terms, head = state.get_terms(turn), state.head
+    due_ms = state.time_ms + terms.interval_ms
+    if head.turn_id is not None and (head_due_ms := state.turns[head.turn_id].due_ms) is not None:
+        due_ms = min(due_ms, head_due_ms + terms.interval_ms)
+    due_ms = max(
+        due_ms, state.time_ms + terms.interval_ms // 2, turn.assigned_ms + terms.interval_ms
+    )
+    deadline_ms = due_ms + terms.slack_ms
+    return [events.RoleChanged(turn.turn_id, TurnRole.HOLDER, head.version, due_ms, deadline_ms)]

@@ -2,6 +2,7 @@
 
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import MIN_CLIENT_VERSION
 
 
 def require_open_network(state: LedgerState) -> None:
@@ -24,11 +25,12 @@ def require_included_account(state: LedgerState, account_id: str) -> None:
 def require_admission(state: LedgerState, account_id: str, client_version: int) -> None:
     require_open_network(state)
     require_included_account(state, account_id)
-    if client_version < state.parameters.min_client_version:
+    min_version = max(state.parameters.min_client_version, MIN_CLIENT_VERSION)
+    if client_version < min_version:
         raise RequestError(
             ErrorCode.CLIENT_OUTDATED,
             f"This client has client_version={client_version}, and the network requires "
-            f"min_client_version={state.parameters.min_client_version}. Upgrade Mirelay. "
+            f"min_client_version={min_version}. Upgrade Mirelay. "
             "A ticket keeps its position.",
         )
 
@@ -57,5 +59,5 @@ def find_poll_refusal(
         if account_id in state.tickets:
             require_deposit(state, account_id, state.agreed_deposits[account_id])
     except RequestError as error:
-        return None if state.find_unfinished_turn(account_id) else error
+        return None if state.find_pending_turn(account_id) else error
     return None

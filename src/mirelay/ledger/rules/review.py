@@ -148,6 +148,6 @@ def _restore_version(state: LedgerState, version: int, reason: Reason) -> list[E
         )
     ]
     for turn in state.pending_turns:
-        reasons = (Reason("parent_reverted", {"version": turn.parent_version}),)
+        reasons = (Reason("parent_reverted", {"version": state.head.version}),)
         result += close_turn(state, turn, Outcome.VOIDED, "parent_reverted", reasons)
     return result

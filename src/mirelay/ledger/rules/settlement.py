@@ -6,7 +6,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, Reasons
-from mirelay.protocol.records import Outcome, Ticket, Turn, TurnRole
+from mirelay.protocol.records import Outcome, Ticket, Turn
 
 
 def close_turn(
@@ -25,7 +25,6 @@ def close_turn(
     refunded = turn.deposit - forfeited
     # Sponsored credits are forfeited first, and what remains of them returns as sponsored.
     sponsored_refund = max(turn.sponsored_deposit - forfeited, 0)
-    owed_fee = _compute_owed_fee(turn, outcome)
     result: list[Event] = [
         events.TurnClosed(
             turn.turn_id,
@@ -34,7 +33,6 @@ def close_turn(
             reward,
             refunded,
             forfeited,
-            owed_fee,
             reasons=reasons,
         ),
         *books.create_transfers(
@@ -49,26 +47,11 @@ def close_turn(
             ),
         ),
     ]
-    # The refund is not applied yet. With it, the balance covers a deposit if it covers the loss.
-    can_queue = (
-        state.closure is None
-        and turn.account_id not in state.exclusions
-        and state.balances.get_spendable_amount(turn.account_id) >= forfeited
-    )
-    has_priority = outcome.is_no_fault or turn.role is TurnRole.SUPERSEDED
-    if can_queue and has_priority:
+    can_queue = state.closure is None and turn.account_id not in state.exclusions
+    if can_queue and outcome is Outcome.VOIDED:
         ticket = Ticket(turn.ticket_number, has_priority=True)
         result.append(events.TicketIssued(turn.account_id, ticket))
     return result
-
-
-def _compute_owed_fee(turn: Turn, outcome: Outcome) -> int:
-    """Carried fees stay owed until they are paid, or are lost with the deposit."""
-    if outcome is Outcome.ABANDONED:
-        return turn.carried_fee
-    if outcome.is_no_fault:
-        return turn.carried_fee + (turn.standby_fee if turn.committed_hash is not None else 0)
-    return 0
 
 
 def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
@@ -92,6 +75,4 @@ def abandon_turn(
     state: LedgerState, turn: Turn, reason_code: str, causes: Reasons, fee: Fee
 ) -> list[Event]:
     reasons = (*causes, fee.reason)
-    if turn.role is TurnRole.SUPERSEDED and turn.committed_hash is None and not fee.amount:
-        return close_turn(state, turn, Outcome.SUPERSEDED, reason_code, reasons)
     return close_turn(state, turn, Outcome.ABANDONED, reason_code, reasons, forfeited=fee.amount)

@@ -13,7 +13,7 @@ def join_queue(state: LedgerState, account_id: str, request: commands.JoinQueue)
     max_deposit = request.max_deposit or state.parameters.deposit
     is_agreed = state.agreed_deposits.get(account_id) == max_deposit
     has_ticket = account_id in state.tickets
-    if (has_ticket and is_agreed) or state.find_unfinished_turn(account_id):
+    if (has_ticket and is_agreed) or state.find_pending_turn(account_id):
         raise RequestError(
             ErrorCode.ALREADY_QUEUED,
             f"Account {account_id} already has a ticket or a turn in progress.",

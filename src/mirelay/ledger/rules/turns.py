@@ -1,6 +1,6 @@
 """A turn in training, until it is submitted, withdrawn, expired or voided."""
 
-from mirelay.ledger.rules.fees import compute_expiry_fee, compute_withdrawal_fee
+from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.rules.settlement import abandon_turn, close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
@@ -19,29 +19,17 @@ def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> 
     return state.get_open_turn(turn_id, TurnState.TRAINING)
 
 
-def get_timely_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
-    """Return the account's turn in training, or refuse if its deadline has passed."""
-    turn = get_own_training_turn(state, account_id, turn_id)
+def submit_turn(state: LedgerState, account_id: str, request: commands.SubmitTurn) -> list[Event]:
+    turn = get_own_training_turn(state, account_id, request.turn_id)
+    if turn.deadline_ms is None:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Turn {turn.turn_id} has role={turn.role}, and only the holder can submit.",
+        )
     if state.time_ms > turn.deadline_ms:
         raise RequestError(
             ErrorCode.DEADLINE_PASSED,
             f"Turn {turn.turn_id} had deadline_ms={turn.deadline_ms}; it is now {state.time_ms}.",
-        )
-    return turn
-
-
-def submit_turn(state: LedgerState, account_id: str, request: commands.SubmitTurn) -> list[Event]:
-    turn = get_timely_turn(state, account_id, request.turn_id)
-    if not turn.can_submit:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            f"Turn {turn.turn_id} has role={turn.role}. Send commit_result instead.",
-        )
-    if turn.committed_hash not in (None, request.weights_hash):
-        raise RequestError(
-            ErrorCode.HASH_MISMATCH,
-            f"Turn {turn.turn_id} is committed to {turn.committed_hash}, "
-            f"but weights_hash={request.weights_hash}.",
         )
     size_bytes = sum(segment.size_bytes for segment in request.segments)
     if size_bytes > (max_bytes := state.get_terms(turn).max_upload_bytes):
@@ -56,16 +44,12 @@ def withdraw_turn(
     state: LedgerState, account_id: str, request: commands.WithdrawTurn
 ) -> list[Event]:
     turn = get_own_training_turn(state, account_id, request.turn_id)
-    if turn.is_awaiting_draw:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} awaits the draw of a spot check."
-        )
     cause = Reason(f"withdrawn_{request.cause}")
-    if turn.is_disrupted and (turn.is_superseded or request.cause is WithdrawalCause.OUT_OF_TIME):
+    if turn.is_disrupted and request.cause is WithdrawalCause.OUT_OF_TIME:
         # A false cause gains nothing, because the expiry of this turn would void it too.
         reasons = (cause, Reason("network_fault"))
         return close_turn(state, turn, Outcome.VOIDED, "network_fault", reasons)
-    return abandon_turn(state, turn, "withdrawn", (cause,), compute_withdrawal_fee(state, turn))
+    return abandon_turn(state, turn, "withdrawn", (cause,), compute_fee(state, turn))
 
 
 def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]:
@@ -74,7 +58,8 @@ def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} was disrupted and can only be voided."
         )
-    fee = compute_expiry_fee(state, turn)
+    # The lease is the time that the network needs to detect a dropout, which is not her choice.
+    fee = compute_fee(state, turn, excused_ms=state.get_terms(turn).lease_ms)
     return abandon_turn(state, turn, "lease_expired", command.reasons, fee)
 
 
@@ -85,7 +70,7 @@ def record_disruption(state: LedgerState, command: commands.RecordDisruption) ->
 
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
     turn = state.get_turn(command.turn_id)
-    if turn not in state.unfinished_turns:
+    if turn not in state.pending_turns:
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is {turn.state} and cannot be voided."
         )

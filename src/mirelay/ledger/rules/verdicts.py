@@ -1,15 +1,14 @@
 """The gate's verdict on a submission, which appends the next version or closes the turn."""
 
 from mirelay.ledger import books
-from mirelay.ledger.rules import standbys
-from mirelay.ledger.rules.fees import compute_withdrawal_fee
+from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.rules.settlement import abandon_turn, close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, quote_text
-from mirelay.protocol.records import INCONCLUSIVE_REASON_CODE, Outcome, Turn, TurnRole, TurnState
+from mirelay.protocol.records import INCONCLUSIVE_REASON_CODE, Outcome, Turn, TurnState
 from mirelay.protocol.subjects import require_subject
 
 
@@ -18,10 +17,7 @@ def report_gate(
 ) -> list[Event]:
     turn = state.get_open_turn(report.turn_id, TurnState.SUBMITTED)
     require_subject(report.subject_hash, turn)
-    if turn.role is TurnRole.SPOT_CHECK:
-        return standbys.report_spot_check(state, turn, report)
-    first_turn, *standby_turns = state.pending_turns
-    if turn is not first_turn or turn.submission is None:
+    if turn is not state.pending_turns[0] or turn.submission is None:
         raise books.LedgerInvariantError(f"The submitted turn {turn.turn_id} is not the holder's.")
     finding = quote_text(report.explanation)
     if report.decision is GateDecision.INCONCLUSIVE:
@@ -46,14 +42,13 @@ def report_gate(
             validator_index=validator_index,
             effect_micros=report.effect_micros,
         ),
-        *(standbys.supersede_standby(state, standby_turn) for standby_turn in standby_turns),
     ]
 
 
 def _close_inconclusive_turn(state: LedgerState, turn: Turn, finding: Reason) -> list[Event]:
     """Treat the turn as withdrawn. A refund would let a cheater hold the chain at no cost."""
     causes = (Reason("gate_inconclusive"), finding)
-    fee = compute_withdrawal_fee(state, turn)
+    fee = compute_fee(state, turn)
     result = abandon_turn(state, turn, INCONCLUSIVE_REASON_CODE, causes, fee)
     pause_reason = state.recent_verdicts.find_pause_reason(turn.account_id)
     if pause_reason is not None and state.pause_reason is None:

@@ -42,12 +42,5 @@ async def poll_uploads(session: aiohttp.ClientSession, url: str, seen_uploads: U
 
 
 def _list_uploads(runtime: ReplicaRuntime) -> Uploads:
-    """Includes standbys, who submit at once after a rejection or for a spot check."""
-    streams = runtime.core.get_proposer().scheduler.streams
-    return tuple(
-        segment
-        for turn in runtime.core.get_ledger().state.unfinished_turns
-        if (stream := streams.find_stream(turn.turn_id)) is not None
-        for segment in stream.segments
-        if segment in stream.stored_segments
-    )
+    segments = runtime.core.get_proposer().scheduler.leases.list_segments()
+    return tuple(filter(runtime.core.inventory.is_stored, segments))

@@ -16,7 +16,6 @@ from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
 from mirelay.replica.routes.roles import create_role_middleware
 from mirelay.replica.routes.status import StatusApi
-from mirelay.replica.routes.streams import StreamApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
 from mirelay.replica.runtime import ReplicaRuntime
@@ -50,7 +49,6 @@ def create_applications(
         *WriteApi(runtime, quotas, forwarder, batcher).routes,
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
         *ProbeApi(quotas).routes,
-        *StreamApi(runtime, blobs, quotas, forwarder).routes,
         metrics.route,
     ]
     middleware = ProtocolMiddleware(runtime, quotas).handle_request

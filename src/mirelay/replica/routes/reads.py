@@ -110,7 +110,7 @@ class ReadApi:
 
     async def get_blob(self, request: web.Request) -> Download:
         blob_hash = request.match_info["hash"]
-        # Work in flight, and work that was rejected or superseded, is never public.
+        # Work in flight, and work that was not accepted, is never public.
         if blob_hash not in self._state.public_blob_hashes:
             raise RequestError(ErrorCode.NOT_FOUND, f"No accepted version has blob {blob_hash}.")
         return await self.get_any_blob(request)
@@ -137,7 +137,6 @@ class ReadApi:
                 turn_ids=tuple(state.account_turn_ids[account_id][-api.MAX_PAGE_SIZE :]),
                 max_deposit=state.agreed_deposits.get(account_id),
                 exclusion_reason=state.exclusions.get(account_id),
-                owed_fee=state.owed_fees.get(account_id, 0),
             )
         )
 

@@ -113,7 +113,7 @@ class StatusApi:
             time_ms=time_ms,
             turn_progress=tuple(
                 api.TurnProgress(turn.turn_id, device.presence.progress)
-                for turn in state.unfinished_turns
+                for turn in state.pending_turns
                 if (device := scheduler.presence.find_online_device(turn.account_id, time_ms))
             ),
             is_new_leader=self._leadership.is_new_leader,

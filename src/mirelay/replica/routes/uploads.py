@@ -56,7 +56,7 @@ class UploadApi:
         )
         account_id, segment = message.signer, declaration.segment
         offset = parse_integer("offset", request.query.get("offset", "0"), 0, segment.size_bytes)
-        # Before the body, so that only a holder can make a replica buffer a chunk.
+        # Before the body, so that only a pending turn can make a replica buffer a chunk.
         if (leader_id := self._forwarder.find_target(request)) is None:
             self._core.get_proposer().scheduler.authorize_upload(account_id, declaration)
         else:
@@ -69,8 +69,10 @@ class UploadApi:
                 return await self._forwarder.forward_request(leader_id, request, chunk)
             received_bytes = await self._receive_chunk(declaration, offset, chunk)
         # Leadership may have ended during the write.
-        self._core.get_proposer().scheduler.record_upload(declaration, received_bytes)
-        self._runtime.wake()
+        scheduler = self._core.get_proposer().scheduler
+        if received_bytes == segment.size_bytes:
+            scheduler.record_stored_segment()
+            self._runtime.wake()
         return create_json_response(api.UploadStatus(received_bytes))
 
     async def _receive_chunk(

@@ -125,11 +125,11 @@ class WriteApi:
     async def _forward_with_quota(
         self, leader_id: int, request: web.Request, account_id: str, body: bytes
     ) -> web.Response:
-        is_holder = self._state.find_unfinished_turn(account_id) is not None
+        is_member = self._state.find_pending_turn(account_id) is not None
         limit = self._quotas.forwarded_requests
-        with limit.acquire(f"Account {account_id}", has_priority=is_holder):
+        with limit.acquire(f"Account {account_id}", has_priority=is_member):
             response = await self._forwarder.forward_request(leader_id, request, body)
-        if is_holder and response.status == web.HTTPOk.status_code:
+        if is_member and response.status == web.HTTPOk.status_code:
             grant_priority(request, account_id)
         return response
 
@@ -141,9 +141,7 @@ class WriteApi:
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
             or state.is_operator_or_validator(signer)
-            or isinstance(
-                request, commands.SubmitTurn | commands.CommitResult | commands.WithdrawTurn
-            )
+            or isinstance(request, commands.SubmitTurn | commands.WithdrawTurn)
         )
         if is_exempt:
             return await self._runtime.commit_request(message)

@@ -97,6 +97,5 @@ class Quotas:
         self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256)
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
-        self.stream_reads = ConcurrencyLimit("stream reads", per_key=8, total=256)
         self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
         self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)

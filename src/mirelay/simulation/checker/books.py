@@ -3,7 +3,6 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from mirelay.simulation.checker.fees import compute_standby_penalty, list_abandonment_fees
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
 from mirelay.simulation.history import History
 
@@ -26,20 +25,18 @@ def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]
         label = f"turn {closed['turn_id']} closed as {outcome}"
         allowed_forfeits = {
             "paid": [0],
-            "superseded": [0],
             "voided": [0],
             "rejected": [deposit],
             "overturned": [deposit],
-            "abandoned": _list_abandonment_fees(ledger, assigned, closed),
+            "abandoned": _list_abandonment_fees(ledger, closed),
         }.get(outcome, [])
         if closed["forfeited"] not in allowed_forfeits:
             yield f"{label} with forfeited={closed['forfeited']}, expected {allowed_forfeits}"
         if closed["refunded"] + closed["forfeited"] != deposit:
             yield f"{label}, but refunded plus forfeited differs from deposit={deposit}"
-        min_reward = assigned["carried_fee"] if outcome == "paid" else 0
-        max_reward = min_reward + parameters["max_reward"] if outcome == "paid" else 0
-        if not min_reward <= closed["reward"] <= max_reward:
-            yield f"{label} with reward={closed['reward']}, expected {min_reward} to {max_reward}"
+        max_reward = parameters["max_reward"] if outcome == "paid" else 0
+        if not 0 <= closed["reward"] <= max_reward:
+            yield f"{label} with reward={closed['reward']}, expected 0 to {max_reward}"
         version_count = len(ledger.get_turn_events("version_accepted", closed["turn_id"]))
         # A closed network also voids an accepted turn whose audit or challenge gets no verdict.
         is_voided_by_closure = outcome == "voided" and any(
@@ -99,30 +96,40 @@ def check_funding(ledger: LedgerView, history: History) -> Iterator[str]:
                 return
 
 
-def _list_abandonment_fees(ledger: LedgerView, assigned: Event, closed: Event) -> list[int]:
+def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
+    """The price of the time as the holder. It is the minimum if nobody waited for that time."""
     turn_id = closed["turn_id"]
-    start = [assigned, *ledger.get_turn_events("role_changed", turn_id)][-1]
-    role = ledger.get_role(assigned, closed.position)
-    disruptions = ledger.get_turn_events("turn_disrupted", turn_id)
-    if role == "spot_check":
-        disruptions = [event for event in disruptions if event.position > start.position]
-    if role != "holder":
-        # Only the withdrawal of a standby who is not superseded has a fee despite a disruption.
-        if disruptions and (role, closed["reason_code"]) != ("standby", "withdrawn"):
-            return []
-        return [
-            compute_standby_penalty(
-                ledger.get_terms(turn_id), role, start.time_ms - assigned.time_ms
-            )
-        ]
+    terms, is_expiry = ledger.get_terms(turn_id), closed["reason_code"] == "lease_expired"
+    min_fee = terms["withdrawal_fee"]
+    if ledger.get_turn_events("turn_disrupted", turn_id):
+        return [] if is_expiry else [min_fee]
+    promotions = ledger.get_turn_events("role_changed", turn_id)
+    if not promotions or not _is_awaited(ledger, closed):
+        return [min_fee]
     end = (ledger.get_turn_events("turn_submitted", turn_id) or [closed])[0]
-    return list_abandonment_fees(
-        ledger.get_terms(turn_id),
-        closed["reason_code"],
-        end.time_ms - start.time_ms,
-        is_disrupted=bool(disruptions),
-        is_promoted=start is not assigned,
-    )
+    held_ms = end.time_ms - promotions[0].time_ms - (terms["lease_ms"] if is_expiry else 0)
+    price = terms["expiry_fee"] * held_ms // (terms["turn_duration_ms"] // terms["pipeline_depth"])
+    return [min(max(price, min_fee), terms["deposit"])]
+
+
+def _is_awaited(ledger: LedgerView, closed: Event) -> bool:
+    """Return whether a successor or a ticket existed when the holder's turn closed."""
+    event_types = ("ticket_issued", "ticket_cancelled", "turn_assigned", "turn_closed")
+    events = [event for event_type in event_types for event in ledger.get_events(event_type)]
+    queued_ids: set[str] = set()
+    successor_ids: set[int] = set()
+    for event in sorted(events, key=lambda event: event.position):
+        if event.position >= closed.position:
+            break
+        if event["type"] == "ticket_issued":
+            queued_ids.add(event["account_id"])
+        elif event["type"] == "turn_closed":
+            successor_ids.discard(event["turn_id"])
+        else:
+            queued_ids.discard(event["account_id"])
+            if event.fields.get("turn_id", 0) > closed["turn_id"]:
+                successor_ids.add(event["turn_id"])
+    return bool(queued_ids or successor_ids)
 
 
 def _iterate_settlements(ledger: LedgerView) -> Iterator[tuple[Event, Event]]:

@@ -85,12 +85,6 @@ class LedgerView:
                     terms = change["parameters"]
         return terms
 
-    def get_role(self, assigned: Event, position: int) -> str:
-        """Return the role of the assigned turn just before the event at `position`."""
-        changes = self.get_turn_events("role_changed", assigned["turn_id"])
-        roles = [change["role"] for change in changes if change.position < position]
-        return str(roles[-1]) if roles else "standby" if assigned["is_standby"] else "holder"
-
     def get_head_version(self, index: int) -> int:
         accepted = self.get_events("version_accepted")
         count = bisect.bisect_right(accepted, index, key=lambda event: event.index)

@@ -11,9 +11,9 @@ from mirelay.simulation.checker import (
     durability,
     lineage,
     outages,
+    pipeline,
     reads,
     rewards,
-    standbys,
 )
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, History
@@ -30,7 +30,7 @@ CHECKS_BY_PROMISE: dict[int, tuple[Check, ...]] = {
         lineage.check_hash_chain,
         lineage.check_single_child,
         lineage.check_fencing,
-        standbys.check_roles,
+        pipeline.check_roles,
     ),
     3: (
         reads.check_monotonic_reads,
@@ -49,7 +49,6 @@ CHECKS_BY_PROMISE: dict[int, tuple[Check, ...]] = {
         books.check_funding,
         administration.check_assignments,
         administration.check_payout_batches,
-        standbys.check_standby_fees,
     ),
 }
 
