@@ -44,7 +44,6 @@ TURN_S = 4
 PARAMETERS = {
     "lease_ms": 3000,
     "turn_timeout_ms": 20_000,
-    "call_timeout_ms": 24_000,
     "gate_timeout_ms": 60_000,
     "is_provisional_start_enabled": False,
     "standby_policy": "never",

@@ -57,7 +57,7 @@ def create_specification(directory, replicas, validator_count):
         replicas=replicas,
         validator_count=validator_count,
         pool_funding=10**6,
-        parameters={"lease_ms": 4000, "call_timeout_ms": 4000},
+        parameters={"lease_ms": 4000},
     )
 
 

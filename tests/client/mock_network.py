@@ -31,7 +31,6 @@ PARAMETERS = Parameters(
     turn_duration_ms=1000,
     turn_timeout_ms=2000,
     lease_ms=1000,
-    call_timeout_ms=1000,
     gate_timeout_ms=1000,
     window_ms=1000,
     max_upload_bytes=1 << 20,

@@ -60,7 +60,7 @@ def create_specification(directory, replicas):
         step_count=STEP_COUNT,
         replicas=replicas,
         pool_funding=10_000,
-        parameters={"lease_ms": 4000, "call_timeout_ms": 4000, "window_ms": 500},
+        parameters={"lease_ms": 4000, "window_ms": 500},
     )
 
 

@@ -20,7 +20,6 @@ PARAMETERS = Parameters(
     turn_duration_ms=300,
     turn_timeout_ms=5000,
     lease_ms=1600,
-    call_timeout_ms=1000,
     gate_timeout_ms=2000,
     window_ms=2000,
     max_upload_bytes=1000,

@@ -15,7 +15,6 @@ from mirelay.protocol.network import (
     Member,
     Parameters,
     Role,
-    StandbyPolicy,
     TaskSpecification,
 )
 from mirelay.protocol.signing import Purpose, SigningKey
@@ -44,7 +43,9 @@ def create_key(label):
 
 OPERATOR, REPLICA = create_key("operator"), create_key("replica")
 VALIDATORS = [create_key(f"validator {index}") for index in range(2)]
-HOLDER, STANDBY, CHALLENGER = CONTRIBUTORS = [create_key(f"account {index}") for index in range(3)]
+HOLDER, SUCCESSOR, CHALLENGER = CONTRIBUTORS = [
+    create_key(f"account {index}") for index in range(3)
+]
 UNREGISTERED = create_key("unregistered")
 
 
@@ -53,7 +54,6 @@ def create_genesis(**overrides):
         turn_duration_ms=1000,
         turn_timeout_ms=TURN_TIMEOUT_MS,
         lease_ms=500,
-        call_timeout_ms=1000,
         gate_timeout_ms=1000,
         window_ms=WINDOW_MS,
         max_upload_bytes=MAX_UPLOAD_BYTES,
@@ -61,7 +61,7 @@ def create_genesis(**overrides):
         deposit=DEPOSIT,
         max_reward=MAX_REWARD,
         challenge_bond=BOND,
-        standby_policy=StandbyPolicy.NEVER,
+        pipeline_depth=1,
     )
     members = (
         Member(
@@ -139,10 +139,6 @@ class LedgerDriver:
 
     def submit_turn(self, key, turn_id, size_bytes=100):
         return self.send(key, create_submission(turn_id, size_bytes))
-
-    def commit_result(self, key, turn_id):
-        weights_hash = create_submission(turn_id).weights_hash
-        return self.send(key, commands.CommitResult(turn_id, weights_hash))
 
     def withdraw_turn(self, key=HOLDER, held_ms=1000):
         """Return the fee of a new turn that is withdrawn after `held_ms`."""

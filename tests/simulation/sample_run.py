@@ -28,7 +28,6 @@ GENESIS = Genesis(
         turn_duration_ms=1000,
         turn_timeout_ms=5000,
         lease_ms=3000,
-        call_timeout_ms=5000,
         gate_timeout_ms=5000,
         window_ms=WINDOW_MS,
         max_upload_bytes=100,

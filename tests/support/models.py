@@ -17,7 +17,6 @@ TEST_PARAMETERS = {
     "lease_ms": 120_000,
     "standby_policy": "never",  # A second scripted contributor waits for her own turn.
     "turn_timeout_ms": 300_000,
-    "call_timeout_ms": 300_000,
     "gate_timeout_ms": 300_000,
     "window_ms": 500,
 }

@@ -107,7 +107,7 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def pending_turns(self) -> list[Turn]:
-        """The pipeline: the holder, then her successors by seniority. An account has one at most."""
+        """The holder, then her successors by seniority. An account has one at most."""
         states = (TurnState.TRAINING, TurnState.SUBMITTED)
         return [turn for turn in self.open_turns if turn.state in states]
 

@@ -9,7 +9,7 @@ from mirelay.protocol.records import Version
 from mirelay.validation.compact_delta import CompactDelta
 from mirelay.validation.history import HISTORY_LENGTH, History
 
-# The history of a spot check ends one or two versions before the head.
+# A restore moves the history back, usually by one or two versions.
 _SPARE_DELTA_COUNT = 2
 _MAX_DELTA_COUNT = HISTORY_LENGTH - 1 + _SPARE_DELTA_COUNT
 

@@ -1,4 +1,4 @@
-"""The fee of an abandoned turn: the price of its time as the holder (journal/overlapped-relay.md)."""
+"""The fee of an abandoned turn: the price of its time as the holder."""
 
 from typing import NamedTuple
 
