@@ -45,8 +45,7 @@ PARAMETERS = {
     "lease_ms": 3000,
     "turn_timeout_ms": 20_000,
     "gate_timeout_ms": 60_000,
-    "is_provisional_start_enabled": False,
-    "standby_policy": "never",
+    "pipeline_depth": 1,
 }
 ROW_COUNT = 16_384  # 2.1M parameters.
 DEPOSIT = 400

@@ -36,7 +36,7 @@ async def page():
 
 @pytest.fixture
 async def network(tmp_path):
-    parameters = {"standby_policy": "never", "window_ms": 600_000}
+    parameters = {"pipeline_depth": 1, "window_ms": 600_000}
     with run_replicas(tmp_path, 3, parameters) as cluster:
         async with connect_network(cluster, tmp_path) as session:
             yield session

@@ -2,14 +2,12 @@
 
 from unittest.mock import patch
 
-from mirelay.scheduling.streams import TurnStream
 from msgspec.structs import replace
 
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
 from mirelay.ledger.paging import PagedMap
-from mirelay.ledger.rules import settlement, standbys, turns, verdicts
-from mirelay.ledger.state import LedgerState
+from mirelay.ledger.rules import assignment, fees, settlement, turns, verdicts
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.replica.append_filter import AppendFilter
@@ -17,6 +15,7 @@ from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.leases import LeaseTable
+from mirelay.scheduling.scheduler import Scheduler
 from tests.deterministic import process
 
 
@@ -80,49 +79,46 @@ def refund_rejected_turns():
 
 
 def accept_sibling_versions():
-    """A superseded standby becomes the holder, and her version is appended to the new head."""
-    append_version = LedgerState._append_version
+    """A holder keeps the parent of her assignment, and her version is appended to the new head."""
 
-    def supersede_standby(state, turn):
-        return events.RoleChanged(turn.turn_id, TurnRole.HOLDER, turn.deadline_ms)
+    def promote_successor(state):
+        return [
+            replace(event, parent_version=state.turns[event.turn_id].parent_version)
+            for event in assignment.promote_successor(state)
+        ]
 
-    def append_to_head(self, event):
-        append_version(self, replace(event, parent_version=self.head.version))
+    return [patch.object(machine, "promote_successor", promote_successor)]
+
+
+def promote_during_gate():
+    """The successor becomes a second holder before the verdict on the first."""
+
+    def promote_successor(state):
+        match state.pending_turns:
+            case [holder, successor, *_] if holder.submission and successor.due_ms is None:
+                times_ms = (holder.due_ms, holder.deadline_ms)
+                role, version = TurnRole.HOLDER, state.head.version
+                return [events.RoleChanged(successor.turn_id, role, version, *times_ms)]
+        return assignment.promote_successor(state)
+
+    return [patch.object(machine, "promote_successor", promote_successor)]
+
+
+def charge_time_as_successor():
+    def compute_fee(state, turn, **keywords):
+        return fees.compute_fee(state, replace(turn, promoted_ms=turn.assigned_ms), **keywords)
+
+    return [patch.object(turns, "compute_fee", compute_fee)]
+
+
+def ignore_pipeline_depth():
+    def find_assignment_blocker(state):
+        return state.pause_reason
 
     return [
-        patch.object(standbys, "supersede_standby", supersede_standby),
-        patch.object(LedgerState, "_append_version", append_to_head),
+        patch.object(assignment, "find_assignment_blocker", find_assignment_blocker),
+        patch.object(Scheduler, "_has_vacancy", lambda self: not self._state.pause_reason),
     ]
-
-
-def release_all_keys():
-    """Every follower can decrypt every stream."""
-    describe_for = TurnStream.describe_for
-
-    def describe_with_key(self, account_id, *, has_key):
-        return describe_for(self, account_id, has_key=True)
-
-    return [patch.object(TurnStream, "describe_for", describe_with_key)]
-
-
-def ignore_commitments():
-    """A submission may differ from the commitment."""
-    get_timely_turn = turns.get_timely_turn
-
-    def get_uncommitted_turn(*arguments):
-        return replace(get_timely_turn(*arguments), committed_hash=None)
-
-    return [patch.object(turns, "get_timely_turn", get_uncommitted_turn)]
-
-
-def carry_fees_repeatedly():
-    """A fee remains owed after a turn has taken it over."""
-    add_owed_fee = LedgerState._add_owed_fee
-
-    def add_positive_fee(self, account_id, amount):
-        add_owed_fee(self, account_id, max(amount, 0))
-
-    return [patch.object(LedgerState, "_add_owed_fee", add_positive_fee)]
 
 
 def snapshot_inventory_names():
@@ -195,9 +191,9 @@ MUTANTS = {
         start_window_at_proposal,
         refund_rejected_turns,
         accept_sibling_versions,
-        release_all_keys,
-        ignore_commitments,
-        carry_fees_repeatedly,
+        promote_during_gate,
+        charge_time_as_successor,
+        ignore_pipeline_depth,
         *SNAPSHOT_MUTANTS,
     )
 }

@@ -9,7 +9,6 @@ from mirelay.protocol.network import (
     Member,
     Parameters,
     Role,
-    StandbyPolicy,
     TaskSpecification,
 )
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
@@ -24,8 +23,7 @@ PARAMETERS = Parameters(
     window_ms=2000,
     max_upload_bytes=1000,
     reference_effect_micros=100_000,
-    call_count=2,
-    standby_policy=StandbyPolicy.NEVER,
+    pipeline_depth=1,
 )
 
 

@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from mirelay.consensus.errors import InvalidMessageError, InvariantError
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.protocol import commands
-from mirelay.protocol.network import StandbyPolicy
 from mirelay.protocol.signing import SignedMessage
 from tests.deterministic.checkers.export import check_export
 from tests.deterministic.checkers.violation import ViolationError
@@ -39,6 +38,7 @@ from tests.deterministic.world import World
 FAULT_PHASE_MS = 9000
 HEALING_TIMEOUT_MS = 30_000
 REPLICA_COUNTS = (3, 5, 3, 1, 3, 3, 5, 3)
+PIPELINE_DEPTHS = (1, 2, 4)
 
 
 class Result(NamedTuple):
@@ -49,12 +49,13 @@ class Result(NamedTuple):
 
 
 class Simulation:
-    """The seed also selects the cluster size, the standby policy and the network's quality."""
+    """The seed also selects the cluster size, the pipeline depth and the network's quality."""
 
     def __init__(self, seed, trace=None):
         replica_count = REPLICA_COUNTS[seed % len(REPLICA_COUNTS)]
+        depth = PIPELINE_DEPTHS[seed % len(PIPELINE_DEPTHS)]
         parameters = replace(
-            PARAMETERS, standby_policy=list(StandbyPolicy)[seed % 3], standby_fee=60
+            PARAMETERS, pipeline_depth=depth, turn_duration_ms=depth * PARAMETERS.interval_ms
         )
         self.world = world = World(replica_count, seed, parameters=parameters, trace=trace)
         world.record_event("cluster", f"size_{replica_count}")

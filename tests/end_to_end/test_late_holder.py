@@ -5,9 +5,7 @@ import asyncio
 import pytest
 
 from mirelay.protocol import events
-from mirelay.protocol.commands import CommitResult
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Outcome
 from tests.support.networks import INITIAL_BALANCE, list_events
 
 LEASE_MS = 3000
@@ -90,19 +88,18 @@ async def test_submission_races_the_expiry_of_its_lease(start_network, offset_ms
         await check_only_child(network, replacement, turn.turn_id, submission)
 
 
-async def test_holder_and_standby_finish_concurrently(start_network):
-    network = await start_network(standby_policy="always", standby_fee=0)
-    holder, standby = await network.add_contributor(), await network.add_contributor()
-    turn, standby_turn = await holder.start_turn(), await standby.start_turn()
+async def test_holder_and_successor_submit_concurrently(start_network):
+    network = await start_network(pipeline_depth=2)
+    holder, successor = await network.add_contributor(), await network.add_contributor()
+    turn, successor_turn = await holder.start_turn(), await successor.start_turn()
     submission = await holder.upload_turn(turn)
-    standby_submission = await standby.upload_turn(standby_turn)
-    commitment = CommitResult(standby_turn.turn_id, standby_submission.weights_hash)
-    await asyncio.gather(standby.send_request(commitment), holder.send_request(submission))
+    early_submission = await successor.upload_turn(successor_turn)
+    codes = await asyncio.gather(
+        try_request(successor, early_submission), try_request(holder, submission)
+    )
+    assert codes == [ErrorCode.STATE_CONFLICT, None]
 
     await check_only_child(network, holder, turn.turn_id, submission)
-    settlement = await network.wait_for_settlement(standby_turn.turn_id)
-    account = await network.client.get_account(standby.account_id)
-    assert settlement.outcome is Outcome.SUPERSEDED
-    assert (account.balance, account.ticket.has_priority) == (INITIAL_BALANCE, True)
-    response = await network.fetch_raw(0, f"/v1/blobs/{standby_submission.segments[0].hash}")
+    assert (await network.client.get_turn(successor_turn.turn_id)).parent_version == 1
+    response = await network.fetch_raw(0, f"/v1/blobs/{early_submission.segments[0].hash}")
     assert response.decode_error().code is ErrorCode.NOT_FOUND

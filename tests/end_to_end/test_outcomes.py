@@ -1,4 +1,4 @@
-"""Each outcome of a turn, on a real replica. test_late_holder.py covers `superseded`."""
+"""Each outcome of a turn, on a real replica."""
 
 import pytest
 

@@ -23,7 +23,7 @@ from tests.ledger.driver import (
     CHALLENGER,
     HOLDER,
     OPERATOR,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     VALIDATORS,
     WINDOW_MS,
@@ -36,7 +36,7 @@ from tests.ledger.promise_oracle import PromiseOracle
 def create_busy_ledger():
     """Turn 1 is accepted and challenged, and turn 2 is in training."""
     driver = LedgerDriver.create_funded()
-    driver.start_challenge(driver.complete_turn(STANDBY))
+    driver.start_challenge(driver.complete_turn(SUCCESSOR))
     driver.start_turn(HOLDER)
     return driver
 
@@ -49,7 +49,7 @@ def list_valid_requests(driver):
         (CHALLENGER, commands.LeaveQueue()),
         (HOLDER, create_submission(2)),
         (HOLDER, commands.WithdrawTurn(2)),
-        (STANDBY, commands.WithdrawCredits(5, "reference")),
+        (SUCCESSOR, commands.WithdrawCredits(5, "reference")),
         (HOLDER, commands.OpenChallenge(1, 1000, "evidence")),
         (
             VALIDATORS[0],

@@ -18,6 +18,7 @@ class PromiseOracle:
         self.last_entry = genesis_entry
         self.balances = Counter()
         self.assignments = {}
+        self.holder_parents = {}
         self.terms = {}
         self.agreed_deposits = {}
         self.excluded_ids = set()
@@ -46,7 +47,14 @@ class PromiseOracle:
             assert closure is None or closure.outcome in (Outcome.PAID, Outcome.VOIDED)
         open_turn_ids = self.acceptances.keys() - self.closures.keys()
         assert not any(map(self._is_payable, open_turn_ids))
-        max_backlog = max((terms.max_audit_backlog for terms in self.terms.values()), default=0)
+        # A full backlog stops assignment, and the overlapping turns still finish.
+        max_backlog = max(
+            (
+                terms.max_audit_backlog + terms.pipeline_depth * (terms.pipeline_depth > 1)
+                for terms in self.terms.values()
+            ),
+            default=0,
+        )
         assert len(open_turn_ids - self.audited_turn_ids) <= max_backlog
 
     def sum_balances(self, prefix):
@@ -81,6 +89,9 @@ class PromiseOracle:
                 assert event.turn_id not in self.assignments
                 assert event.parent_version == len(self.lineages) - 1
                 self.assignments[event.turn_id] = event
+            case events.RoleChanged():
+                assert event.turn_id not in self.holder_parents
+                self.holder_parents[event.turn_id] = event.parent_version
             case events.VersionAccepted():
                 self._check_version(event)
             case events.TurnAudited():
@@ -102,7 +113,7 @@ class PromiseOracle:
             assert lineage == self.lineages[-1][: len(lineage)]
         else:
             assert event.turn_id not in self.acceptances.keys() | self.closures.keys()
-            assert event.parent_version == self.assignments[event.turn_id].parent_version
+            assert event.parent_version == self.holder_parents[event.turn_id]
             assert (
                 event.window_end_ms == self.last_entry.time_ms + self.terms[event.turn_id].window_ms
             )
@@ -146,8 +157,8 @@ class PromiseOracle:
                 assert moved[f"reserved:{event.turn_id}", account] == event.reward
 
     def _check_locked_credits(self):
-        for turn_id, assignment in self.assignments.items():
-            reserved = self.terms[turn_id].max_reward + assignment.carried_fee
+        for turn_id in self.assignments:
+            reserved = self.terms[turn_id].max_reward
             is_open = turn_id not in self.closures
             assert self.balances[f"deposit:{turn_id}"] == is_open * self.terms[turn_id].deposit
             assert self.balances[f"reserved:{turn_id}"] == is_open * reserved

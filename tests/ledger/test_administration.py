@@ -16,7 +16,7 @@ from tests.ledger.driver import (
     MAX_REWARD,
     MAX_UPLOAD_BYTES,
     OPERATOR,
-    STANDBY,
+    SUCCESSOR,
     WINDOW_MS,
     LedgerDriver,
     compute_hash,
@@ -29,7 +29,7 @@ def driver():
     return LedgerDriver.create_funded()
 
 
-def get_poll_code(driver, key, client_version=1):
+def get_poll_code(driver, key, client_version=2):
     refusal = find_poll_refusal(driver.state, key.public_key, client_version)
     return refusal and refusal.code
 
@@ -40,7 +40,7 @@ def test_open_turn_keeps_its_terms_and_the_next_has_the_new_ones(driver):
     driver.submit_turn(HOLDER, first_id, MAX_UPLOAD_BYTES)
     driver.report_gate(first_id)
     driver.report_audit(first_id)
-    second_id = driver.complete_turn(STANDBY)
+    second_id = driver.complete_turn(SUCCESSOR)
     driver.report_audit(second_id)
     driver.advance_time(WINDOW_MS - 1)
     assert driver.get_settlement(first_id) is None
@@ -72,7 +72,7 @@ def test_higher_deposit_suspends_a_ticket_until_she_agrees(driver):
     ticket = driver.state.tickets[HOLDER.public_key]
     driver.change_parameters(deposit=DEPOSIT + 1)
     assert get_poll_code(driver, HOLDER) is ErrorCode.DEPOSIT_NOT_AGREED
-    for entry in (driver.assign_turn(HOLDER), driver.send(STANDBY, commands.JoinQueue(DEPOSIT))):
+    for entry in (driver.assign_turn(HOLDER), driver.send(SUCCESSOR, commands.JoinQueue(DEPOSIT))):
         assert get_refusal_code(entry) is ErrorCode.DEPOSIT_NOT_AGREED
     driver.send(HOLDER, commands.JoinQueue(DEPOSIT + 1))
     assert driver.state.tickets[HOLDER.public_key] == ticket
@@ -88,13 +88,15 @@ def test_agreed_deposit_that_the_balance_cannot_cover_is_not_assigned(driver):
 
 def test_outdated_client_gets_no_ticket_but_finishes_its_turn(driver):
     driver.start_turn(HOLDER)
-    driver.change_parameters(min_client_version=2)
+    driver.change_parameters(min_client_version=3)
     assert get_poll_code(driver, HOLDER) is None
-    assert get_poll_code(driver, STANDBY) is ErrorCode.CLIENT_OUTDATED
-    assert get_refusal_code(driver.send(STANDBY, commands.JoinQueue())) is ErrorCode.CLIENT_OUTDATED
-    driver.send(STANDBY, commands.JoinQueue(client_version=2))
-    assert STANDBY.public_key in driver.state.tickets
-    assert get_poll_code(driver, STANDBY, client_version=2) is None
+    assert get_poll_code(driver, SUCCESSOR) is ErrorCode.CLIENT_OUTDATED
+    assert (
+        get_refusal_code(driver.send(SUCCESSOR, commands.JoinQueue())) is ErrorCode.CLIENT_OUTDATED
+    )
+    driver.send(SUCCESSOR, commands.JoinQueue(client_version=3))
+    assert SUCCESSOR.public_key in driver.state.tickets
+    assert get_poll_code(driver, SUCCESSOR, client_version=3) is None
 
 
 def test_excluded_account_is_paid_and_withdraws_but_neither_queues_nor_challenges(driver):
@@ -123,7 +125,7 @@ def test_voided_turn_of_an_excluded_account_issues_no_ticket(driver):
 
 
 def test_closing_pays_earned_rewards_and_returns_every_deposit_and_bond(driver):
-    audited_id, challenged_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    audited_id, challenged_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     driver.report_audit(audited_id)
     driver.start_challenge(challenged_id)
     training_id = driver.start_turn(HOLDER)

@@ -17,7 +17,7 @@ from tests.ledger.driver import (
     INITIAL_BALANCE,
     INITIAL_POOL,
     OPERATOR,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     VALIDATORS,
     compute_hash,
@@ -100,12 +100,12 @@ def test_account_has_at_most_one_ticket_or_pending_turn(driver):
 
 
 def test_requeued_ticket_goes_to_the_back_at_no_cost(driver):
-    for key in (HOLDER, STANDBY):
+    for key in (HOLDER, SUCCESSOR):
         driver.send(key, commands.JoinQueue())
     tickets = driver.state.tickets
-    assert tickets[HOLDER.public_key].number < tickets[STANDBY.public_key].number
+    assert tickets[HOLDER.public_key].number < tickets[SUCCESSOR.public_key].number
     driver.apply(commands.RequeueTicket(HOLDER.public_key))
-    assert tickets[HOLDER.public_key].number > tickets[STANDBY.public_key].number
+    assert tickets[HOLDER.public_key].number > tickets[SUCCESSOR.public_key].number
     assert driver.get_balance(HOLDER) == INITIAL_BALANCE
 
 

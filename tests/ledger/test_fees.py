@@ -1,4 +1,4 @@
-"""The price of chain time. A turn lasts 1,000 ms, and overtime starts after 1,250 ms."""
+"""The price of chain time. An interval lasts 1,000 ms, and a lease 500 ms."""
 
 import pytest
 
@@ -7,7 +7,15 @@ from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.records import Outcome
-from tests.ledger.driver import DEPOSIT, HOLDER, OPERATOR, WINDOW_MS, get_refusal_code
+from tests.ledger.driver import (
+    DEPOSIT,
+    HOLDER,
+    OPERATOR,
+    SUCCESSOR,
+    WINDOW_MS,
+    LedgerDriver,
+    get_refusal_code,
+)
 
 
 def complete_paid_turn(driver, key):
@@ -17,42 +25,42 @@ def complete_paid_turn(driver, key):
 
 def submit_inconclusive_turn(driver, key):
     turn_id = driver.start_turn(key)
+    driver.send(SUCCESSOR, commands.JoinQueue())
+    driver.advance_time(1000)
     driver.submit_turn(key, turn_id)
     driver.report_gate(turn_id, GateDecision.INCONCLUSIVE)
     return driver.get_settlement(turn_id)
 
 
 @pytest.mark.parametrize(
-    ("held_ms", "expected_fee"), [(0, 10), (1250, 10), (1251, 100), (2000, 175), (9000, DEPOSIT)]
+    ("held_ms", "expected_fee"), [(0, 10), (500, 50), (1000, 100), (2000, 200), (9000, DEPOSIT)]
 )
-def test_withdrawal_is_cheap_only_without_overtime(driver, held_ms, expected_fee):
+def test_withdrawal_costs_the_time_for_which_another_account_waited(driver, held_ms, expected_fee):
+    assert driver.withdraw_turn(held_ms=held_ms) == 10
+    driver.send(SUCCESSOR, commands.JoinQueue())
     assert driver.withdraw_turn(held_ms=held_ms) == expected_fee
 
 
-@pytest.mark.parametrize(("held_ms", "expected_fee"), [(500, 100), (1750, 100), (2001, 125)])
-def test_expiry_costs_one_turn_plus_the_overtime_before_the_last_lease(
-    driver, held_ms, expected_fee
-):
+@pytest.mark.parametrize(("held_ms", "expected_fee"), [(501, 10), (1500, 100), (2001, 150)])
+def test_expiry_costs_the_time_before_the_last_lease(driver, held_ms, expected_fee):
     turn_id = driver.start_turn()
+    driver.send(SUCCESSOR, commands.JoinQueue())
     driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=held_ms)
     assert driver.get_settlement(turn_id)[3] == expected_fee
 
 
-def test_repeated_withdrawals_pay_for_their_time_until_a_turn_is_accepted(driver):
-    fees = [driver.withdraw_turn(held_ms=held_ms) for held_ms in (1000, 1000, 500, 0)]
-    assert fees == [10, 100, 50, 10]
-    driver.apply(commands.VoidTurn(driver.start_turn(), ()))
-    assert driver.withdraw_turn() == 100
-    complete_paid_turn(driver, HOLDER)
-    assert driver.withdraw_turn() == 10
-
-
-def test_new_accounts_share_one_quota_which_does_not_affect_an_established_account(driver):
-    complete_paid_turn(driver, HOLDER)
-    fees = [driver.withdraw_turn(driver.add_account()) for _ in range(34)]
-    assert fees == ([10] * 2 + [100] * 15) * 2
-    driver.withdraw_turn(driver.add_account())
-    assert driver.withdraw_turn(HOLDER) == 10
+def test_time_as_a_successor_is_free():
+    driver = LedgerDriver.create_funded(
+        pipeline_depth=4, turn_duration_ms=4000, turn_timeout_ms=5000
+    )
+    keys = [driver.add_account() for _ in range(4)]
+    for key in keys:
+        driver.start_turn(key)
+    driver.apply(commands.ExpireTurn(3, ()), elapsed_ms=1500)
+    driver.send(keys[0], commands.WithdrawTurn(1))
+    driver.advance_time(300)
+    driver.send(keys[1], commands.WithdrawTurn(2))
+    assert [driver.get_settlement(turn_id)[3] for turn_id in (1, 2, 3)] == [150, 30, 10]
 
 
 def test_disrupted_turn_cannot_expire_for_a_fee(driver):
@@ -67,8 +75,8 @@ def test_inconclusive_turns_lose_money_and_get_no_priority_but_keep_most_of_the_
     assert submit_inconclusive_turn(driver, driver.add_account())[3] == 100
     complete_paid_turn(driver, HOLDER)
     settlements = [submit_inconclusive_turn(driver, HOLDER) for _ in range(3)]
-    assert settlements == [(Outcome.ABANDONED, 0, DEPOSIT - fee, fee) for fee in (10, 100, 100)]
-    assert not driver.state.tickets
+    assert settlements == [(Outcome.ABANDONED, 0, DEPOSIT - fee, fee) for fee in (100, 100, 100)]
+    assert HOLDER.public_key not in driver.state.tickets
 
 
 def test_network_pauses_itself_when_half_of_the_verdicts_are_inconclusive(driver):

@@ -9,7 +9,7 @@ from mirelay.protocol.errors import ErrorCode
 from tests.ledger.driver import (
     CHALLENGER,
     HOLDER,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     LedgerDriver,
     create_submission,
@@ -33,7 +33,7 @@ def restored():
     ("key", "submission", "expected_code"),
     [
         (HOLDER, SUBMISSION, None),
-        (STANDBY, SUBMISSION, ErrorCode.STATE_CONFLICT),
+        (SUCCESSOR, SUBMISSION, ErrorCode.STATE_CONFLICT),
         (HOLDER, replace(SUBMISSION, segments=OTHER_SUBMISSION.segments), ErrorCode.STATE_CONFLICT),
         (HOLDER, replace(SUBMISSION, weights_hash="1" * 64), ErrorCode.STATE_CONFLICT),
     ],
@@ -52,7 +52,7 @@ def test_gate_verdict_applies_only_to_its_submission(
 @pytest.mark.parametrize("is_harmful", [False, True])
 def test_audit_applies_only_to_its_turn(driver, restored, is_harmful):
     lost_entry = driver.report_audit(driver.complete_turn(HOLDER), is_harmful=is_harmful)
-    turn = restored.state.turns[restored.complete_turn(STANDBY)]
+    turn = restored.state.turns[restored.complete_turn(SUCCESSOR)]
     assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
     assert restored.state.turns[1] == turn
 
@@ -63,7 +63,7 @@ def test_audit_applies_only_to_its_turn(driver, restored, is_harmful):
     [
         (CHALLENGER, "", None),
         (CHALLENGER, "trigger", ErrorCode.STATE_CONFLICT),
-        (STANDBY, "", ErrorCode.STATE_CONFLICT),
+        (SUCCESSOR, "", ErrorCode.STATE_CONFLICT),
     ],
 )
 def test_challenge_verdict_applies_only_to_its_challenge(

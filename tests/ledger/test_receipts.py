@@ -5,10 +5,9 @@ import pytest
 from mirelay.cli.contributor_text import format_turn
 from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision, WithdrawalCause
-from mirelay.protocol.network import StandbyPolicy
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.receipts import create_turn_receipt
-from tests.ledger.driver import HOLDER, STANDBY, VALIDATORS, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import HOLDER, SUCCESSOR, VALIDATORS, WINDOW_MS, LedgerDriver
 
 
 def report_gate(driver, decision):
@@ -78,20 +77,14 @@ def test_receipt_of_a_closed_turn(driver, close_turn, status, reason, amounts):
     assert f"ledger entry {driver.state.index}," in " ".join(receipt.evidence)
 
 
-def test_receipt_of_a_superseded_turn():
-    driver = LedgerDriver.create_funded(standby_policy=StandbyPolicy.ALWAYS)
-    for key in (HOLDER, STANDBY):
+def test_receipt_of_a_successor_gets_a_deadline_at_her_promotion():
+    driver = LedgerDriver.create_funded(pipeline_depth=2)
+    for key in (HOLDER, SUCCESSOR):
         driver.start_turn(key)
-    driver.advance_time(1000)
-    report_gate(driver, GateDecision.ACCEPT)
-    assert "commitment is due by ledger time 1.5 s" in format_turn(driver.state.turns[2])
-    driver.commit_result(STANDBY, 2)
-    driver.apply(commands.ResolveCommitment(2, is_spot_checked=False))
-    text = format_turn(driver.state.turns[2])
-    for expected in ("superseded: Another turn", "ticket with priority", "standby fees of 20"):
-        assert expected in text
-    driver.report_audit(driver.complete_turn(STANDBY))
-    assert create_turn_receipt(driver.state.turns[3]).reward == 120
+    assert "trains as a successor" in format_turn(driver.state.turns[2])
+    driver.apply(commands.VoidTurn(1, ()))
+    assert "ticket with priority" in format_turn(driver.state.turns[1])
+    assert "submission is due by ledger time 1.5 s" in format_turn(driver.state.turns[2])
 
 
 def test_receipt_of_an_accepted_turn_shows_what_its_payment_awaits(driver):

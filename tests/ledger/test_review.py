@@ -17,7 +17,7 @@ from tests.ledger.driver import (
     MAX_REWARD,
     OPERATOR,
     REFERENCE_EFFECT,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     WINDOW_MS,
     create_genesis,
@@ -115,14 +115,14 @@ def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
 
 
 def test_audit_uses_the_effects_of_paid_turns(driver):
-    for key in (HOLDER, STANDBY):
+    for key in (HOLDER, SUCCESSOR):
         driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 8)
         driver.advance_time(WINDOW_MS)
     assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
-    driver.complete_turn(STANDBY)
+    driver.complete_turn(SUCCESSOR)
     turn_id = driver.complete_turn(HOLDER)
     driver.report_audit(turn_id, is_harmful=True)
     head = driver.state.head
@@ -132,7 +132,7 @@ def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
 
 
 def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
-    bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     pending_id = driver.start_turn(CHALLENGER)
     driver.report_audit(bad_id, is_harmful=True)
     driver.report_audit(later_id)
@@ -143,7 +143,7 @@ def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
 
 
 def test_overturning_an_undone_turn_restores_nothing(driver):
-    first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     driver.report_audit(first_id, is_harmful=True)
     driver.complete_turn(CHALLENGER)
     entry = driver.report_audit(second_id, is_harmful=True)
@@ -153,7 +153,7 @@ def test_overturning_an_undone_turn_restores_nothing(driver):
 
 
 def test_restore_never_names_another_restore(driver):
-    for key in (HOLDER, STANDBY):
+    for key in (HOLDER, SUCCESSOR):
         driver.report_audit(driver.complete_turn(key), is_harmful=True)
     assert [item.restored_version for item in driver.state.versions] == [None, None, 0, None, 0]
 
@@ -161,11 +161,11 @@ def test_restore_never_names_another_restore(driver):
 def test_upheld_challenge_earns_less_than_the_deposit_and_returns_other_bonds(driver):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id)
-    other_id = driver.start_challenge(turn_id, STANDBY)
+    other_id = driver.start_challenge(turn_id, SUCCESSOR)
     driver.report_challenge(driver.start_challenge(turn_id, CHALLENGER), is_upheld=True)
     assert driver.get_settlement(turn_id) == OVERTURNED
     assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE + DEPOSIT // 2
-    assert driver.get_balance(STANDBY) == INITIAL_BALANCE
+    assert driver.get_balance(SUCCESSOR) == INITIAL_BALANCE
     assert get_lineage(driver) == [0]
     entry = driver.report_challenge(other_id, is_upheld=True)
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
@@ -182,10 +182,10 @@ def test_challenge_award_does_not_make_sponsored_credits_withdrawable(driver):
 def test_bond_doubles_and_never_exceeds_max_bond(driver):
     turn_id = driver.complete_turn()
     driver.start_challenge(turn_id)
-    entry = driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND - 1))
+    entry = driver.send(SUCCESSOR, commands.OpenChallenge(turn_id, 2 * BOND - 1))
     assert get_refusal_code(entry) is ErrorCode.INSUFFICIENT_FUNDS
-    driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND))
-    assert driver.get_balance(STANDBY) == INITIAL_BALANCE - 2 * BOND
+    driver.send(SUCCESSOR, commands.OpenChallenge(turn_id, 2 * BOND))
+    assert driver.get_balance(SUCCESSOR) == INITIAL_BALANCE - 2 * BOND
 
 
 def test_challenge_backlog_is_logarithmic_in_the_funds_and_spam_loses_every_bond(driver):
@@ -226,7 +226,7 @@ def test_sponsored_credits_cannot_back_a_bond(driver):
 
 
 def test_operator_revert_moves_no_credits_and_requires_a_surviving_turn(driver):
-    for key in (HOLDER, STANDBY):
+    for key in (HOLDER, SUCCESSOR):
         driver.complete_turn(key)
     entry = driver.send(OPERATOR, commands.RevertVersion(2, ""))
     assert not get_events(entry, events.Transfer)

@@ -13,7 +13,6 @@ from hypothesis.stateful import (
     rule,
     run_state_machine_as_test,
 )
-from mirelay.simulation.checker.standbys import check_standby_fees
 from msgspec.structs import replace
 
 from mirelay.ledger.statement import create_statement
@@ -21,10 +20,11 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.network import Role, StandbyPolicy
+from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome, PayoutBatch
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.ledger_view import LedgerView
+from mirelay.simulation.checker.pipeline import check_roles
 from tests.ledger.driver import (
     BOND,
     CONTRIBUTORS,
@@ -53,7 +53,7 @@ class LedgerMachine(RuleBasedStateMachine):
         self.coverage = coverage
         self.driver = None
 
-    @initialize(standby_policy=st.sampled_from(StandbyPolicy), max_audit_backlog=st.integers(2, 4))
+    @initialize(pipeline_depth=st.sampled_from([1, 2, 4]), max_audit_backlog=st.integers(2, 4))
     def create_ledger(self, **parameters):
         self.driver = LedgerDriver.create_funded(**parameters)
         self.oracle = PromiseOracle(self.driver.entries[0])
@@ -148,7 +148,7 @@ class LedgerMachine(RuleBasedStateMachine):
 
     @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
     def contest_head(self, keys, is_disrupted):
-        """Single steps rarely reach a standby, a disruption or a rejection."""
+        """Single steps rarely reach a successor, a disruption or a rejection."""
         for key in keys[:3]:
             self.driver.assign_turn(key)
         for turn in self.driver.state.pending_turns[:is_disrupted]:
@@ -156,40 +156,13 @@ class LedgerMachine(RuleBasedStateMachine):
         self.finish_first_pending_turn(keys[0], GateDecision.REJECT)
         self.finish_first_pending_turn(keys[1], GateDecision.ACCEPT)
 
-    @rule(
-        keys=st.permutations(CONTRIBUTORS),
-        elapsed_ms=st.sampled_from([100, 1000]),
-        is_spot_checked=st.booleans(),
-        step_count=st.integers(0, 3),
-    )
-    def supersede_standby(self, keys, elapsed_ms, is_spot_checked, step_count):
-        """Leaves the standby at any step up to the submission of her spot check."""
-        driver = self.driver
-        for key in keys[:2]:
-            driver.assign_turn(key)
-        driver.advance_time(elapsed_ms)
-        self.finish_first_pending_turn(keys[0], GateDecision.ACCEPT)
-        for turn in driver.state.pending_turns:
-            turn_id, key = turn.turn_id, KEYS_BY_ACCOUNT[turn.account_id]
-            steps = [
-                driver.sign(
-                    key, commands.CommitResult(turn_id, compute_hash(f"weights {turn_id}"))
-                ),
-                commands.ResolveCommitment(turn_id, is_spot_checked),
-                driver.sign(key, create_submission(turn_id)),
-            ]
-            for command in steps[:step_count]:
-                driver.apply(command)
-
     @requires_turn
-    @rule(offset=OFFSETS, order=st.permutations(range(7)), count=st.integers(1, 5))
+    @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
         turn_id, key = self.select_turn(offset)
         candidates = [
             self.driver.sign(key, create_submission(turn_id)),
             self.driver.sign(key, commands.WithdrawTurn(turn_id)),
-            self.driver.sign(key, commands.CommitResult(turn_id, compute_hash("other weights"))),
-            commands.ResolveCommitment(turn_id, is_spot_checked=False),
             commands.ExpireTurn(turn_id, ()),
             commands.VoidTurn(turn_id, ()),
             commands.RecordDisruption(turn_id),
@@ -284,7 +257,7 @@ class LedgerMachine(RuleBasedStateMachine):
         lines = driver.export_lines()
         assert verify_ledger(lines).ledger_hash == driver.entries[-1].hash
         view = LedgerView([json.loads(line) for line in lines])
-        assert [*check_outcome_amounts(view, None), *check_standby_fees(view, None)] == []
+        assert [*check_outcome_amounts(view, None), *check_roles(view, None)] == []
         self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
 
 

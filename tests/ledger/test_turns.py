@@ -15,7 +15,7 @@ from tests.ledger.driver import (
     MAX_REWARD,
     MAX_UPLOAD_BYTES,
     OPERATOR,
-    STANDBY,
+    SUCCESSOR,
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
@@ -41,8 +41,8 @@ def test_assignment_requires_a_ticket(driver):
 
 def test_assignment_requires_the_head_as_parent(driver):
     driver.complete_turn()
-    driver.send(STANDBY, commands.JoinQueue())
-    entry = driver.apply(commands.AssignTurn(STANDBY.public_key, 0))
+    driver.send(SUCCESSOR, commands.JoinQueue())
+    entry = driver.apply(commands.AssignTurn(SUCCESSOR.public_key, 0))
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
 
@@ -63,29 +63,29 @@ def test_pause_stops_assignment_but_not_settlement(driver):
     driver.report_audit(turn_id)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(turn_id)[0] is Outcome.PAID
-    assert get_refusal_code(driver.assign_turn(STANDBY)) is ErrorCode.STATE_CONFLICT
+    assert get_refusal_code(driver.assign_turn(SUCCESSOR)) is ErrorCode.STATE_CONFLICT
     driver.send(OPERATOR, commands.SetPaused(False))
-    assert driver.start_turn(STANDBY) == 2
+    assert driver.start_turn(SUCCESSOR) == 2
 
 
 def test_audit_backlog_has_a_hard_bound():
     driver = LedgerDriver.create_funded(max_audit_backlog=2)
     turn_id = driver.complete_turn(HOLDER)
-    driver.complete_turn(STANDBY)
+    driver.complete_turn(SUCCESSOR)
     assert get_refusal_code(driver.assign_turn(CHALLENGER)) is ErrorCode.STATE_CONFLICT
     driver.report_audit(turn_id)
     assert driver.start_turn(CHALLENGER) == 3
 
 
-def test_second_turn_requires_a_standby_slot(driver):
+def test_strict_relay_has_one_turn_at_a_time(driver):
     driver.start_turn(HOLDER)
-    assert get_refusal_code(driver.assign_turn(STANDBY)) is ErrorCode.STATE_CONFLICT
+    assert get_refusal_code(driver.assign_turn(SUCCESSOR)) is ErrorCode.STATE_CONFLICT
 
 
 def test_only_the_holder_submits_or_withdraws(driver):
     turn_id = driver.start_turn(HOLDER)
     for request in (create_submission(turn_id), commands.WithdrawTurn(turn_id)):
-        assert get_refusal_code(driver.send(STANDBY, request)) is ErrorCode.UNAUTHORIZED
+        assert get_refusal_code(driver.send(SUCCESSOR, request)) is ErrorCode.UNAUTHORIZED
     assert get_refusal_code(driver.submit_turn(HOLDER, turn_id + 1)) is ErrorCode.NOT_FOUND
 
 
@@ -125,9 +125,9 @@ def test_gate_requires_a_submission(driver):
 def test_promise_2_late_holder_is_fenced_and_the_replacement_is_the_only_child(driver):
     late_id = driver.start_turn(HOLDER)
     driver.apply(commands.ExpireTurn(late_id, ()))
-    replacement_id = driver.start_turn(STANDBY)
+    replacement_id = driver.start_turn(SUCCESSOR)
     assert get_refusal_code(driver.submit_turn(HOLDER, late_id)) is ErrorCode.TURN_CLOSED
-    driver.submit_turn(STANDBY, replacement_id)
+    driver.submit_turn(SUCCESSOR, replacement_id)
     assert get_refusal_code(driver.report_gate(late_id)) is ErrorCode.TURN_CLOSED
     driver.report_gate(replacement_id)
     assert [version.turn_id for version in driver.state.versions] == [None, replacement_id]
@@ -156,7 +156,7 @@ def test_promise_5_rejected_turn_earns_nothing_and_forfeits_its_deposit(driver):
 
 def test_withdrawal_and_expiry_cost_their_fees(driver):
     driver.send(HOLDER, commands.WithdrawTurn(driver.start_turn(HOLDER)))
-    driver.apply(commands.ExpireTurn(driver.start_turn(STANDBY), ()))
+    driver.apply(commands.ExpireTurn(driver.start_turn(SUCCESSOR), ()))
     assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
     assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 100, 100)
     assert not driver.state.tickets

@@ -57,7 +57,7 @@ def test_example_is_valid_also_with_byte_order_mark_and_crlf(example_path):
         ("max_reward = 100", "max_reward = 101", "expiry_fee=100, which an inconclusive cheat"),
         ("deposit = 400", "withdrawal_fee = 0", "withdrawal_fee=0 must be from 1"),
         ("deposit = 400", "window_ms = 1999", "window_ms=1999 must be at least turn_duration_ms"),
-        ("deposit = 400", 'standby_policy = "always"\nstandby_fee = 101', "standby_fee=101, which"),
+        ("deposit = 400", "pipeline_depth = 0", "pipeline_depth"),
         ("deposit = 400", "lease_ms = 999", "lease_ms=999 must be at least 1000"),
         ("deposit = 400", "min_client_version = 99", "min_client_version=99 exceeds"),
         ("deposit = 400", "max_upload_bytes = 1000", "max_upload_bytes=1000 is below"),

@@ -10,7 +10,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import UploadDeclaration
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.network import Role, StandbyPolicy
+from mirelay.protocol.network import Role
 from mirelay.replica import append_filter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.proposer import MAX_QUEUE_LENGTH
@@ -140,14 +140,14 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
 @pytest.mark.parametrize("is_submission", [True, False])
 def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, is_submission):
     """A holder chooses how much she uploads just before her submission."""
-    standby = compute_hash("standby")
+    successor = compute_hash("successor")
     voucher = create_message(OPERATOR_KEY, commands.Voucher(1000))
-    network.commit_request(standby, commands.RedeemVoucher(voucher))
-    network.commit_request(standby, commands.JoinQueue())
+    network.commit_request(successor, commands.RedeemVoucher(voucher))
+    network.commit_request(successor, commands.JoinQueue())
     state = network.leader.process.core.get_ledger().state
-    terms = replace(state.parameters, standby_policy=StandbyPolicy.ALWAYS)
+    terms = replace(state.parameters, pipeline_depth=2)
     network.commit_request(OPERATOR_KEY, commands.ChangeParameters(1, terms, ""))
-    network.propose_commands(commands.AssignTurn(standby, 0))
+    network.propose_commands(commands.AssignTurn(successor, 0))
     network.run_until(network.has_converged)
 
     def withhold_entries(self, request, last_index):
@@ -158,7 +158,7 @@ def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, 
         if is_submission
         else patch.object(append_filter.AppendFilter, "truncate_request", withhold_entries)
     ):
-        request = SUBMISSION if is_submission else commands.CommitResult(1, SEGMENT.hash)
+        request = SUBMISSION if is_submission else commands.WithdrawTurn(1)
         outcomes = network.post_request(HOLDER, request)
         network.run_for(5000)
         assert not outcomes

@@ -31,7 +31,7 @@ def test_holder_keeps_the_lease_of_her_assignment_and_is_reported_when_silent():
 
 @pytest.mark.parametrize(
     ("changes", "code"),
-    [({"min_client_version": 2}, "client_outdated"), ({"deposit": 401}, "deposit_not_agreed")],
+    [({"min_client_version": 3}, "client_outdated"), ({"deposit": 401}, "deposit_not_agreed")],
 )
 def test_ready_device_is_not_assigned_after_a_change_that_it_does_not_meet(changes, code):
     harness = Harness(account_count=1)

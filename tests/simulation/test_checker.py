@@ -295,29 +295,19 @@ def record_payout_batch_twice(run):
     run.entries[-1]["events"] += [event, event]
 
 
-@expect_violation("check_roles", "submitted in the role standby")
-def submit_as_standby(run):
-    run.find_events("turn_assigned", turn_id=4)[0]["is_standby"] = True
+@expect_violation("check_roles", "submitted in the role successor")
+def submit_as_successor(run):
+    run.find_events("role_changed", turn_id=4)[0]["type"] = "unknown"
 
 
-@expect_violation("check_roles", "submitted other weights")
-def break_commitment(run):
-    insert_early_event(run, "result_committed", turn_id=4, weights_hash="e" * 64)
+@expect_violation("check_roles", "promoted with parent_version=9")
+def promote_on_another_parent(run):
+    run.find_events("role_changed", turn_id=4)[0]["parent_version"] = 9
 
 
-@expect_violation("check_roles", "before its commitment")
-def draw_before_commitment(run):
-    insert_early_event(run, "role_changed", turn_id=3, role="spot_check")
-
-
-@expect_violation("check_standby_fees", "carried_fee=20 of 0 owed")
-def carry_unearned_fee(run):
-    run.find_events("turn_assigned", turn_id=4)[0]["carried_fee"] = 20
-
-
-@expect_violation("check_standby_fees", "owed_fee=20, expected 0")
-def owe_fee_without_commitment(run):
-    run.find_events("turn_closed", turn_id=3)[0]["owed_fee"] = 20
+@expect_violation("check_roles", "turn 3 got the role holder")
+def promote_out_of_order(run):
+    insert_early_event(run, "role_changed", turn_id=3, role="holder", parent_version=0)
 
 
 def test_correct_run_has_no_violation():

@@ -15,7 +15,7 @@ DATA_KEYS = ("training_data", "secret_data", "public_data")
 # No timeout fires unless a test overrides it, however loaded the machine is.
 TEST_PARAMETERS = {
     "lease_ms": 120_000,
-    "standby_policy": "never",  # A second scripted contributor waits for her own turn.
+    "pipeline_depth": 1,  # A second scripted contributor waits for her own turn.
     "turn_timeout_ms": 300_000,
     "gate_timeout_ms": 300_000,
     "window_ms": 500,

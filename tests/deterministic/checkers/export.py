@@ -1,13 +1,12 @@
 """Runs those checks of the history checker that need only the final ledger."""
 
-from mirelay.simulation.checker import books, standbys
+from mirelay.simulation.checker import books, pipeline
 from mirelay.simulation.checker.ledger_view import LedgerView
 from tests.deterministic.checkers.violation import ViolationError
 
 _VIOLATION_KINDS = {
     books.check_outcome_amounts: "wrong_settlement",
-    standbys.check_roles: "wrong_role",
-    standbys.check_standby_fees: "wrong_standby_fee",
+    pipeline.check_roles: "wrong_role",
 }
 
 

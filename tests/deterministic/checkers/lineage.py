@@ -15,8 +15,8 @@ class LineageChecker:
         return len(self._weights_hashes) - 1
 
     def check_event(self, event):
-        if isinstance(event, events.TurnAssigned):
-            self._parents[event.turn_id] = (event.parent_version, event.parent_hash)
+        if isinstance(event, events.RoleChanged):
+            self._parents[event.turn_id] = event.parent_version
         elif isinstance(event, events.TurnSubmitted):
             self._submitted_hashes[event.turn_id] = event.weights_hash
         elif isinstance(event, events.TurnClosed):
@@ -31,7 +31,7 @@ class LineageChecker:
             raise ViolationError("lineage", f"{event} is not the only child of version {head}")
         if event.turn_id is None:
             expected_hash = self._weights_hashes[event.restored_version]
-        elif self._parents.pop(event.turn_id, None) == (head, self._weights_hashes[head]):
+        elif self._parents.pop(event.turn_id, None) == head:
             expected_hash = self._submitted_hashes.get(event.turn_id)
         else:
             raise ViolationError("lineage", f"{event} names no open turn on version {head}")

@@ -58,9 +58,8 @@ class SettlementChecker:
             case events.Transfer():
                 self._apply_transfer(event)
             case events.TurnAssigned():
-                reserved_reward = self._parameters.max_reward + event.carried_fee
                 self.open_turns[event.turn_id] = _Turn(
-                    event.account_id, self._parameters.deposit, reserved_reward
+                    event.account_id, self._parameters.deposit, self._parameters.max_reward
                 )
                 self._entitlements[event.account_id] -= self._parameters.deposit
             case events.VersionAccepted() if event.turn_id is not None:
