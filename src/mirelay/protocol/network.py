@@ -49,7 +49,7 @@ class Parameters(Message, frozen=True, kw_only=True):
     is_streaming_enabled: bool = True
     # Called devices download the encrypted segments as they arrive, which removes their download.
     is_following_enabled: bool = True
-    # The successor trains before the verdict, which removes the self-check, commit and gate.
+    # The successor trains before the verdict, which removes the gate.
     is_provisional_start_enabled: bool = True
     # Calls and successors follow each device's `ready_in_ms`, so no turn waits for a slow download.
     are_calls_timed: bool = True
