@@ -4,7 +4,13 @@ import pytest
 
 from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE, find_violations
 from mirelay.simulation.faults.settings import FaultKind, get_affected_roles
-from mirelay.simulation.history import AccountCreated, FaultInjected, MajorityOutage, Outage
+from mirelay.simulation.history import (
+    AccountCreated,
+    FaultInjected,
+    MajorityOutage,
+    Outage,
+    RequestSent,
+)
 from tests.simulation.sample_run import HOLDER, create_sample_run
 
 CASES = []
@@ -358,34 +364,24 @@ def test_only_a_fault_that_disables_the_holder_excuses_a_fee(kind, has_fired):
     assert [violation.check for violation in find_violations(*run.create_views())] == expected
 
 
-@pytest.mark.parametrize(
-    ("status", "kind", "is_own_fault", "delay_s", "is_violation"),
-    [
-        (503, "kill", True, 0.01, False),
-        (503, "power_loss", True, 9, False),
-        (409, "kill", True, 0.01, True),  # A final refusal has no retry.
-        (503, "pause", True, 0.01, True),
-        (503, "kill", False, 0.01, True),
-        (503, "kill", True, -2, True),
-        (503, "kill", True, 11, True),
-    ],
-)
-def test_refused_request_may_be_applied_only_if_its_client_was_killed_during_a_retry(
-    status, kind, is_own_fault, delay_s, is_violation
+@pytest.mark.parametrize("kill_delay_s", [0.01, 9])
+@pytest.mark.parametrize("request_in_flight", [None, "same", "other"])
+def test_refused_request_may_be_applied_only_if_a_retry_was_in_flight(
+    kill_delay_s, request_in_flight
 ):
     run = create_sample_run()
-    exchange = run.find_exchanges("/v1/requests")[-1]
-    code = "not_leader" if status == 503 else "state_conflict"
-    run.replace_record(exchange, status=status, response={"code": code})
-    name, start_s = (
-        exchange.client_id if is_own_fault else "honest-9",
-        exchange.received_s + delay_s,
-    )
-    run.records.append(
-        FaultInjected(kind, name, "none", (name,), {}, start_s, start_s + 1, True, False, ())
-    )
+    first_exchange, *_, exchange = run.find_exchanges("/v1/requests")
+    run.replace_record(exchange, status=503, response={"code": "not_leader"})
+    name, kill_s = exchange.client_id, exchange.received_s + kill_delay_s
+    run.records += [
+        RequestSent(name, exchange.sent_s, exchange.request),
+        FaultInjected("kill", name, "none", (name,), {}, kill_s, kill_s + 1, True, False, ()),
+    ]
+    if request_in_flight:
+        request = (exchange if request_in_flight == "same" else first_exchange).request
+        run.records.append(RequestSent(name, kill_s - 0.001, request))
     checks = [violation.check for violation in find_violations(*run.create_views())]
-    assert ("check_refusals" in checks) == is_violation
+    assert ("check_refusals" in checks) == (request_in_flight != "same")
 
 
 def test_request_with_unknown_outcome_may_be_applied():

@@ -3,10 +3,14 @@ import pytest
 from mirelay.client.calls import Attempt
 from mirelay.client.network_client import ByteRange
 from mirelay.protocol.api import PresenceReply, QueueState
+from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorBody, ErrorCode
 from mirelay.protocol.records import Version
+from mirelay.protocol.signing import SigningKey
+from mirelay.simulation.checker.exchanges import find_interrupted_requests
 from mirelay.simulation.history import History, HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder
+from tests.client.mock_network import MockNetwork
 
 
 @pytest.fixture
@@ -43,3 +47,21 @@ def test_repeated_polls_are_compacted_without_hiding_a_regression(record_attempt
     reply = PresenceReply(QueueState.WAITING, 100, 0, 0, "hash")
     polls = [{"path": "/v1/presence", "index": index, "response": reply} for index in (5, 5, 6, 5)]
     assert [exchange.ledger_index for exchange in record_attempts(*polls)] == [5, 6, 5]
+
+
+async def test_request_is_in_the_history_before_a_replica_receives_it(tmp_path):
+    interrupted_ids = []
+
+    async def read_history(request, handler):
+        if request.path == "/v1/requests":
+            interrupted_ids.append(find_interrupted_requests(History.load(tmp_path)))
+        return await handler(request)
+
+    writer = HistoryWriter(tmp_path, "client")
+    async with MockNetwork(tmp_path).serve() as network:
+        network.intercept_all(read_history)
+        async with network.create_client(observer=ExchangeRecorder(writer, "client")) as client:
+            receipt = await client.submit_request(SigningKey(bytes(32)), JoinQueue())
+    writer.close()
+    assert interrupted_ids[0] == interrupted_ids[-1] == {receipt.request_id}
+    assert find_interrupted_requests(History.load(tmp_path)) == set()

@@ -8,11 +8,17 @@ import click
 from mirelay.cli.common import configure_logging, report_expected_errors, run_command
 from mirelay.client.calls import Attempt
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder
 from mirelay.validator.process import run_validator
+
+
+class _PublicExchangeRecorder(ExchangeRecorder):
+    def __call__(self, attempt: Attempt) -> None:
+        # The internal routes carry only soft state, which includes the gate's secret seed.
+        if not attempt.path.startswith("/internal/"):
+            super().__call__(attempt)
 
 
 @click.command()
@@ -25,18 +31,7 @@ def run_recorded_validator(history_directory: Path, config_path: Path) -> None:
         name = f"validator-{config.index}"
         history = HistoryWriter(history_directory, name, is_piped=True)
     # A validator does not store its ledger index, so each process is a client of its own.
-    record_exchange = ExchangeRecorder(history, f"{name}.{os.getpid()}")
-
-    def record_attempt(attempt: Attempt) -> None:
-        # A kill can lose the record of the attempt that follows a temporary refusal. The checker
-        # would then take that refusal for the request's only answer.
-        code = attempt.error.code if attempt.error else ErrorCode.OUTCOME_UNKNOWN
-        is_temporary_refusal = code.is_retryable and code is not ErrorCode.OUTCOME_UNKNOWN
-        # The internal routes carry only soft state, which includes the gate's secret seed.
-        if not is_temporary_refusal and not attempt.path.startswith("/internal/"):
-            record_exchange(attempt)
-
-    run_command(run_validator(config, record_attempt))
+    run_command(run_validator(config, _PublicExchangeRecorder(history, f"{name}.{os.getpid()}")))
 
 
 if __name__ == "__main__":

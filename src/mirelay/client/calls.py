@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Generic
+from typing import Generic, Protocol, runtime_checkable
 
 import msgspec
 
@@ -60,6 +60,13 @@ class Attempt(msgspec.Struct, kw_only=True):
 
 
 Observer = Callable[[Attempt], None]
+
+
+@runtime_checkable
+class StartObserver(Protocol):
+    """An `Observer` that also receives each attempt before any byte of it is sent."""
+
+    def observe_start(self, attempt: Attempt) -> None: ...
 
 
 def create_json_decoder(response_type: type[T]) -> Callable[[Response], T]:

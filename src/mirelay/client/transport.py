@@ -11,7 +11,7 @@ from dataclasses import replace
 import aiohttp
 import msgspec
 
-from mirelay.client.calls import Attempt, Call, Observer, Response
+from mirelay.client.calls import Attempt, Call, Observer, Response, StartObserver
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
@@ -51,6 +51,7 @@ class Transport:
         self.urls = list(urls)
         self._history = history
         self._observer = observer
+        self._start_observer = observer if isinstance(observer, StartObserver) else None
         self._on_replacement_count = on_replacement_count
         self.connections = connections
         self.policy = policy
@@ -81,6 +82,8 @@ class Transport:
             min_index=0 if call.is_local else max(self.index, call.min_index),
             request=call.create_request() if call.create_request else None,
         )
+        if self._start_observer is not None:
+            self._start_observer.observe_start(attempt)
         try:
             try:
                 response = await self._exchange(call, attempt, silence_timeout_s, on_progress)

@@ -7,7 +7,7 @@ from mirelay.client.calls import Attempt
 from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
-from mirelay.simulation.history import Exchange, HistoryWriter
+from mirelay.simulation.history import Exchange, HistoryWriter, RequestSent
 
 
 def get_observer_context(invite: Invite) -> ssl.SSLContext:
@@ -22,6 +22,11 @@ class ExchangeRecorder:
         self._writer = writer
         self._client_id = client_id
         self._last_poll_key: tuple[int | None, int | None] | None = None
+
+    def observe_start(self, attempt: Attempt) -> None:
+        if (attempt.method, attempt.path.partition("?")[0]) == ("POST", "/v1/requests"):
+            record = RequestSent(self._client_id, attempt.start_time, attempt.request)
+            self._writer.write_record(record)
 
     def __call__(self, attempt: Attempt) -> None:
         path = attempt.path.partition("?")[0]

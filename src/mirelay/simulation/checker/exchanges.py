@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from mirelay.simulation.checker.ledger_view import compute_request_id
-from mirelay.simulation.history import Exchange, History
+from mirelay.simulation.history import Exchange, History, RequestSent
 
 
 def select_requests(history: History) -> dict[str, list[Exchange]]:
@@ -13,6 +13,16 @@ def select_requests(history: History) -> dict[str, list[Exchange]]:
         if (exchange.method, exchange.path) == ("POST", "/v1/requests"):
             attempts[compute_request_id(exchange.request)].append(exchange)
     return attempts
+
+
+def find_interrupted_requests(history: History) -> set[str]:
+    """Return the ids of the requests with an attempt that started and never ended."""
+    ended = {(exchange.client_id, exchange.sent_s) for exchange in history.select_records(Exchange)}
+    return {
+        compute_request_id(start.request)
+        for start in history.select_records(RequestSent)
+        if (start.client_id, start.sent_s) not in ended
+    }
 
 
 def get_acknowledged_index(attempt: Exchange) -> int | None:

@@ -5,16 +5,17 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from mirelay.simulation.checker.exchanges import get_head_version, select_requests
+from mirelay.simulation.checker.exchanges import (
+    find_interrupted_requests,
+    get_head_version,
+    select_requests,
+)
 from mirelay.simulation.checker.ledger_view import Json, LedgerView, compute_entry_hash
-from mirelay.simulation.history import Exchange, FaultInjected, History, ReplicaObservation
+from mirelay.simulation.history import Exchange, History, ReplicaObservation
 
 # Each comparison is a label, the value that a client saw, and the value in the final ledger.
 _Comparisons = Iterator[tuple[str, Any, Any]]
 _INDEFINITE_CODES = ("outcome_unknown", "request_replayed")
-_RETRYABLE_STATUSES = (408, 429, 503)
-_KILLING_FAULT_KINDS = ("kill", "power_loss", "torn_write", "old_disk", "empty_disk")
-_MAX_RETRY_DURATION_S = 10.0  # From a refusal to the end of the next attempt.
 
 
 def check_monotonic_reads(ledger: LedgerView, history: History) -> Iterator[str]:
@@ -46,12 +47,12 @@ def check_replica_agreement(ledger: LedgerView, history: History) -> Iterator[st
 
 
 def check_refusals(ledger: LedgerView, history: History) -> Iterator[str]:
-    faults = history.select_records(FaultInjected)
+    interrupted_ids = find_interrupted_requests(history)
     for request_id, attempts in select_requests(history).items():
         if (
             request_id in ledger.applied_indices
             and all(map(_is_definite_refusal, attempts))
-            and not _was_killed_during_retry(attempts, faults)
+            and request_id not in interrupted_ids
         ):
             yield (
                 f"every attempt of request {request_id} was refused, but it was applied at index "
@@ -104,18 +105,6 @@ def _is_definite_refusal(attempt: Exchange) -> bool:
     if attempt.status == 200:
         return body.get("refusal") is not None
     return "code" in body and body["code"] not in _INDEFINITE_CODES
-
-
-def _was_killed_during_retry(attempts: list[Exchange], faults: list[FaultInjected]) -> bool:
-    """A client records an attempt when it ends, so SIGKILL loses the attempt in flight."""
-    last_attempt = max(attempts, key=lambda attempt: attempt.received_s)
-    node_name = last_attempt.client_id.partition(".")[0]  # A validator appends its process id.
-    return last_attempt.status in _RETRYABLE_STATUSES and any(
-        fault.kind in _KILLING_FAULT_KINDS
-        and node_name in fault.node_names
-        and fault.start_s - _MAX_RETRY_DURATION_S < last_attempt.received_s < fault.end_s
-        for fault in faults
-    )
 
 
 def _compare_read(ledger: LedgerView, exchange: Exchange, index: int) -> _Comparisons:
