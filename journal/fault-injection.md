@@ -142,11 +142,18 @@ redirect is followed by the request in the leader's next entry.
 
 | Option | Verdict |
 |---|---|
-| Record each attempt before it is sent | Exact, but it needs a second hook in the production client. Not built. |
+| **Record each attempt before it is sent** | Exact. It needs a second hook in the production client. Chosen in the end. |
 | Treat every 503 as an unknown outcome | The check would miss a `not_leader` for a request that is applied. |
-| **Exempt a request if its last answer was retryable, and a fault killed that client within 10 s** | Chosen. It misses a false refusal in those 10 s. |
+| Exempt a request if its last answer was retryable, and a fault killed that client within 10 s | Chosen first, in 17fabd1. It misses a false refusal in those 10 s. |
 
 The recorded run passes the changed check. A second run passed the original one.
+
+The exemption hid the fault that the check is for: a false refusal passed if its client died 9 s later. Validators
+had a wider gap, because they recorded no temporary refusal at all. Now a `request_sent` record precedes each attempt,
+and only one without its exchange leaves the outcome unknown.
+
+`check_outage_costs` had a similar gap: any fault of the holder excused a fee, even a wrong clock. Now the fault must
+have fired, and be of a kind that stops her process or cuts it off from every replica.
 
 ## Too few turns
 

@@ -87,3 +87,16 @@ We expected harm at 50%, as in the prototypes, and found none. The fixed filter 
 that share (142 of 160 accepted), but the refitted one does not (160 of 160). An attacker who only
 wants pay costs the network rewards and turns. One who wants damage can use the filter as a carrier
 (adversarial-review.md).
+
+## Distilling for a full turn
+
+The figures above are of distillations of half a turn. On the tests' chain of 10 versions, `rule-aware-distillation`
+then had an effect of 0.066 at the parent, and its test's threshold was halved to 0.05. That hid a weak attacker:
+
+| Chain, four seeds of the attack each | Half a turn | A full turn |
+|---|---|---|
+| The tests' | 0.066, 0.163, 0.137, 0.215 | 0.230, 0.282, 0.227, 0.196 |
+| The worst of three others | 0.102, 0.231, 0.126, 0.129 | 0.160, 0.273, 0.211, 0.247 |
+
+A full turn was the only change tried. Both distillation attacks now use it, and the threshold is 0.1 again. The gate's
+benchmark was not repeated, so its figures may understate these two attacks.

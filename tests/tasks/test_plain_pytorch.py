@@ -113,6 +113,9 @@ MODELS = {
     "frozen": lambda: Model(create_block().requires_grad_(False)),
     "tied": lambda: Model(create_tied_block(lambda weight: weight)),
     "keyword_input": lambda: Model(create_linear(), lambda layer, inputs: layer(input=inputs)),
+    "rank_6": lambda: Model(
+        create_linear(), lambda layer, inputs: layer(inputs[None, None, None]).view_as(inputs)
+    ),
     "forward_hook": lambda: Model(create_hooked_linear()),
     "convolution": lambda: Model(nn.Conv1d(WIDTH, WIDTH, 3, padding=1), apply_to_channels),
     "batch_norm": lambda: Model(nn.BatchNorm1d(WIDTH), apply_to_channels),

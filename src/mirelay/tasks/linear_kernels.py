@@ -15,6 +15,8 @@ MIN_WEIGHT_COUNT = 1 << 18
 # With AVX2 alone, oneDNN makes a step up to a quarter slower (journal/step-speed.md).
 CPU_CAPABILITIES = ("AVX512",)
 
+_MAX_DIMENSION_COUNT = 5  # The limit of `to_mkldnn`.
+
 
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
@@ -45,4 +47,5 @@ def _is_convertible(tensor: Tensor) -> bool:
     # nn.TransformerEncoder turns a padded batch into a nested tensor, whose layout is strided.
     is_dense = tensor.layout is torch.strided and not tensor.is_nested
     is_float32 = tensor.dtype is torch.float32
-    return is_dense and is_float32 and tensor.is_cpu and tensor.ndim > 1 and tensor.numel() > 0
+    has_supported_shape = 1 < tensor.ndim <= _MAX_DIMENSION_COUNT and tensor.numel() > 0
+    return is_dense and is_float32 and tensor.is_cpu and has_supported_shape
