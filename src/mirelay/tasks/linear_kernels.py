@@ -20,6 +20,8 @@ IS_ONEDNN_AVAILABLE: bool = (
 # With AVX2 alone, oneDNN makes a step up to a quarter slower (journal/step-speed.md).
 CPU_CAPABILITIES = ("AVX512",)
 
+_MAX_DIMENSION_COUNT = 5  # The limit of `to_mkldnn`.
+
 
 def use_onednn_kernels(model: nn.Module) -> None:
     """Convert the input of each large `nn.Linear` to oneDNN's layout, which selects the kernel."""
@@ -49,4 +51,5 @@ def is_dense_matrix(tensor: Tensor) -> bool:
     """Return whether `tensor` is a non-empty matrix, or a batch of them, in ordinary CPU memory."""
     # nn.TransformerEncoder turns a padded batch into a nested tensor, whose layout is strided.
     is_dense = tensor.layout is torch.strided and not tensor.is_nested
-    return is_dense and tensor.is_cpu and tensor.ndim > 1 and tensor.numel() > 0
+    has_supported_shape = 1 < tensor.ndim <= _MAX_DIMENSION_COUNT and tensor.numel() > 0
+    return is_dense and tensor.is_cpu and has_supported_shape
