@@ -1,0 +1,1 @@
+"""The checks of a turn, without I/O: gate, audit, spot check, evidence and their calibration."""

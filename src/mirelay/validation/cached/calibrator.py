@@ -1,0 +1,250 @@
+"""Trains version 0, derives the limits, and reports whether honest turns would pass them."""
+
+import math
+import statistics
+import time
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.tasks.example_ids import count_shared_examples
+from mirelay.tasks.recipe import RecipeSettings
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.cached import weight_checks
+from mirelay.validation.cached.calibration import (
+    Calibration,
+    CalibrationError,
+    compute_peak_rate_factor,
+)
+from mirelay.validation.cached.comparison import compare_versions, compute_standard_error
+from mirelay.validation.cached.gate import MAX_GATE_EXAMPLE_COUNT, judge_comparisons
+from mirelay.validation.cached.limits import (
+    MeasuredTurn,
+    derive_output_limits,
+    derive_weight_limits,
+)
+from mirelay.validation.cached.output_cache import (
+    MIN_SECRET_EXAMPLE_COUNT,
+    HashedWeights,
+    OutputCache,
+)
+from mirelay.validation.cached.score import measure_benefit
+from mirelay.validation.cached.warmup import CollectionSampler, WarmupTrainer
+from mirelay.weights.model_weights import Weights, average_weights
+
+MIN_TRAINING_EXAMPLE_COUNT = 256
+
+_SMALL_COLLECTION_SIZE = 100
+_LARGE_COLLECTION_SIZE = 3000
+_MAX_SPEED_RATIO = 4  # Of a contributor's machine to the operator's.
+_AVERAGED_VERSION_COUNT = 4
+_MIN_GATE_EXAMPLE_COUNT = 64
+_MIN_SCORE_EXAMPLE_COUNT = 256
+_GATE_INTERVAL_SHARE = 0.3
+_SCORE_TURN_SHARE = 0.2
+
+
+class _TurnPlan(NamedTuple):
+    step_share: float
+    """Of `step_count`. The collection has the fewest examples that the epoch limit allows."""
+    concentration: float
+    is_probe: bool = False
+    """A probe starts from the mean of recent versions, where a turn does the most harm. It does
+    not enter the lineage."""
+
+
+# The first turns from random weights are unlike all later ones, so they are not measured.
+_UNMEASURED_PLANS = [_TurnPlan(0.5, 100)] * 4
+_TYPICAL_PLANS = [
+    *(_TurnPlan(step_share, 0.3) for step_share in (0.25, 1, 0.1, 0.5, 0.25, 1, 0.1, 0.5)),
+    _TurnPlan(1, 0.1, is_probe=True),
+    _TurnPlan(2, 0.3, is_probe=True),
+]
+_SINGLE_GROUP_PLANS = [_TurnPlan(1, 0.001, is_probe=True)]
+
+
+class CalibrationResult(NamedTuple):
+    weights: Weights
+    calibration: Calibration
+    warnings: tuple[str, ...]
+
+
+def calibrate(
+    runner: ModelRunner,
+    recipe: RecipeSettings,
+    *,
+    training_data: Dataset,
+    secret_data: Dataset,
+    turn_seconds: float,
+    bits_per_parameter: float,
+    seed: int,
+    pipeline_depth: int = 4,
+    step_count: int | None = None,
+    initial_weights: Weights | None = None,
+    initial_version: int = 0,
+    on_progress: Callable[[float], None] | None = None,
+) -> CalibrationResult:
+    """Train for about ten turns, and return the weights with the limits for later turns.
+
+    Without `step_count`, a turn has as many steps as this machine runs in `turn_seconds`. With it,
+    the weights do not depend on timing. `on_progress` receives the finished share of turns.
+    """
+    _check_datasets(training_data, secret_data)
+    generator = np.random.default_rng(seed)
+    trainer = WarmupTrainer(
+        runner,
+        recipe,
+        training_data,
+        version=initial_version,
+        bits_per_parameter=bits_per_parameter,
+        random_generator=generator,
+    )
+    sampler, cache = (
+        CollectionSampler(training_data, generator),
+        OutputCache(runner, secret_data, 0),
+    )
+    versions = [initial_weights or runner.create_initial_weights(seed)]
+    is_timed = step_count is None or math.isfinite(turn_seconds)
+    timed_step_count = trainer.measure_step_count(versions[0], turn_seconds) if is_timed else 0
+    step_count = step_count or timed_step_count
+    plans = [*_UNMEASURED_PLANS, *_TYPICAL_PLANS, *_SINGLE_GROUP_PLANS]
+    turns: list[MeasuredTurn] = []
+    lineage_hashes: list[str] = []
+    for index, plan in enumerate(plans):
+        planned_step_count = math.ceil(plan.step_share * step_count)
+        size = math.ceil(planned_step_count * recipe.batch_size / recipe.epoch_limit)
+        indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
+        turn_step_count = min(planned_step_count, recipe.count_max_steps(len(indices)))
+        if plan.is_probe:
+            parents = [average_weights(versions[-_AVERAGED_VERSION_COUNT:])]
+        else:
+            parents = versions[-math.ceil(plan.step_share * pipeline_depth) :]
+        child = trainer.train_turn(parents, indices, turn_step_count)
+        if index >= len(_UNMEASURED_PLANS):
+            turns.append(_measure_turn(cache, lineage_hashes, parents[-1], child, turn_step_count))
+        if not plan.is_probe:
+            versions = [*versions, child][-max(pipeline_depth, _AVERAGED_VERSION_COUNT) :]
+        if on_progress is not None:
+            on_progress((index + 1) / len(plans))
+    typical_turns, extreme_turns = turns[: len(_TYPICAL_PLANS)], turns[len(_TYPICAL_PLANS) :]
+    _check_measurable(typical_turns)
+    max_step_count = max(
+        _MAX_SPEED_RATIO * step_count,
+        min(_MAX_SPEED_RATIO * timed_step_count, recipe.count_max_steps(_LARGE_COLLECTION_SIZE)),
+    )
+    example_count = turn_seconds * _measure_forward_rate(cache, versions[-1])
+    calibration = Calibration(
+        step_count=step_count,
+        max_step_count=max_step_count,
+        learning_rate=recipe.learning_rate,
+        rate_factor=compute_peak_rate_factor(recipe, initial_version),
+        gate_example_count=_round_example_count(
+            _GATE_INTERVAL_SHARE * example_count / pipeline_depth,
+            _MIN_GATE_EXAMPLE_COUNT,
+            MAX_GATE_EXAMPLE_COUNT,
+        ),
+        score_example_count=_round_example_count(
+            _SCORE_TURN_SHARE * example_count, _MIN_SCORE_EXAMPLE_COUNT, MIN_SECRET_EXAMPLE_COUNT
+        ),
+        **derive_weight_limits(turns, versions[-1], max_step_count),
+        **derive_output_limits(typical_turns, extreme_turns),
+    )
+    warnings = _rehearse_turns(calibration, typical_turns, extreme_turns)
+    return CalibrationResult(versions[-1], calibration, warnings)
+
+
+def _check_datasets(training_data: Dataset, secret_data: Dataset) -> None:
+    for name, dataset, min_count in (
+        ("secret_data", secret_data, MIN_SECRET_EXAMPLE_COUNT),
+        ("training_data", training_data, MIN_TRAINING_EXAMPLE_COUNT),
+    ):
+        if len(dataset) < min_count:
+            raise CalibrationError(
+                f"{name} has {len(dataset)} examples, expected at least {min_count}"
+            )
+    if count := count_shared_examples(training_data, secret_data):
+        raise CalibrationError(f"secret_data and training_data share {count} examples")
+
+
+def _measure_turn(
+    cache: OutputCache, lineage_hashes: list[str], parent: Weights, child: Weights, step_count: int
+) -> MeasuredTurn:
+    """Append the hash of `parent` to `lineage_hashes`, and measure `child`."""
+    before, after = (HashedWeights(weights.compute_hash(), weights) for weights in (parent, child))
+    offsets = range(MAX_GATE_EXAMPLE_COUNT)
+    comparison = compare_versions(cache, before, after, offsets)
+    outputs = cache.get_outputs(before.weights_hash, offsets)
+    if comparison is None or not all(item.is_finite.all() for item in outputs):
+        raise CalibrationError("the loss is not finite on some examples of secret_data")
+    cache.record_version(before)
+    if before.weights_hash not in lineage_hashes:
+        lineage_hashes.append(before.weights_hash)
+    return MeasuredTurn(
+        step_count=step_count,
+        tensor_norms=weight_checks.compute_tensor_norms(parent, child),
+        scale_changes=weight_checks.compute_scale_changes(parent, child),
+        buffer_changes=weight_checks.compute_buffer_changes(parent, child),
+        cosine=cache.copy_detector.compute_max_cosine(parent, child),
+        comparison=comparison,
+        benefit=measure_benefit(cache, [*lineage_hashes, after.weights_hash], len(offsets)),
+    )
+
+
+def _measure_forward_rate(cache: OutputCache, weights: Weights) -> float:
+    """Return examples per second, from the fastest of three measurements."""
+    rates = []
+    for index in range(3):
+        start_time, start_count = time.perf_counter(), cache.forward_count
+        cache.compute_outputs(HashedWeights(f"timing-{index}", weights), range(1))
+        rates.append((cache.forward_count - start_count) / (time.perf_counter() - start_time))
+    return max(rates)
+
+
+def _round_example_count(count: float, min_count: int, max_count: int) -> int:
+    multiple = _MIN_GATE_EXAMPLE_COUNT
+    return int(min(max(count, min_count), max_count)) // multiple * multiple
+
+
+def _check_measurable(turns: Sequence[MeasuredTurn]) -> None:
+    lower_bounds = [
+        turn.comparison.slopes.mean() - compute_standard_error(turn.comparison.slopes)
+        for turn in turns
+    ]
+    if statistics.median(lower_bounds) <= 0 or not any(turn.benefit for turn in turns):
+        raise CalibrationError(
+            "the task cannot be judged: most warm-up turns have no measurable benefit on "
+            "secret_data; lengthen the turns, raise the learning rate, or check that training_data "
+            "and secret_data have the same distribution and labels"
+        )
+
+
+def _rehearse_turns(
+    calibration: Calibration, turns: Sequence[MeasuredTurn], extreme_turns: Sequence[MeasuredTurn]
+) -> tuple[str, ...]:
+    """Return warnings for the operator, or raise if the gate would refuse many honest turns."""
+
+    def count_refusals(items: Sequence[MeasuredTurn]) -> int:
+        return sum(bool(judge_comparisons(calibration, t.norm, [t.comparison])) for t in items)
+
+    warnings = []
+    if count := count_refusals(turns):
+        message = (
+            f"the gate would refuse {count} of {len(turns)} honest warm-up turns; lower the "
+            "learning rate or epoch_limit, or correct the training loss for skewed collections"
+        )
+        if count > len(turns) / 4:
+            raise CalibrationError(message)
+        warnings.append(message)
+    if count_refusals(extreme_turns):
+        warnings.append(
+            "the gate would refuse a collection from a single class or source; "
+            "ask contributors for mixed collections"
+        )
+    if (count := sum(not turn.benefit for turn in turns)) > len(turns) / 3:
+        warnings.append(
+            f"{count} of {len(turns)} honest warm-up turns would be accepted but unpaid, because "
+            "they add little to the model; lengthen the turns, or add training_data"
+        )
+    return tuple(warnings)

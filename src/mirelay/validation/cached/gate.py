@@ -1,0 +1,80 @@
+"""Decides whether a turn enters the lineage, and whether a refused turn forfeits its deposit.
+
+journal/validation-rule.md has the measurements behind the constants.
+"""
+
+from collections.abc import Iterable
+
+from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.comparison import (
+    Comparison,
+    compare_versions,
+    compute_standard_error,
+)
+from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validation.cached.harm import find_harm, is_harm_suspected
+from mirelay.validation.cached.output_cache import HashedWeights, OutputCache
+from mirelay.validation.cached.weight_checks import check_weights, compute_delta_norm
+
+# The confirmation reads only the examples after these.
+MAX_GATE_EXAMPLE_COUNT = 512
+
+_EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
+_REFUSAL_ERROR_RATE = 0.1
+_FORFEIT_ERROR_RATE = 1e-4
+_SLOPE_STANDARD_ERRORS = 2
+# In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
+_MIN_SLOPE_PER_CURVATURE = 0.1
+
+
+def check_submission(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Return None to accept `child`. An exact finding rejects it, and any other refuses it."""
+    if finding := check_weights(calibration, parent.weights, child.weights):
+        return finding
+    cache.record_version(parent)
+    cosine = cache.copy_detector.compute_max_cosine(parent.weights, child.weights)
+    if cosine > calibration.max_cosine:
+        return Finding(ReasonCode.COPIED_DELTA, cosine, calibration.max_cosine)
+    counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
+    return judge_comparisons(
+        calibration,
+        compute_delta_norm(parent.weights, child.weights),
+        (compare_versions(cache, parent, child, range(count)) for count in counts),
+    )
+
+
+def confirm_harm(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Return a finding if `child` must forfeit, from examples that the gate never reads.
+
+    The sample is fixed, so repeating the call does not add to the false-positive rate.
+    """
+    offsets = range(MAX_GATE_EXAMPLE_COUNT, 2 * MAX_GATE_EXAMPLE_COUNT)
+    if (comparison := compare_versions(cache, parent, child, offsets)) is None:
+        return Finding(ReasonCode.NON_FINITE_LOSS)
+    return find_harm(comparison, calibration.forfeit_limits, _FORFEIT_ERROR_RATE)
+
+
+def judge_comparisons(
+    calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison | None]
+) -> Finding | None:
+    """Read growing samples until one decides. A turn that stays undecided is accepted."""
+    limits = calibration.refusal_limits
+    for comparison in comparisons:
+        if comparison is None:
+            return Finding(ReasonCode.NON_FINITE_LOSS)
+        if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
+            return finding
+        slope = float(comparison.slopes.mean())
+        margin = _SLOPE_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
+        # Noise barely moves the outputs, so it must match a trained delta of the same norm.
+        curvature = max(comparison.curvature, calibration.unit_curvature * delta_norm**2)
+        if slope > margin:
+            if not is_harm_suspected(comparison, limits):
+                break
+        elif slope + margin <= (min_slope := _MIN_SLOPE_PER_CURVATURE * curvature):
+            return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
+    return None

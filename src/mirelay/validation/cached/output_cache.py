@@ -1,0 +1,99 @@
+"""The outputs of recent versions on the secret dataset, so that each is computed only once."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset, GroupedDataset, Indices, TaskError
+from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.copies import CopyDetector
+from mirelay.validation.cached.outputs import OutputRecorder, Outputs
+from mirelay.weights.model_weights import Weights
+
+MIN_SECRET_EXAMPLE_COUNT = 1024
+STACK_LENGTH = 16
+
+_MAX_EXAMPLE_COUNT = 2048
+_MAX_BATCH_SIZE = 64
+# Scores may lag behind the gate by many versions.
+_MAX_VERSION_COUNT = 4 * STACK_LENGTH
+
+
+class HashedWeights(NamedTuple):
+    weights_hash: str
+    weights: Weights
+
+
+class OutputCache:
+    """One thread at a time may use it. It holds no weights.
+
+    Every validator shuffles `secret_data` in the same order, so a range of offsets denotes the
+    same examples to all. `seed` selects secret coordinates, and must be None in a validator.
+    """
+
+    def __init__(self, runner: ModelRunner, secret_data: Dataset, seed: int | None = None) -> None:
+        if len(secret_data) < MIN_SECRET_EXAMPLE_COUNT:
+            raise TaskError(
+                f"secret_data has {len(secret_data)} examples, "
+                f"expected at least {MIN_SECRET_EXAMPLE_COUNT}"
+            )
+        # A power of two. Without gradients, four training batches fit in memory.
+        self._batch_size = min(_MAX_BATCH_SIZE, 2 << runner.task.recipe.batch_size.bit_length())
+        count = min(len(secret_data), _MAX_EXAMPLE_COUNT)
+        self.example_count = count - count % self._batch_size
+        self.forward_count = 0
+        random_generator = np.random.default_rng(seed)
+        self.copy_detector = CopyDetector(runner.manifest.parameter_count, random_generator)
+        self._recorder = OutputRecorder(runner, random_generator)
+        self._dataset = secret_data
+        indices = np.random.default_rng(0).choice(len(secret_data), count, replace=False)
+        self._batch_indices = indices[: self.example_count].reshape(-1, self._batch_size)
+        self._outputs: OrderedDict[str, dict[int, Outputs]] = OrderedDict()
+
+    def record_version(self, version: HashedWeights) -> None:
+        """Make an accepted version known to the copy detector. Call it in version order."""
+        self.copy_detector.record_version(*version)
+
+    def add_version(self, calibration: Calibration, version: HashedWeights) -> None:
+        """Evaluate `version` on the examples that scores use."""
+        self.compute_outputs(version, range(calibration.score_example_count))
+
+    def has_version(self, calibration: Calibration, weights_hash: str) -> bool:
+        keys = self._list_keys(range(calibration.score_example_count))
+        return weights_hash in self._outputs and self._get_entry(weights_hash).keys() >= set(keys)
+
+    def compute_outputs(self, version: HashedWeights, offsets: range) -> Sequence[Outputs]:
+        """Return the outputs for each batch in `offsets`, evaluating those that are not cached."""
+        entry = self._get_entry(version.weights_hash)
+        if batches := {
+            key: self._dataset.load_batch(self._batch_indices[key])
+            for key in self._list_keys(offsets)
+            if key not in entry
+        }:
+            outputs = self._recorder.record_outputs(version.weights, batches)
+            entry.update(zip(batches, outputs, strict=True))
+            self.forward_count += len(batches) * self._batch_size
+        return self.get_outputs(version.weights_hash, offsets)
+
+    def get_outputs(self, weights_hash: str, offsets: range) -> Sequence[Outputs]:
+        return [self._outputs[weights_hash][key] for key in self._list_keys(offsets)]
+
+    def get_groups(self, offsets: range) -> Indices | None:
+        if not isinstance(self._dataset, GroupedDataset):
+            return None
+        return self._dataset.get_groups(self._batch_indices[self._list_keys(offsets)].ravel())
+
+    def _list_keys(self, offsets: range) -> range:
+        size = self._batch_size
+        return range(offsets.start // size, math.ceil(min(offsets.stop, self.example_count) / size))
+
+    def _get_entry(self, weights_hash: str) -> dict[int, Outputs]:
+        entry = self._outputs.setdefault(weights_hash, {})
+        self._outputs.move_to_end(weights_hash)
+        if len(self._outputs) > _MAX_VERSION_COUNT:
+            self._outputs.popitem(last=False)
+        return entry

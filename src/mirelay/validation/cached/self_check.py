@@ -1,0 +1,45 @@
+"""The checks that a contributor runs before submitting. They need neither torch nor data."""
+
+import numpy as np
+
+from mirelay.validation.blocks import Block, map_blocks
+from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.findings import EXCESS_REASON_CODES, Finding
+from mirelay.validation.cached.weight_checks import check_weights
+from mirelay.weights.model_weights import Weights
+
+_SHRINK_FACTORS = (0.9, 0.7, 0.5, 0.35, 0.25)
+_CODEC_MARGIN = 0.9  # Encoding the result again changes its norms by a few percent.
+
+
+def run_self_check(calibration: Calibration, parent: Weights, child: Weights) -> Finding | None:
+    """Return the finding with which the gate would reject `child`, the decoded weights."""
+    return check_weights(calibration, parent, child)
+
+
+def shrink_delta(
+    calibration: Calibration, parent: Weights, child: Weights
+) -> tuple[Weights, float] | None:
+    """Return weights between `parent` and `child` that fit the limits, and the delta's factor."""
+    finding = check_weights(calibration, parent, child)
+    for factor in _SHRINK_FACTORS:
+        if finding is not None and finding.reason_code not in EXCESS_REASON_CODES:
+            break
+        finding = check_weights(calibration, parent, _scale_delta(parent, child, factor))
+        if finding is None:
+            return _scale_delta(parent, child, _CODEC_MARGIN * factor), _CODEC_MARGIN * factor
+    return None
+
+
+def _scale_delta(parent: Weights, child: Weights, factor: float) -> Weights:
+    result = child.allocate_child()
+
+    def write_block(block: Block) -> None:
+        before, after = parent.parameters[block.span], child.parameters[block.span]
+        result.parameters[block.span] = before + np.float32(factor) * (after - before)
+
+    map_blocks(write_block, parent.manifest)
+    for name, buffer in result.buffers.items():
+        if buffer.dtype.kind == "f":
+            buffer[...] = parent.buffers[name] + factor * (buffer - parent.buffers[name])
+    return result
