@@ -6,7 +6,6 @@ from mirelay.consensus.write_counter import is_state_current
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
-from tests.deterministic.checkers.streams import check_released_keys
 from tests.deterministic.snapshots import SnapshotHost
 
 # Coarser than in production, for speed.
@@ -84,9 +83,7 @@ class Process:
     def post_presence(self, account_id, presence):
         scheduler = self.core.get_proposer().scheduler
         scheduler.record_presence(account_id, presence)
-        reply = scheduler.create_presence_reply(account_id)
-        check_released_keys(self.core.get_ledger().state, reply)
-        return reply
+        return scheduler.create_presence_reply(account_id)
 
     def put_segment(self, account_id, declaration):
         scheduler = self.core.get_proposer().scheduler
@@ -96,7 +93,7 @@ class Process:
                 scheduler.clock.record_disruption()
                 raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The disk is full.")
             self._store_blob(declaration.segment)
-        scheduler.record_upload(declaration, declaration.segment.size_bytes)
+        scheduler.record_stored_segment()
 
     def poll_jobs(self, validator_index, job_id):
         scheduler = self.core.get_proposer().scheduler

@@ -47,15 +47,15 @@ def withdraw_turn(driver):
         (
             lambda d: report_gate(d, GateDecision.INCONCLUSIVE),
             "abandoned",
-            "Gate finding. The fee is the price",
-            (0, 300, 100),
+            "Gate finding. The minimum fee",
+            (0, 390, 10),
         ),
         (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
         (
             lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),
             "abandoned",
             "No heartbeat arrived for 5 ms.",
-            (0, 300, 100),
+            (0, 390, 10),
         ),
         (
             lambda d: d.apply(commands.VoidTurn(1, (Reason("outage"),))),

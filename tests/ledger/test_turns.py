@@ -154,11 +154,11 @@ def test_promise_5_rejected_turn_earns_nothing_and_forfeits_its_deposit(driver):
     assert driver.state.head.version == 0
 
 
-def test_withdrawal_and_expiry_cost_their_fees(driver):
+def test_withdrawal_and_expiry_that_delay_nobody_cost_the_minimum_fee(driver):
     driver.send(HOLDER, commands.WithdrawTurn(driver.start_turn(HOLDER)))
     driver.apply(commands.ExpireTurn(driver.start_turn(SUCCESSOR), ()))
     assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
-    assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 100, 100)
+    assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
     assert not driver.state.tickets
 
 

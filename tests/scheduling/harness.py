@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol import commands, events
-from mirelay.protocol.api import Presence, UploadDeclaration
+from mirelay.protocol.api import Presence
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.subjects import compute_subject_hash
@@ -28,7 +28,7 @@ STEP_MS = 100
 
 
 class Harness:
-    """Lease 1,600 ms, deadline 5,000 ms, call timeout 1,000 ms and gate timeout 2,000 ms."""
+    """Lease 1,600 ms, deadline 5,000 ms and gate timeout 2,000 ms."""
 
     def __init__(self, account_count=2, seed=0, **parameters):
         self.ledger = Ledger(create_genesis(1, replace(PARAMETERS, **parameters)))
@@ -39,11 +39,17 @@ class Harness:
         self.presence_fields = {}  # Overrides of each account's polls.
         self.change_leader()
         self.apply_request(OPERATOR_KEY, commands.FundPool(100_000))
-        self.accounts = [compute_hash(f"account-{index}") for index in range(account_count)]
-        for account_id in self.accounts:
-            self.state.apply_event(events.VoucherRedeemed(account_id, account_id))
-            self.state.apply_event(events.Transfer("external", account_id, 10_000))
-            self.apply_request(account_id, commands.JoinQueue())
+        self.accounts = []
+        for _ in range(account_count):
+            self.add_account()
+
+    def add_account(self, balance=10_000):
+        account_id = compute_hash(f"account-{len(self.accounts)}")
+        self.accounts.append(account_id)
+        self.state.apply_event(events.VoucherRedeemed(account_id, account_id))
+        self.state.apply_event(events.Transfer("external", account_id, balance))
+        self.apply_request(account_id, commands.JoinQueue())
+        return account_id
 
     def change_leader(self):
         self._contact_ms = 0
@@ -80,25 +86,18 @@ class Harness:
                 self.poll_presence(account_id, has_head=account_id in ready)
             if has_validator:
                 self.scheduler.jobs.record_poll(0, None, self.clock.time_ms)
-            planned = (
-                *self.scheduler.leases.find_disrupted_turns(),
-                *self.scheduler.plan_commands(),
-            )
-            self.issued_commands.update(type(command) for command in planned)
+            self.apply_planned_commands()
+            self.ledger.apply_proposal(Proposal(self.clock.time_ms, ()))
+
+    def apply_planned_commands(self):
+        planned = (*self.scheduler.leases.find_disrupted_turns(), *self.scheduler.plan_commands())
+        self.issued_commands.update(type(command) for command in planned)
+        if planned:
             self.ledger.apply_proposal(Proposal(self.clock.time_ms, planned))
 
     def assign_turn(self, account_id):
         self.run_for(STEP_MS, [account_id])
         return self.state.find_pending_turn(account_id)
-
-    def upload_segment(self, turn, name, index=0, *, is_final=False, is_stored=True):
-        segment = create_blob(name)
-        declaration = UploadDeclaration(
-            turn.turn_id, segment, index, segment.hash if is_final else None
-        )
-        self.scheduler.authorize_upload(turn.account_id, declaration)
-        self.scheduler.record_upload(declaration, segment.size_bytes if is_stored else 0)
-        return segment
 
     def submit_turn(self, turn):
         segment = create_blob(f"turn-{turn.turn_id}")
@@ -107,10 +106,16 @@ class Harness:
 
     def accept_turn(self, turn, validator_index=0):
         self.submit_turn(turn)
+        self.report_gate(turn, commands.GateDecision.ACCEPT, validator_index)
+
+    def report_audit(self, turn):
         subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
-        report = commands.ReportGate(
-            turn.turn_id, subject_hash, commands.GateDecision.ACCEPT, "ok", "", 1
-        )
+        report = commands.ReportAudit(turn.turn_id, subject_hash, False, "", 100_000)
+        self.apply_request(create_member(Role.VALIDATOR, 1).public_key, report)
+
+    def report_gate(self, turn, decision, validator_index=0):
+        subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
+        report = commands.ReportGate(turn.turn_id, subject_hash, decision, "ok", "", 1)
         self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
 
     def list_roles(self):
