@@ -34,10 +34,12 @@ def format_turn(turn: Turn, time_ms: int | None = None) -> str:
 
 
 def _format_receipt(receipt: TurnReceipt, time_ms: int | None) -> str:
-    lines = [f"Turn {receipt.turn_id} {receipt.status}: {receipt.reason}"]
+    lines = [f"Turn {receipt.turn_id} {receipt.status}: {receipt.summary}"]
+    lines.append(f"  Reason:   {receipt.reason}")
     lines += [f"  Evidence: {item}" for item in receipt.evidence]
     lines.append(f"  Amount:   {_format_amounts(receipt)}")
     lines.append(f"  Release:  {_format_release(receipt, time_ms)}")
+    lines.append(f"  Next:     {receipt.advice}")
     if sys.stdout.isatty():  # A log file keeps one line per item.
         lines = [wrap_text(line, "", _RECEIPT_INDENT) for line in lines]
     return "\n".join(lines)

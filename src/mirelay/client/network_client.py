@@ -22,19 +22,18 @@ from mirelay.protocol.api import (
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
     PROBLEMS_PATH,
-    SHARDS_PATH,
     UPLOAD_HEADER,
+    UPLOADS_PATH,
     Account,
     Head,
     Job,
+    JobKind,
     JobPoll,
     NetworkStatus,
     Presence,
     PresenceReply,
     ReplicaStatus,
     SchedulerStatus,
-    ShardExchange,
-    ShardReply,
     UploadStatus,
     ValidatorProblem,
 )
@@ -42,17 +41,16 @@ from mirelay.protocol.commands import Request
 from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
-from mirelay.protocol.network import Parameters
+from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
-from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T
+from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
-_SHARD_DECODER: LenientDecoder[ShardReply | None] = LenientDecoder(ShardReply | None)
 
 
 class ByteRange(msgspec.Struct, frozen=True):
@@ -106,6 +104,16 @@ class NetworkClient(BaseClient):
         if revision not in self._parameters:
             self._parameters[revision] = await self._read(f"/v1/parameters/{revision}", Parameters)
         return self._parameters[revision]
+
+    async def get_recipe(self, revision: int | None = None) -> RecipeRecord:
+        """Return the current recipe and calibration, or those of a `Turn.recipe_revision`."""
+        if revision is None:
+            revision = (await self.get_status()).recipe_revision
+        if revision == 0:
+            task = (await self.get_genesis()).task
+            return RecipeRecord(task.recipe_json, task.calibration_json)
+        # Not cached, because a restored ledger reuses revision numbers.
+        return await self._read(f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True)
 
     async def get_withdrawals(self, start: int) -> list[Withdrawal]:
         return await self._read(f"/v1/withdrawals?start={start}", list[Withdrawal])
@@ -269,14 +277,18 @@ class NetworkClient(BaseClient):
         return await self._execute(call)
 
     async def poll_job(
-        self, job_id: str | None = None, *, secret_data_hash: str | None = None
+        self,
+        job_id: str | None = None,
+        *,
+        secret_data_hash: str | None = None,
+        kinds: tuple[JobKind, ...] = tuple(JobKind),
     ) -> Job | None:
         """Wait briefly for a validator job or, with `job_id`, renew its lease.
 
         `secret_data_hash` names the validator's dataset. The default is that of the genesis record.
         """
         secret_data_hash = secret_data_hash or (await self.get_genesis()).task.secret_data_hash
-        poll = JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION)
+        poll = JobPoll(secret_data_hash, job_id, MAX_RULES_VERSION, kinds)
         call = Call(
             "POST",
             JOBS_PATH,
@@ -299,15 +311,17 @@ class NetworkClient(BaseClient):
         with contextlib.suppress(NetworkUnavailableError):
             await self._execute(call, SILENCE_TIMEOUT_S)
 
-    async def exchange_shards(self, exchange: ShardExchange) -> ShardReply | None:
-        """Return None if the gate has ended, or if it is sharded with another seed."""
+    async def poll_uploads(
+        self, seen_segments: tuple[BlobReference, ...]
+    ) -> tuple[BlobReference, ...]:
+        """Wait briefly until the stored segments of pending turns differ from `seen_segments`."""
         call = Call(
             "POST",
-            SHARDS_PATH,
-            lambda response: _SHARD_DECODER.decode(response.body),
-            create_request=lambda: exchange,
+            UPLOADS_PATH,
+            create_json_decoder(tuple[BlobReference, ...]),
+            data=encode_canonical_json(seen_segments),
             needs_leader=True,
-            hold_s=exchange.wait_ms / 1000,
+            hold_s=MAX_WAIT_MS / 1000,
         )
         return await self._execute(call)
 

@@ -35,6 +35,8 @@ def _convert_item(item: Json) -> list[Json]:
             del item["message"]
         case {"genesis": {"parameters": parameters}} | {"parameters": parameters}:
             parameters["pipeline_depth"] = 1
+        case {"type": "turn_audited", "audit": audit}:
+            audit["score_micros"] = audit["effect_micros"]
         case {"type": "turn_closed", "outcome": "superseded"}:
             item["outcome"] = "voided"
         case {"type": "turn_assigned", "is_standby": False}:

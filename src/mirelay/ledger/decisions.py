@@ -5,7 +5,9 @@ from typing import assert_never
 from mirelay.ledger.rules import (
     administration,
     assignment,
+    confirmations,
     credits,
+    evaluations,
     review,
     tickets,
     turns,
@@ -102,7 +104,11 @@ def _decide_validator_request(
         case commands.ReportAudit():
             return review.report_audit(state, validator.index, request)
         case commands.ReportChallenge():
-            return review.report_challenge(state, request)
+            return review.report_challenge(state, validator.index, request)
+        case commands.ReportConfirmation():
+            return confirmations.report_confirmation(state, validator.index, request)
+        case commands.ReportEvaluation():
+            return evaluations.report_evaluation(state, request)
         case _:
             assert_never(request)
 
@@ -119,6 +125,8 @@ def _decide_operator_request(
             return administration.set_paused(state, request)
         case commands.ChangeParameters():
             return administration.change_parameters(state, request)
+        case commands.ChangeRecipe():
+            return administration.change_recipe(state, request)
         case commands.ActivateRules():
             return administration.activate_rules(state, request.rules_version)
         case commands.SetExcluded():

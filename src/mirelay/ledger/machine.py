@@ -7,6 +7,7 @@ from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.paging import fork_value
 from mirelay.ledger.rules.administration import void_overdue_turns
 from mirelay.ledger.rules.assignment import promote_successor
+from mirelay.ledger.rules.confirmations import close_unconfirmed_turns
 from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import rules_versions
@@ -136,6 +137,7 @@ class Ledger:
             events += self._apply_events(self._decide_or_refuse(command))
             events += self._apply_events(promote_successor(state))
         events += self._apply_events(pay_due_turns(state, state.time_ms))
+        events += self._apply_events(close_unconfirmed_turns(state))
         events += self._apply_events(void_overdue_turns(state, state.time_ms))
         return tuple(events)
 

@@ -7,13 +7,12 @@ from collections.abc import Sequence
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
-from mirelay.protocol.overview import LedgerOverview, LossPoint
+from mirelay.protocol.overview import LedgerOverview
 from mirelay.protocol.records import Version
 
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
-_LOSS_POINT_COUNT = 100
 
 
 class LineageIndex:
@@ -45,6 +44,8 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         parameters=state.parameters,
         parameters_revision=state.parameters_revision,
         rules_version=state.rules_version,
+        recipe_revision=state.recipe_revision,
+        evaluation=state.evaluations[-1] if state.evaluations else None,
         secret_data_hash=state.secret_data_hash,
         challenge_bond=compute_bond(state),
         open_challenge_count=len(state.open_challenges),
@@ -72,19 +73,6 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
         status=create_network_status(state),
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),
         rejected_turns=tuple(itertools.islice(rejected_turns, _REJECTED_TURN_COUNT)),
-        losses=tuple(_list_loss_points(state, lineage.versions)),
+        evaluations=tuple(state.evaluations),
         undone_turn_ids=tuple(sorted(undone_turn_ids)),
     )
-
-
-def _list_loss_points(state: LedgerState, lineage: list[int]) -> list[LossPoint]:
-    """Sample the whole lineage, and always include the newest versions."""
-    step = len(lineage) // _LOSS_POINT_COUNT + 1
-    versions = {*lineage[1::step], *lineage[-_RECENT_TURN_COUNT:]}
-    points = []
-    for version in sorted(versions):
-        turn_id = state.versions[version].turn_id
-        audit = None if turn_id is None else state.get_turn(turn_id).audit
-        if audit is not None and audit.loss_micros is not None:
-            points.append(LossPoint(version, audit.loss_micros))
-    return points

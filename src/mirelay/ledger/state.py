@@ -6,18 +6,18 @@ from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
-from mirelay.ledger.convergence import VerdictWindow
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.paging import PagedList, PagedMap
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
-from mirelay.protocol.network import Genesis, Member, Parameters, Role
+from mirelay.protocol.evaluations import is_evaluated_version
+from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.records import (
-    INCONCLUSIVE_REASON_CODE,
     Challenge,
     Closure,
+    Evaluation,
     Outcome,
     PayoutBatch,
     Receipt,
@@ -39,6 +39,7 @@ class LedgerState(Struct, kw_only=True):
     genesis_body: bytes
     rules_version: int  # The active one. For a turn that exists, use its own.
     parameter_history: list[Parameters]  # Indexed by revision.
+    recipe_history: PagedList[RecipeRecord] = field(default_factory=PagedList)  # Likewise.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
     index: int = 1
@@ -47,7 +48,6 @@ class LedgerState(Struct, kw_only=True):
     closure: Closure | None = None
     # The operator's explanation, by account.
     exclusions: PagedMap[str, str] = field(default_factory=PagedMap)
-    recent_verdicts: VerdictWindow = field(default_factory=VerdictWindow)
     balances: Balances = field(default_factory=Balances)
     # Its keys are the registered accounts.
     account_turn_ids: PagedMap[str, tuple[int, ...]] = field(default_factory=PagedMap)
@@ -65,7 +65,10 @@ class LedgerState(Struct, kw_only=True):
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
     # Of paid turns only, so that a turn that is overturned never moves anyone's pay.
-    recent_effects_micros: list[int] = field(default_factory=list)
+    recent_scores_micros: list[int] = field(default_factory=list)
+    # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
+    evaluations: list[Evaluation] = field(default_factory=list)
+    unevaluated_version: int | None = None
     receipts: PagedMap[str, Receipt] = field(default_factory=PagedMap)
 
     @classmethod
@@ -80,6 +83,8 @@ class LedgerState(Struct, kw_only=True):
             members={(member.role, member.index): member for member in genesis.members},
             secret_data_hashes=[genesis.task.secret_data_hash],
         )
+        task = genesis.task
+        state.recipe_history.append(RecipeRecord(task.recipe_json, task.calibration_json))
         state.versions.append(Version(0, None, genesis.weights_hash))
         state.public_blob_hashes.update((blob.hash, None) for blob in genesis.blobs)
         return state
@@ -92,6 +97,10 @@ class LedgerState(Struct, kw_only=True):
     @property
     def parameters_revision(self) -> int:
         return len(self.parameter_history) - 1
+
+    @property
+    def recipe_revision(self) -> int:
+        return len(self.recipe_history) - 1
 
     @property
     def head(self) -> Version:
@@ -161,6 +170,11 @@ class LedgerState(Struct, kw_only=True):
         is_operator = public_key == self.genesis.operator_key
         return is_operator or self.find_member(Role.VALIDATOR, public_key) is not None
 
+    def get_open_challenge(self, challenge_id: int) -> Challenge:
+        if challenge_id not in self.open_challenges:
+            raise RequestError(ErrorCode.STATE_CONFLICT, f"Challenge {challenge_id} is not open.")
+        return self.open_challenges[challenge_id]
+
     def get_challenges(self, turn_id: int) -> list[Challenge]:
         return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
 
@@ -182,12 +196,15 @@ class LedgerState(Struct, kw_only=True):
                 raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
             case events.RulesActivated():
                 self.rules_version = event.rules_version
+                self.recent_scores_micros = []  # Their unit is part of the rules.
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
-                self._change_pause(event)
+                self.pause_reason = event.explanation if event.is_paused else None
             case events.ParametersChanged():
                 self.parameter_history.append(event.parameters)
+            case events.RecipeChanged():
+                self.recipe_history.append(event.record)
             case events.ExclusionChanged():
                 self._change_exclusion(event)
             case events.NetworkClosed():
@@ -224,10 +241,20 @@ class LedgerState(Struct, kw_only=True):
                 self._update_turn(event.turn_id, state=TurnState.SUBMITTED, submission=submission)
             case events.VersionAccepted():
                 self._append_version(event)
+            case events.TurnRefused():
+                self._update_turn(event.turn_id, state=TurnState.REFUSED, refusal=event.suspicion)
+            case events.ConfirmationReported():
+                pass  # The next event closes the turn or the challenge.
+            case events.ModelEvaluated():
+                self.evaluations.append(event.evaluation)
+                self.unevaluated_version = None
             case events.TurnAudited():
                 self._update_turn(event.turn_id, audit=event.audit)
             case events.ChallengeOpened(challenge=challenge):
                 self._open_challenge(challenge)
+            case events.ChallengeSupported(challenge_id=challenge_id):
+                challenge = self.open_challenges[challenge_id]
+                self.open_challenges[challenge_id] = replace(challenge, support=event.suspicion)
             case events.ChallengeClosed():
                 self._close_challenge(event)
             case events.TurnClosed():
@@ -238,11 +265,6 @@ class LedgerState(Struct, kw_only=True):
                 self._record_refusal(event)
             case _:
                 assert_never(event)
-
-    def _change_pause(self, event: events.PauseChanged) -> None:
-        self.pause_reason = event.explanation if event.is_paused else None
-        if not event.is_paused:
-            self.recent_verdicts = VerdictWindow()
 
     def _change_exclusion(self, event: events.ExclusionChanged) -> None:
         if event.is_excluded:
@@ -285,6 +307,7 @@ class LedgerState(Struct, kw_only=True):
             ticket_number=self.tickets.pop(event.account_id).number,
             assigned_ms=self.time_ms,
             parameters_revision=self.parameters_revision,
+            recipe_revision=self.recipe_revision,
             rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
@@ -307,12 +330,10 @@ class LedgerState(Struct, kw_only=True):
         submission = None
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
-            self.recent_verdicts.record_accepted()
             self._update_turn(
                 event.turn_id,
                 state=TurnState.ACCEPTED,
                 gate_validator_index=event.validator_index,
-                gate_explanation=event.explanation,
                 version=event.version,
                 accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
@@ -325,10 +346,15 @@ class LedgerState(Struct, kw_only=True):
                 turn_id=event.turn_id,
                 segments=submission.segments if submission else (),
                 restored_version=event.restored_version,
-                effect_micros=event.effect_micros,
             )
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)
+        if (restored := event.restored_version) is not None:
+            self.evaluations = [item for item in self.evaluations if item.version <= restored]
+            if (self.unevaluated_version or 0) > restored:
+                self.unevaluated_version = None
+        elif is_evaluated_version(event.version):
+            self.unevaluated_version = event.version
 
     def _close_turn(self, event: events.TurnClosed) -> None:
         if event.turn_id not in self._open_turn_ids:
@@ -346,8 +372,7 @@ class LedgerState(Struct, kw_only=True):
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
-        if event.outcome is Outcome.PAID and turn.audit is not None:
-            self.recent_effects_micros.append(turn.audit.effect_micros)
-            del self.recent_effects_micros[:-PAY_HISTORY_LENGTH]
-        if event.outcome is Outcome.ABANDONED and event.reason_code == INCONCLUSIVE_REASON_CODE:
-            self.recent_verdicts.record_inconclusive(turn.account_id)
+        has_current_unit = turn.rules_version == self.rules_version
+        if event.outcome is Outcome.PAID and turn.audit is not None and has_current_unit:
+            self.recent_scores_micros.append(turn.audit.score_micros)
+            del self.recent_scores_micros[:-PAY_HISTORY_LENGTH]

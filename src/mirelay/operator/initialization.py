@@ -23,7 +23,7 @@ from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpec
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
-from mirelay.protocol.types import BlobReference, encode_canonical_json, to_micros
+from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.segment import get_turn_byte_budget
@@ -39,7 +39,7 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
     check_parameter_rules(specification.create_uncalibrated_parameters())
     manifest = load_manifest(specification)
     turn_bytes = _compute_turn_bytes(specification, manifest)
-    parameters = _create_parameters(specification, turn_bytes, reference_effect_micros=1)
+    parameters = _create_parameters(specification, turn_bytes)
     check_upload_time(parameters, turn_bytes, specification.uplink_mbit_s)
     return estimate_day(
         parameters,
@@ -93,9 +93,7 @@ def _write_directories(
             name=specification.name,
             operator_key=operator_key.public_key,
             members=tuple(member_keys),
-            parameters=_create_parameters(
-                specification, turn_bytes, to_micros(model.calibration.reference_effect)
-            ),
+            parameters=_create_parameters(specification, turn_bytes),
             task=TaskSpecification(
                 name=specification.task,
                 options_json=encode_canonical_json(specification.task_options).decode(),
@@ -160,12 +158,9 @@ def _compute_turn_bytes(specification: NetworkSpecification, manifest: Manifest)
     return get_turn_byte_budget(manifest, bits_per_parameter)
 
 
-def _create_parameters(
-    specification: NetworkSpecification, turn_bytes: int, reference_effect_micros: int
-) -> Parameters:
+def _create_parameters(specification: NetworkSpecification, turn_bytes: int) -> Parameters:
     parameters = specification.create_parameters(
-        max_upload_bytes=_UPLOAD_HEADROOM_FACTOR * turn_bytes,
-        reference_effect_micros=reference_effect_micros,
+        max_upload_bytes=_UPLOAD_HEADROOM_FACTOR * turn_bytes
     )
     check_upload_size(parameters, turn_bytes)
     return parameters

@@ -53,7 +53,7 @@ def _list_incentive_violations(parameters: Parameters) -> Iterator[str]:
         )
     if fee < reward:
         yield (
-            f"Cheating pays: expiry_fee={fee}, which an inconclusive cheat loses, must be at least "
+            f"Stalling pays: expiry_fee={fee}, the price of one interval, must be at least "
             f"max_reward={reward}."
         )
     if not 0 < parameters.withdrawal_fee <= fee:

@@ -102,11 +102,9 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
 
     def create_uncalibrated_parameters(self) -> Parameters:
         """Validate the overrides, with placeholders for the values that calibration provides."""
-        return self.create_parameters(max_upload_bytes=1, reference_effect_micros=1)
+        return self.create_parameters(max_upload_bytes=1)
 
-    def create_parameters(
-        self, *, max_upload_bytes: int, reference_effect_micros: int
-    ) -> Parameters:
+    def create_parameters(self, *, max_upload_bytes: int) -> Parameters:
         """Combine the calibrated values, the derived durations and the overrides."""
         turn_ms = self.parameters.get("turn_duration_ms")
         if not isinstance(turn_ms, int):  # The conversion below refuses another type.
@@ -117,7 +115,6 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         fields = {
             **_derive_durations(turn_ms, depth),
             "max_upload_bytes": max_upload_bytes,
-            "reference_effect_micros": reference_effect_micros,
             **self.parameters,
         }
         try:

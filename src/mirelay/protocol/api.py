@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
-from mirelay.protocol.records import Challenge, Ticket, Turn, Version
+from mirelay.protocol.records import Challenge, Evaluation, Ticket, Turn, Version
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
 
@@ -22,11 +22,10 @@ UNREACHABLE_HEADER = "Mirelay-Unreachable"
 # The routes that validators call on a replica's internal port.
 JOBS_PATH = "/internal/v1/jobs"
 PROBLEMS_PATH = "/internal/v1/problems"
-SHARDS_PATH = "/internal/v1/shards"
+UPLOADS_PATH = "/internal/v1/uploads"
 
 MAX_REQUEST_BYTES = 64 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
-MAX_SHARD_EXCHANGE_BYTES = 8 * 1024 * 1024
 MAX_PAGE_SIZE = 1000
 # No handler waits longer than this for a commit or a state change before it answers.
 MAX_WAIT_MS = 2000
@@ -91,6 +90,8 @@ class NetworkStatus(Message, frozen=True):
     parameters: Parameters
     parameters_revision: int
     rules_version: int = 1
+    recipe_revision: int = 0
+    evaluation: Evaluation | None = None  # The newest one of a version in the lineage.
 
 
 class RecoveryState(StrEnum):
@@ -212,6 +213,8 @@ class JobKind(StrEnum):
     GATE = "gate"
     AUDIT = "audit"
     CHALLENGE = "challenge"
+    CONFIRMATION = "confirmation"
+    EVALUATION = "evaluation"
 
 
 class Job(Message, frozen=True):
@@ -219,7 +222,6 @@ class Job(Message, frozen=True):
     kind: JobKind
     turn: Turn
     challenge: Challenge | None = None
-    seed: str | None = None  # Set for a validator that joins a gate which another one has sharded.
 
 
 class JobPoll(Message, frozen=True):
@@ -228,25 +230,11 @@ class JobPoll(Message, frozen=True):
     secret_data_hash: Hash  # Of the dataset that the validator has loaded.
     job_id: Identifier | None = None
     max_rules_version: Positive = 1
+    # A validator polls for gates and for other jobs separately, and may hold one of each.
+    kinds: tuple[JobKind, ...] = tuple(JobKind)
 
 
 class ValidatorProblem(Message, frozen=True):
     """Why a validator takes no jobs."""
 
     message: Text
-
-
-class ShardExchange(Message, frozen=True):
-    """Publishes results of a gate's slices, and asks for others. The first one shards the gate."""
-
-    job_id: Identifier
-    seed: Hash  # Selects the gate's examples. It never leaves the operator's processes.
-    results: dict[Hash, bytes]
-    needed_keys: tuple[Hash, ...]
-    # How long to wait for the needed results while other validators are computing all of them.
-    wait_ms: Annotated[int, Meta(ge=0, le=MAX_WAIT_MS)] = 0
-
-
-class ShardReply(Message, frozen=True):
-    results: dict[str, bytes]
-    claimed_key: str | None = None  # A needed slice that the caller is to compute.

@@ -7,16 +7,15 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters
-from mirelay.protocol.reasons import Reasons
-from mirelay.protocol.records import PayoutBatch
+from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
+from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
+from mirelay.protocol.records import Evaluation, PayoutBatch
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import (
     BlobReference,
     Hash,
     Identifier,
     Message,
-    Micros,
     Natural,
     Positive,
     PublicKey,
@@ -101,33 +100,51 @@ class OpenChallenge(_Request, frozen=True, tag="open_challenge"):
 
 class GateDecision(StrEnum):
     ACCEPT = "accept"
-    REJECT = "reject"  # The deposit is forfeited.
-    INCONCLUSIVE = "inconclusive"  # The turn ends as if it had been withdrawn.
+    REJECT = "reject"  # An exact check failed, which forfeits the deposit.
+    REFUSE = "refuse"  # A statistical test failed. The turn awaits a confirmation.
 
 
 class ReportGate(_Request, frozen=True, tag="report_gate"):
     turn_id: Natural
     subject_hash: Hash  # See `compute_subject_hash`.
-    decision: GateDecision
-    reason_code: Identifier
-    explanation: Text
-    effect_micros: Micros
+    finding: Reason | None = None  # The check that failed.
+
+    @property
+    def decision(self) -> GateDecision:
+        if self.finding is None:
+            return GateDecision.ACCEPT
+        is_exact = self.finding.code in EXACT_FINDING_CODES
+        return GateDecision.REJECT if is_exact else GateDecision.REFUSE
 
 
 class ReportAudit(_Request, frozen=True, tag="report_audit"):
     turn_id: Natural
     subject_hash: Hash
-    is_harmful: bool
-    explanation: Text
-    effect_micros: Micros
-    loss_micros: Micros | None = None  # Of the turn's version, on public examples. Only displayed.
+    score_micros: Natural  # A full warm-up turn of the calibration scores one million.
 
 
 class ReportChallenge(_Request, frozen=True, tag="report_challenge"):
     challenge_id: Natural
     subject_hash: Hash
-    is_upheld: bool
-    explanation: Text
+    is_supported: bool  # A supported challenge awaits a confirmation, and any other is dismissed.
+    finding: Reason
+
+
+class ReportConfirmation(_Request, frozen=True, tag="report_confirmation"):
+    """The second test of a refused turn or of a supported challenge, on other examples."""
+
+    turn_id: Natural
+    subject_hash: Hash
+    finding: Reason | None = None  # Set if the test confirms harm.
+    challenge_id: Natural | None = None
+
+
+class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
+    """The held-out metrics of the model that is exported at the turn's version."""
+
+    turn_id: Natural
+    subject_hash: Hash
+    evaluation: Evaluation
 
 
 # Signed by the operator.
@@ -149,6 +166,14 @@ class ChangeParameters(_Request, frozen=True, tag="change_parameters"):
 
     revision: Positive  # The current one plus 1, so that concurrent changes cannot undo each other.
     parameters: Parameters
+    explanation: Text
+
+
+class ChangeRecipe(_Request, frozen=True, tag="change_recipe"):
+    """Replace the recipe and the calibration. Open turns keep those of their assignment."""
+
+    revision: Positive  # The current one plus 1.
+    record: RecipeRecord
     explanation: Text
 
 
@@ -209,13 +234,16 @@ ContributorRequest = (
     | WithdrawCredits
     | OpenChallenge
 )
-ValidatorRequest = ReportGate | ReportAudit | ReportChallenge
+ValidatorRequest = (
+    ReportGate | ReportAudit | ReportChallenge | ReportConfirmation | ReportEvaluation
+)
 OperatorRequest = (
     FundPool
     | SetPaused
     | ReplaceMember
     | RevertVersion
     | ChangeParameters
+    | ChangeRecipe
     | ActivateRules
     | SetExcluded
     | CloseNetwork

@@ -4,9 +4,18 @@ They hold no generated text: an `explanation` field is copied from a signed requ
 """
 
 from mirelay.protocol.errors import ErrorCode
-from mirelay.protocol.network import Genesis, Member, Parameters
-from mirelay.protocol.reasons import Reasons, describe_reasons
-from mirelay.protocol.records import Audit, Challenge, Outcome, PayoutBatch, Ticket, TurnRole
+from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
+from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
+from mirelay.protocol.records import (
+    Audit,
+    Challenge,
+    Evaluation,
+    Outcome,
+    PayoutBatch,
+    Suspicion,
+    Ticket,
+    TurnRole,
+)
 from mirelay.protocol.types import BlobReference, Message
 
 
@@ -37,6 +46,12 @@ class PauseChanged(ExplainedEvent, frozen=True, tag="pause_changed"):
 class ParametersChanged(Message, frozen=True, tag="parameters_changed"):
     revision: int
     parameters: Parameters
+    explanation: str
+
+
+class RecipeChanged(Message, frozen=True, tag="recipe_changed"):
+    revision: int
+    record: RecipeRecord
     explanation: str
 
 
@@ -133,8 +148,23 @@ class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):
     turn_id: int | None
     window_end_ms: int
     validator_index: int | None = None
-    effect_micros: int = 0
     restored_version: int | None = None
+
+
+class TurnRefused(Message, frozen=True, tag="turn_refused"):
+    turn_id: int
+    suspicion: Suspicion
+
+
+class ConfirmationReported(Message, frozen=True, tag="confirmation_reported"):
+    turn_id: int
+    challenge_id: int | None
+    validator_index: int
+    finding: Reason | None  # None if the suspicion was not confirmed.
+
+
+class ModelEvaluated(Message, frozen=True, tag="model_evaluated"):
+    evaluation: Evaluation
 
 
 class TurnAudited(Message, frozen=True, tag="turn_audited"):
@@ -146,10 +176,16 @@ class ChallengeOpened(Message, frozen=True, tag="challenge_opened"):
     challenge: Challenge
 
 
+class ChallengeSupported(Message, frozen=True, tag="challenge_supported"):
+    challenge_id: int
+    turn_id: int
+    suspicion: Suspicion
+
+
 class ChallengeClosed(ExplainedEvent, frozen=True, tag="challenge_closed"):
     challenge_id: int
     turn_id: int
-    is_upheld: bool | None  # None: the turn was closed first, and the bond is returned.
+    is_upheld: bool | None  # None: unconfirmed, or the turn was closed first. The bond returns.
 
 
 class TurnClosed(ExplainedEvent, frozen=True, tag="turn_closed"):
@@ -178,6 +214,7 @@ Event = (
     | MemberReplaced
     | PauseChanged
     | ParametersChanged
+    | RecipeChanged
     | ExclusionChanged
     | NetworkClosed
     | PayoutsRecorded
@@ -194,8 +231,12 @@ Event = (
     | TurnDisrupted
     | TurnSubmitted
     | VersionAccepted
+    | TurnRefused
+    | ConfirmationReported
+    | ModelEvaluated
     | TurnAudited
     | ChallengeOpened
+    | ChallengeSupported
     | ChallengeClosed
     | TurnClosed
     | RequestApplied

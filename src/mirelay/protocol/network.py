@@ -14,8 +14,8 @@ CLIENT_VERSION = 2
 MIN_CLIENT_VERSION = 2  # The first that can be a successor. Part of the rules.
 MAX_PIPELINE_DEPTH = 16
 DEFAULT_PIPELINE_DEPTH = 4
-# The gate's thresholds were measured with these, so they keep the values of the genesis record.
-CALIBRATED_PARAMETERS = ("centibits_per_parameter", "reference_effect_micros")
+# The gate's limits were measured with these, so they keep the values of the genesis record.
+CALIBRATED_PARAMETERS = ("centibits_per_parameter",)
 
 
 class Parameters(Message, frozen=True, kw_only=True):
@@ -27,7 +27,6 @@ class Parameters(Message, frozen=True, kw_only=True):
     gate_timeout_ms: Positive  # A submission without a verdict by then is voided.
     window_ms: Positive  # Challenge window, from acceptance.
     max_upload_bytes: Positive  # Total size of one submission's segments.
-    reference_effect_micros: Positive  # Calibrated audit score of an honest turn.
     centibits_per_parameter: Positive = 225  # Codec budget that contributors use.
     deposit: Positive = 400
     max_reward: Positive = 100
@@ -57,6 +56,11 @@ class Parameters(Message, frozen=True, kw_only=True):
     def challenge_award(self) -> int:
         """Half of the deposit, so that a self-challenge loses money."""
         return self.deposit // 2
+
+    @property
+    def confirmation_timeout_ms(self) -> int:
+        """The first half is reserved for validators other than the one that raised a suspicion."""
+        return 2 * self.gate_timeout_ms
 
     @property
     def interval_ms(self) -> int:
@@ -116,8 +120,16 @@ class TaskSpecification(Message, frozen=True):
     options_json: str
     calibration_json: str
     secret_data_hash: Hash
-    public_data: BlobReference  # A file that the task's `load_dataset` reads.
+    public_data: BlobReference | None = None  # Only in a network that began with format 1.
     source_hash: Hash | None = None  # SHA-256 of a custom task's source. None if it is built in.
+    recipe_json: str | None = None
+
+
+class RecipeRecord(Message, frozen=True):
+    """How turns are trained and judged. Revision 0 is part of the `TaskSpecification`."""
+
+    recipe_json: str | None  # None selects the task's own optimizer, as in format 1.
+    calibration_json: str
 
 
 class Genesis(Message, frozen=True):
@@ -133,4 +145,4 @@ class Genesis(Message, frozen=True):
 
     @property
     def blobs(self) -> tuple[BlobReference, ...]:
-        return (self.weights, self.task.public_data)
+        return tuple(filter(None, (self.weights, self.task.public_data)))

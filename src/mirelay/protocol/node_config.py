@@ -52,9 +52,6 @@ class ValidatorConfig(NodeConfig, frozen=True, kw_only=True):
     secret_data: Path
     task_file: Path | None = None  # A copy of the file that defines the network's task, if any.
     thread_count: Natural = 0  # 0 selects one thread per core, up to 8.
-    # Evaluation time after which a gate is sharded. Default: a quarter of a turn, up to 4 s.
-    # 0 lowers the latency of short gates at the cost of CPU time (journal/validator-sharding.md).
-    shard_delay_ms: Natural | None = None
     # Reports job times and failed requests. Off by default, because its port has neither TLS nor
     # authentication. Set it where only Prometheus can reach it (journal/operator-commands.md).
     metrics: MetricsAddress | None = None

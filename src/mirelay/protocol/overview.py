@@ -1,21 +1,16 @@
 """The body of `GET /v1/overview`: everything that the dashboard shows, in one response."""
 
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus, SchedulerStatus
-from mirelay.protocol.records import Turn
+from mirelay.protocol.records import Evaluation, Turn
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
-
-
-class LossPoint(Message, frozen=True):
-    version: int
-    loss_micros: int
 
 
 class LedgerOverview(Message, frozen=True):
     status: NetworkStatus
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
-    losses: tuple[LossPoint, ...]  # Of evenly spaced audited versions of the lineage, oldest first.
+    evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
     undone_turn_ids: tuple[int, ...]  # Recent and open turns whose version left the lineage.
 
 

@@ -6,17 +6,44 @@ import msgspec
 
 from mirelay.protocol.types import Message
 
+_EXACT_FINDING_TEMPLATES = {
+    "invalid_segment": "The segments cannot be decoded: {detail}",
+    "hash_mismatch": "The segments decode to {actual_hash}, which is not the declared hash.",
+    "invalid_structure": "The submitted tensors are not those of the model.",
+    "non_finite": "The submitted weights are not all finite.",
+    "norm_too_small": "The change has a norm of {value}, and the minimum is {limit}.",
+    "norm_too_large": "The change to {tensor_name} has a norm of {value}, and the limit is {limit}.",
+    "layer_scale": "The scale of {tensor_name} changed by {value}, and the limit is {limit}.",
+    "buffer_change": "The buffer {tensor_name} changed by {value}, and the limit is {limit}.",
+}
+# Part of the rules. These checks read only public data, so a contributor can run them herself.
+EXACT_FINDING_CODES = frozenset(_EXACT_FINDING_TEMPLATES)
+
 _TEMPLATES = {
+    **_EXACT_FINDING_TEMPLATES,
     "quotation": "{text}",
     "operator_paused": "The operator paused the network.",
     "operator_resumed": "The operator resumed the network.",
     "operator_closed": "The operator closed the network.",
-    "converged": "The model appears to have converged: {inconclusive_count} of the last "
-    "{verdict_count} verdicts, on turns of {account_count} accounts, were inconclusive.",
     "verdict_overdue": "The network is closed, and no verdict arrived within {timeout_ms} ms.",
-    "checks_passed": "The audit passed, and the challenge window closed without an upheld "
+    "checks_passed": "The turn was accepted, and the challenge window closed without an upheld "
     "challenge.",
-    "gate_inconclusive": "The gate was inconclusive, so the turn counts as withdrawn.",
+    "copied_delta": "The change repeats an earlier one: their cosine is {value}, and the limit is "
+    "{limit}.",
+    "non_finite_loss": "The submitted model's loss is not finite on held-out examples.",
+    "harm": "The loss on held-out examples rose by {value}, and the limit is {limit}.",
+    "group_harm": 'The loss on held-out examples of class "{class_name}" rose by {value}, and the '
+    "limit is {limit}.",
+    "no_benefit": "The change does not point toward a lower loss on held-out examples: its slope "
+    "is {value}, and {limit} is required.",
+    "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
+    "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
+    "{converted_percent}%, and {limit_percent}% overturns a turn.",
+    "invalid_evidence": "The evidence is invalid: {detail}",
+    "no_harm": "The test found no harm on held-out examples.",
+    "confirmed": "Validator {validator_index} confirmed harm on other examples.",
+    "not_confirmed": "Validator {validator_index} found no clear harm on other examples.",
+    "no_confirmation": "No validator repeated the test within {timeout_ms} ms.",
     "challenge_upheld": "Challenge {challenge_id} was upheld.",
     "turn_overturned": "Turn {turn_id} was overturned.",
     "parent_reverted": "Parent version {version} was reverted.",
@@ -37,7 +64,7 @@ _TEMPLATES = {
 
 
 class Reason(Message, frozen=True, omit_defaults=True):
-    """One sentence of an explanation."""
+    """One sentence of an explanation. A value with a fraction is a decimal string."""
 
     code: str
     values: dict[str, int | str] = msgspec.field(default_factory=dict)

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
+from mirelay.protocol.reasons import describe_reasons
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
-from mirelay.protocol.types import Message
+from mirelay.protocol.summaries import summarize_turn
+from mirelay.protocol.types import MICROS_PER_UNIT, Message
 
 
 class TurnReceipt(Message, frozen=True):
@@ -12,6 +14,8 @@ class TurnReceipt(Message, frozen=True):
     turn_id: int
     status: str  # The outcome of a closed turn, and otherwise its state.
     is_final: bool
+    summary: str  # What happened, in one plain sentence.
+    advice: str  # What the contributor can do next.
     reason: str
     evidence: tuple[str, ...]
     deposit: int
@@ -40,11 +44,14 @@ class Statement(Message, frozen=True):
 
 def create_turn_receipt(turn: Turn) -> TurnReceipt:
     settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
+    summary, advice = summarize_turn(turn)
     if settlement is None:
         return TurnReceipt(
             turn_id=turn.turn_id,
             status=turn.state.value,
             is_final=False,
+            summary=summary,
+            advice=advice,
             reason=_describe_open_turn(turn),
             evidence=evidence,
             deposit=turn.deposit,
@@ -57,6 +64,8 @@ def create_turn_receipt(turn: Turn) -> TurnReceipt:
         turn_id=turn.turn_id,
         status=settlement.outcome.value,
         is_final=True,
+        summary=summary,
+        advice=advice,
         reason=settlement.explanation,
         evidence=evidence,
         deposit=turn.deposit,
@@ -72,6 +81,8 @@ def _describe_open_turn(turn: Turn) -> str:
         return _describe_training_turn(turn)
     if turn.state is TurnState.SUBMITTED:
         return "The submission awaits the gate."
+    if turn.state is TurnState.REFUSED:
+        return "The refusal awaits a second test, on other examples."
     conditions = ["the challenge window"]
     if turn.audit is None:
         conditions.append("the audit")
@@ -93,10 +104,14 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
             f"Submitted weights {submission.weights_hash[:16]} on version {turn.parent_version}, "
             f"{held_s:.1f} s after assignment."
         )
-    if turn.gate_explanation is not None:
-        yield f"Gate, by validator {turn.gate_validator_index}: {turn.gate_explanation}"
-    if turn.audit is not None:
-        yield f"Audit, by validator {turn.audit.validator_index}: {turn.audit.explanation}"
+    if (refusal := turn.refusal) is not None:
+        finding = describe_reasons([refusal.finding])
+        yield f"Refused by validator {refusal.validator_index}: {finding}"
+    if turn.version is not None:
+        yield f"Accepted as version {turn.version} by validator {turn.gate_validator_index}."
+    if (audit := turn.audit) is not None:
+        score = audit.score_micros / MICROS_PER_UNIT
+        yield f"Scored {score:g} by validator {audit.validator_index}, which sets the reward."
     if turn.dismissed_challenge_count:
         yield f"Dismissed challenges: {turn.dismissed_challenge_count}."
     if (settlement := turn.settlement) is not None:

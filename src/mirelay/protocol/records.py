@@ -3,9 +3,10 @@
 from enum import StrEnum
 
 from mirelay.protocol.errors import ErrorBody
-from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.types import BlobReference, Hash, Message, Micros, Natural, Positive
 
-INCONCLUSIVE_REASON_CODE = "inconclusive"
+REFUSED_REASON_CODE = "refused"
 NETWORK_CLOSED_REASON_CODE = "network_closed"
 
 
@@ -25,6 +26,7 @@ class Outcome(StrEnum):
 class TurnState(StrEnum):
     TRAINING = "training"
     SUBMITTED = "submitted"
+    REFUSED = "refused"  # Out of the pipeline, until a confirmation decides on its deposit.
     ACCEPTED = "accepted"
     CLOSED = "closed"
 
@@ -45,12 +47,27 @@ class Submission(Message, frozen=True):
     time_ms: int
 
 
+class Suspicion(Message, frozen=True):
+    """A failed statistical test. It costs no deposit unless a second test confirms it."""
+
+    validator_index: int
+    finding: Reason
+    time_ms: int
+
+
 class Audit(Message, frozen=True):
     validator_index: int
-    effect_micros: int
+    score_micros: int
     reward: int
-    explanation: str
-    loss_micros: int | None = None  # Of the turn's version, on public examples.
+
+
+class Evaluation(Message, frozen=True):
+    """Rounded metrics, on the secret dataset, of the mean of the versions up to `version`."""
+
+    version: Positive
+    version_count: Positive
+    loss_micros: Micros | None  # None if it is not finite.
+    accuracy_percent: Natural | None = None  # None if the task defines no accuracy.
 
 
 class Settlement(Message, frozen=True):
@@ -83,7 +100,7 @@ class Turn(Message, frozen=True):
     is_disrupted: bool = False  # A network fault overlapped its training.
     submission: Submission | None = None
     gate_validator_index: int | None = None
-    gate_explanation: str | None = None  # Of an accepted turn.
+    refusal: Suspicion | None = None
     version: int | None = None
     accepted_ms: int | None = None
     window_end_ms: int | None = None
@@ -92,6 +109,7 @@ class Turn(Message, frozen=True):
     dismissed_challenge_count: int = 0
     settlement: Settlement | None = None
     parameters_revision: int = 0  # At assignment. Those parameters are the turn's terms.
+    recipe_revision: int = 0  # At assignment.
     rules_version: int = 1  # At assignment.
 
     @property
@@ -109,7 +127,6 @@ class Version(Message, frozen=True):
     turn_id: int | None = None
     segments: tuple[BlobReference, ...] = ()
     restored_version: int | None = None  # Never itself a restore.
-    effect_micros: int = 0  # The gate's score.
 
     @property
     def source_version(self) -> int:
@@ -123,6 +140,7 @@ class Challenge(Message, frozen=True):
     account_id: str
     bond: int
     evidence: str
+    support: Suspicion | None = None
 
 
 class Withdrawal(Message, frozen=True):

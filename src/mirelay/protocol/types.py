@@ -10,6 +10,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 # JSON clients in other languages hold integers exactly only up to 2**53.
 MAX_INTEGER = 2**53 - 1
 MAX_TEXT_LENGTH = 1000
+MICROS_PER_UNIT = 1_000_000
 HASH_PATTERN = "[0-9a-f]{64}"
 
 Hash = Annotated[str, Meta(pattern=rf"\A{HASH_PATTERN}\Z")]
@@ -52,5 +53,4 @@ def decode_json(data: bytes | str, decoder: Decoder[T]) -> T:
 
 
 def to_micros(value: float) -> int:
-    """Convert a score to millionths, rounded to 0.001 to limit what it reveals of secret data."""
-    return round(value * 1000) * 1000
+    return round(value * MICROS_PER_UNIT)

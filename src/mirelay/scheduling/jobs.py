@@ -1,16 +1,25 @@
-"""Distribution of gates, audits and challenges over the validators."""
+"""Distribution of jobs over the validators (journal/verdicts.md).
 
+A validator caches the outputs of recent versions, so all audits go to one validator and all gates
+to one. They are different ones where possible, so that a gate has all cores.
+"""
+
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
-
+from mirelay.ledger.rules.confirmations import can_confirm
+from mirelay.ledger.rules.evaluations import find_unevaluated_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Challenge, TurnState
-from mirelay.scheduling.shards import ShardPool
+from mirelay.protocol.records import Challenge, Suspicion
+
+# The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
+GATE_RESERVATION_MS = 250
 
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
+_SEARCHED_VERSION_COUNT = 32
+_ALL_KINDS = tuple(JobKind)
 
 
 @dataclass(slots=True)
@@ -18,10 +27,7 @@ class _JobState:
     job: Job
     changed_ms: int  # When the job was created, taken or released.
     validator_index: int | None = None
-    # Validators that gated this turn, or that took this job and did not finish it.
-    earlier_indexes: set[int] = field(default_factory=set)
-    shards: ShardPool | None = None
-    helper_indexes: set[int] = field(default_factory=set)  # Validators that joined `shards`.
+    earlier_indexes: set[int] = field(default_factory=set)  # Validators that have taken it.
 
 
 class JobTable:
@@ -31,6 +37,7 @@ class JobTable:
         self._state = state
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
+        self._start_ms = state.time_ms
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -49,62 +56,65 @@ class JobTable:
                 f"ledger commits to {self._state.secret_data_hash}.",
             )
 
-    def record_poll(self, validator_index: int, job_id: str | None, time_ms: int) -> Job | None:
-        """Renew the validator's claim on `job_id` and return that job, or release its claim."""
+    def record_poll(
+        self,
+        validator_index: int,
+        job_id: str | None,
+        time_ms: int,
+        kinds: Collection[JobKind] = _ALL_KINDS,
+    ) -> Job | None:
+        """Renew the claim on `job_id` and return that job. Release other claims of `kinds`."""
         self._last_poll_ms[validator_index] = time_ms
         self._update_job_states(time_ms)
         for job_state in self._job_states.values():
-            if job_state.validator_index == validator_index and job_state.job.job_id != job_id:
+            is_dropped = job_state.job.kind in kinds and job_state.job.job_id != job_id
+            if is_dropped and job_state.validator_index == validator_index:
                 _release_job(job_state, time_ms)
         claimed = self._job_states.get(job_id or "")
         if claimed is None:
             return None
-        if validator_index in claimed.helper_indexes and claimed.validator_index is not None:
-            return claimed.job
         # After a leader change, a validator keeps the job that it is working on.
         if claimed.validator_index is None and validator_index not in claimed.earlier_indexes:
             _claim_job(claimed, validator_index, time_ms)
         return claimed.job if claimed.validator_index == validator_index else None
 
-    def take_job(self, validator_index: int, time_ms: int) -> Job | None:
-        """Return the most urgent free job, leaving a job to a second validator if there is one."""
+    def take_job(
+        self, validator_index: int, time_ms: int, kinds: Collection[JobKind] = _ALL_KINDS
+    ) -> Job | None:
+        """Return the most urgent free job of `kinds` that is not left to another validator."""
         self._update_job_states(time_ms)
-        online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
-            is_left_to_others = (
-                validator_index in job_state.earlier_indexes
-                and not online_indexes <= job_state.earlier_indexes
-                and time_ms - job_state.changed_ms < self._state.parameters.gate_timeout_ms // 2
-            )
-            if job_state.validator_index is None and not is_left_to_others:
+            is_free = job_state.validator_index is None and job_state.job.kind in kinds
+            if is_free and self._can_take_job(job_state, validator_index, time_ms):
                 _claim_job(job_state, validator_index, time_ms)
-                # The successor of a failed validator continues from the shared results.
-                return replace(
-                    job_state.job, seed=job_state.shards.seed if job_state.shards else None
-                )
-        return self._join_gate(validator_index)
-
-    def share_gate(self, job_id: str, seed: str, time_ms: int) -> ShardPool | None:
-        """Open the gate to idle validators. Return None if it is over or runs on another seed."""
-        self._update_job_states(time_ms)
-        job_state = self._job_states.get(job_id)
-        if job_state is None or job_state.job.kind is not JobKind.GATE:
-            return None
-        if job_state.shards is None:
-            job_state.shards = ShardPool(seed)
-        return job_state.shards if job_state.shards.seed == seed else None
-
-    def _join_gate(self, validator_index: int) -> Job | None:
-        for job_state in self._job_states.values():
-            participant_indexes = job_state.earlier_indexes | job_state.helper_indexes
-            if job_state.shards is not None and validator_index not in participant_indexes:
-                job_state.helper_indexes.add(validator_index)
-                return replace(job_state.job, seed=job_state.shards.seed)
+                return job_state.job
         return None
+
+    def _can_take_job(self, job_state: _JobState, validator_index: int, time_ms: int) -> bool:
+        state, job = self._state, job_state.job
+        indexes = self.list_online_validators(time_ms) | {validator_index}
+        if suspicion := _get_suspicion(job):
+            indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
+        reservation_ms = state.parameters.gate_timeout_ms // 2
+        if job.kind is JobKind.GATE:
+            reservation_ms = GATE_RESERVATION_MS
+        if time_ms - job_state.changed_ms >= reservation_ms:
+            return validator_index in indexes
+        gate_indexes, audit_indexes = _find_last_validators(state)
+        if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
+            indexes |= audit_indexes  # It may not have found this leader yet.
+        indexes = indexes - job_state.earlier_indexes or indexes
+        if job.kind is JobKind.GATE:
+            indexes = indexes - audit_indexes or indexes
+            return validator_index in (indexes & gate_indexes or indexes)
+        if job.kind is JobKind.AUDIT:
+            indexes = indexes & audit_indexes or indexes
+        indexes = indexes - gate_indexes or indexes
+        return validator_index in (indexes - audit_indexes or indexes)
 
     def _update_job_states(self, time_ms: int) -> None:
         self._job_states = {
-            job.job_id: self._job_states.get(job.job_id) or _create_job_state(job, time_ms)
+            job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms)
             for job in _list_jobs(self._state)
         }
         online_indexes = self.list_online_validators(time_ms)
@@ -115,28 +125,50 @@ class JobTable:
                 _release_job(job_state, time_ms)
 
 
+def _find_last_validators(state: LedgerState) -> tuple[set[int], set[int]]:
+    """Return the validators of the newest gate and audit. Each set has at most one index."""
+    gate_indexes: set[int] = set()
+    for version in reversed(
+        state.versions[max(len(state.versions) - _SEARCHED_VERSION_COUNT, 0) :]
+    ):
+        if version.turn_id is None:
+            continue
+        turn = state.turns[version.turn_id]
+        if not gate_indexes and turn.gate_validator_index is not None:
+            gate_indexes = {turn.gate_validator_index}
+        if turn.audit is not None:
+            return gate_indexes, {turn.audit.validator_index}
+    return gate_indexes, set()
+
+
+def _get_suspicion(job: Job) -> Suspicion | None:
+    return job.turn.refusal if job.challenge is None else job.challenge.support
+
+
 def _list_jobs(state: LedgerState) -> list[Job]:
     """Return the open jobs, most urgent first."""
-    gates = [
-        Job(f"gate-{turn.turn_id}", JobKind.GATE, turn)
-        for turn in state.pending_turns[:1]
-        if turn.state is TurnState.SUBMITTED
+    turns_by_kind = {
+        JobKind.GATE: [turn for turn in state.pending_turns[:1] if turn.submission],
+        JobKind.CONFIRMATION: [turn for turn in state.open_turns if turn.refusal],
+        JobKind.AUDIT: state.unaudited_turns,
+    }
+    jobs = [
+        Job(f"{kind}-{turn.turn_id}", kind, turn)
+        for kind, turns in turns_by_kind.items()
+        for turn in turns
     ]
-    audits = [Job(f"audit-{turn.turn_id}", JobKind.AUDIT, turn) for turn in state.unaudited_turns]
     # One at a time per turn. Evidence is public, so a copy must not finish before its original.
     first_challenges: dict[int, Challenge] = {}
     for challenge in state.open_challenges.values():
         first_challenges.setdefault(challenge.turn_id, challenge)
-    challenges = [
-        Job(f"challenge-{item.challenge_id}", JobKind.CHALLENGE, state.turns[item.turn_id], item)
-        for item in first_challenges.values()
-    ]
-    return gates + audits + challenges
-
-
-def _create_job_state(job: Job, time_ms: int) -> _JobState:
-    gate_index = job.turn.gate_validator_index
-    return _JobState(job, time_ms, earlier_indexes=set() if gate_index is None else {gate_index})
+    for turn_id, challenge in first_challenges.items():
+        job_id, kind = f"challenge-{challenge.challenge_id}", JobKind.CHALLENGE
+        if challenge.support is not None:
+            job_id, kind = f"confirmation-{job_id}", JobKind.CONFIRMATION
+        jobs.append(Job(job_id, kind, state.turns[turn_id], challenge))
+    if turn := find_unevaluated_turn(state):
+        jobs.append(Job(f"evaluation-{turn.turn_id}", JobKind.EVALUATION, turn))
+    return jobs
 
 
 def _claim_job(job_state: _JobState, validator_index: int, time_ms: int) -> None:

@@ -31,12 +31,7 @@ def activate_rules(state: LedgerState, rules_version: int) -> list[Event]:
 
 def change_parameters(state: LedgerState, request: commands.ChangeParameters) -> list[Event]:
     require_open_network(state)
-    if request.revision != state.parameters_revision + 1:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            f"The next revision of the parameters is {state.parameters_revision + 1}, "
-            f"got {request.revision}.",
-        )
+    _require_next_revision("parameters", state.parameters_revision, request.revision)
     for name in CALIBRATED_PARAMETERS:
         if (value := getattr(state.parameters, name)) != getattr(request.parameters, name):
             raise RequestError(
@@ -44,6 +39,20 @@ def change_parameters(state: LedgerState, request: commands.ChangeParameters) ->
                 f"{name}={value} is part of the calibration, and cannot change.",
             )
     return [events.ParametersChanged(request.revision, request.parameters, request.explanation)]
+
+
+def change_recipe(state: LedgerState, request: commands.ChangeRecipe) -> list[Event]:
+    require_open_network(state)
+    _require_next_revision("recipe", state.recipe_revision, request.revision)
+    return [events.RecipeChanged(request.revision, request.record, request.explanation)]
+
+
+def _require_next_revision(name: str, current_revision: int, revision: int) -> None:
+    if revision != current_revision + 1:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"The next revision of the {name} is {current_revision + 1}, got {revision}.",
+        )
 
 
 def set_excluded(state: LedgerState, request: commands.SetExcluded) -> list[Event]:

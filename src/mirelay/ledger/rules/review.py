@@ -10,7 +10,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason, Reasons, quote_text
-from mirelay.protocol.records import Audit, Challenge, Outcome, Turn, TurnState
+from mirelay.protocol.records import Audit, Challenge, Outcome, Suspicion, Turn, TurnState
 from mirelay.protocol.subjects import require_subject
 
 
@@ -21,15 +21,8 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    if report.is_harmful:
-        reasons = (quote_text(report.explanation),)
-        return _overturn_turn(state, turn, "audit_harm", reasons, winner=None)
-    reward = compute_reward(
-        state.get_terms(turn), state.recent_effects_micros, report.effect_micros
-    )
-    audit = Audit(
-        validator_index, report.effect_micros, reward, report.explanation, report.loss_micros
-    )
+    reward = compute_reward(state.get_terms(turn), state.recent_scores_micros, report.score_micros)
+    audit = Audit(validator_index, report.score_micros, reward)
     return [events.TurnAudited(turn.turn_id, audit)]
 
 
@@ -70,25 +63,31 @@ def open_challenge(
     ]
 
 
-def report_challenge(state: LedgerState, report: commands.ReportChallenge) -> list[Event]:
-    challenge = state.open_challenges.get(report.challenge_id)
-    if challenge is None:
+def report_challenge(
+    state: LedgerState, validator_index: int, report: commands.ReportChallenge
+) -> list[Event]:
+    challenge = state.get_open_challenge(report.challenge_id)
+    require_subject(report.subject_hash, state.turns[challenge.turn_id], challenge)
+    if challenge.support is not None:
         raise RequestError(
-            ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} is not open."
+            ErrorCode.STATE_CONFLICT, f"Challenge {report.challenge_id} awaits its confirmation."
         )
+    if not report.is_supported:
+        return close_challenge(challenge, False, (report.finding,))
+    suspicion = Suspicion(validator_index, report.finding, state.time_ms)
+    return [events.ChallengeSupported(challenge.challenge_id, challenge.turn_id, suspicion)]
+
+
+def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons) -> list[Event]:
     turn = state.turns[challenge.turn_id]
-    require_subject(report.subject_hash, turn, challenge)
-    finding = quote_text(report.explanation)
-    if not report.is_upheld:
-        return close_challenge(challenge, False, (finding,))
-    reasons = (Reason("challenge_upheld", {"challenge_id": challenge.challenge_id}), finding)
+    reasons = (Reason("challenge_upheld", {"challenge_id": challenge.challenge_id}), *findings)
     # The award is sponsored as far as the deposit was, or a self-challenge would make sponsored
     # credits withdrawable.
     award = state.get_terms(turn).challenge_award
     sponsored_award = min(award, turn.sponsored_deposit)
     sponsored_account = books.get_sponsored_account(challenge.account_id)
     return [
-        *_overturn_turn(state, turn, "challenge_upheld", reasons, winner=challenge),
+        *_overturn_turn(state, turn, reasons, winner=challenge),
         *books.create_transfers(
             (books.FORFEITED_POOL, sponsored_account, sponsored_award),
             (books.FORFEITED_POOL, challenge.account_id, award - sponsored_award),
@@ -106,13 +105,13 @@ def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[
 
 
 def _overturn_turn(
-    state: LedgerState, turn: Turn, reason_code: str, reasons: Reasons, winner: Challenge | None
+    state: LedgerState, turn: Turn, reasons: Reasons, winner: Challenge
 ) -> list[Event]:
     result: list[Event] = []
     for challenge in state.get_challenges(turn.turn_id):
         result += close_challenge(challenge, True if challenge is winner else None, reasons)
     result += close_turn(
-        state, turn, Outcome.OVERTURNED, reason_code, reasons, forfeited=turn.deposit
+        state, turn, Outcome.OVERTURNED, "challenge_upheld", reasons, forfeited=turn.deposit
     )
     if turn.version is not None and state.is_in_lineage(turn.version):
         result += _restore_version(

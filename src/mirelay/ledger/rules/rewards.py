@@ -1,25 +1,27 @@
-"""The reward formula, in integers. journal/pay.md has the measurements behind the constants."""
+"""The reward formula, in integers. journal/validation-rule.md has the measurements."""
 
 from collections.abc import Sequence
 
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.types import MICROS_PER_UNIT
 
 PAY_HISTORY_LENGTH = 32
 
+_MIN_HISTORY_LENGTH = 4
+_QUARTILE_FACTOR = 2
+_MIN_FULL_PAY_SCORE_MICROS = MICROS_PER_UNIT // 4096
+
 
 def compute_reward(
-    parameters: Parameters, recent_effects_micros: Sequence[int], effect_micros: int
+    parameters: Parameters, recent_scores_micros: Sequence[int], score_micros: int
 ) -> int:
-    """Return `max_reward * clip(effect / full_pay_effect, 0, 1)`.
+    """Return `max_reward * min(score / full_pay_score, 1)`.
 
-    `full_pay_effect` is 0.75 times the lower quartile of recent effects, so that late turns earn
-    as much as early ones. It is low because deltas computed from public history score higher than
-    honest ones. Raising a lower quartile takes three quarters of the recent turns, and the
-    calibration bounds the result even then.
+    `full_pay_score` follows the recent scores, so that late turns earn as much as early ones. It
+    is above nearly all of them, so that pay is linear, and splitting a collection gains nothing.
     """
-    reference = parameters.reference_effect_micros
-    effects = sorted(recent_effects_micros or [reference])
-    quartile = effects[(len(effects) - 1) // 4]
-    full_pay_effect = max(min(3 * quartile // 4, reference // 4), reference // 32, 1)
-    reward = parameters.max_reward * effect_micros // full_pay_effect
-    return min(max(reward, 0), parameters.max_reward)
+    full_pay_score = MICROS_PER_UNIT
+    if len(scores := sorted(recent_scores_micros)) >= _MIN_HISTORY_LENGTH:
+        target = _QUARTILE_FACTOR * scores[3 * len(scores) // 4]
+        full_pay_score = min(max(target, _MIN_FULL_PAY_SCORE_MICROS), MICROS_PER_UNIT)
+    return parameters.max_reward * min(score_micros, full_pay_score) // full_pay_score

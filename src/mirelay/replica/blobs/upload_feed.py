@@ -1,4 +1,4 @@
-"""Tells followers which segments have been uploaded, so that they fetch them early.
+"""Tells followers and validators which segments are stored, so that they fetch them early.
 
 A submission commits once a majority stores its segments, and no other entry commits meanwhile.
 Fetched only then, a large one would delay its gate and stop ledger time
@@ -9,13 +9,11 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from mirelay.protocol.api import MAX_REQUEST_BYTES, MAX_WAIT_MS
+from mirelay.protocol.api import MAX_REQUEST_BYTES, MAX_WAIT_MS, UPLOADS_PATH
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import BlobReference, decode_json
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_for_scheduler
-
-UPLOADS_PATH = "/internal/v1/uploads"
 
 Uploads = tuple[BlobReference, ...]
 

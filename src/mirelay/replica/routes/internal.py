@@ -1,7 +1,5 @@
 """Routes for operator processes, which mutual TLS identifies and `roles.py` authorizes."""
 
-import asyncio
-import contextlib
 import functools
 
 from aiohttp import web
@@ -11,39 +9,35 @@ from mirelay.consensus.transport import CONSENSUS_PATH
 from mirelay.protocol.api import (
     JOBS_PATH,
     MAX_REQUEST_BYTES,
-    MAX_SHARD_EXCHANGE_BYTES,
-    SHARDS_PATH,
+    MAX_WAIT_MS,
+    UPLOADS_PATH,
     Job,
     JobPoll,
-    ShardExchange,
 )
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
-from mirelay.replica.blobs.upload_feed import UPLOADS_PATH, answer_upload_poll
+from mirelay.replica.blobs.upload_feed import answer_upload_poll
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_until
 from mirelay.replica.serving.poll_batches import POLLS_PATH, answer_poll_batch
+from mirelay.scheduling.jobs import GATE_RESERVATION_MS
 
 _JOB_POLL_DECODER = LenientDecoder(JobPoll)
-_SHARD_EXCHANGE_DECODER = LenientDecoder(ShardExchange)
 
 
 class InternalApi:
     def __init__(self, runtime: ReplicaRuntime) -> None:
         self._runtime = runtime
         self._core = runtime.core
-        self._announced_gate: tuple[str, str] | None = None
-        self._shards_changed = asyncio.Event()
 
     @property
     def routes(self) -> list[web.RouteDef]:
         return [
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post(JOBS_PATH, self.poll_jobs),
-            web.post(SHARDS_PATH, self.exchange_shards),
             web.post(POLLS_PATH, functools.partial(answer_poll_batch, self._runtime)),
             web.post(UPLOADS_PATH, functools.partial(answer_upload_poll, self._runtime)),
         ]
@@ -69,25 +63,6 @@ class InternalApi:
             request, get_caller_identity(request)
         )
 
-    async def exchange_shards(self, request: web.Request) -> web.Response:
-        body = await read_body(request, MAX_SHARD_EXCHANGE_BYTES)
-        exchange = decode_json(body, _SHARD_EXCHANGE_DECODER)
-        scheduler = self._core.get_proposer().scheduler
-        pool = scheduler.jobs.share_gate(exchange.job_id, exchange.seed, scheduler.clock.time_ms)
-        if pool is None:
-            return create_json_response(None)
-        pool.record_results(exchange)
-        self._shards_changed.set()
-        self._shards_changed = asyncio.Event()
-        if self._announced_gate != (exchange.job_id, pool.seed):
-            self._announced_gate = (exchange.job_id, pool.seed)
-            self._runtime.announce_change()  # Idle validators wait in `poll_jobs`.
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(exchange.wait_ms / 1000):
-                while pool.is_waiting_for_others(exchange.needed_keys):
-                    await self._shards_changed.wait()
-        return create_json_response(pool.create_reply(exchange.needed_keys))
-
     async def poll_jobs(self, request: web.Request) -> web.Response:
         identity = get_caller_identity(request)
         poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
@@ -98,18 +73,20 @@ class InternalApi:
         if poll.job_id is None:
             scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
         job: Job | None = scheduler.jobs.record_poll(
-            identity.index, poll.job_id, scheduler.clock.time_ms
+            identity.index, poll.job_id, scheduler.clock.time_ms, poll.kinds
         )
 
         def take_job() -> bool:
             nonlocal job
             scheduler = self._core.get_proposer().scheduler
             scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
-            job = scheduler.jobs.take_job(identity.index, scheduler.clock.time_ms)
+            job = scheduler.jobs.take_job(identity.index, scheduler.clock.time_ms, poll.kinds)
             return job is not None
 
-        if poll.job_id is None:
-            await wait_until(self._runtime, take_job)
+        # A reservation ends without a change of the ledger.
+        for _ in range(MAX_WAIT_MS // GATE_RESERVATION_MS):
+            if poll.job_id or await wait_until(self._runtime, take_job, GATE_RESERVATION_MS):
+                break
         return create_json_response(job)
 
     def _get_current_generation(self, identity: NodeIdentity) -> int | None:

@@ -1,5 +1,7 @@
 """Routes that any serving replica answers from its committed ledger."""
 
+from collections.abc import Sequence
+
 from aiohttp import web
 from msgspec.structs import asdict
 
@@ -34,6 +36,7 @@ class ReadApi:
             web.get("/v1/network", self.get_network),
             web.get("/v1/status", self.get_status),
             web.get("/v1/parameters/{revision}", self.get_parameters),
+            web.get("/v1/recipes/{revision}", self.get_recipe),
             web.get("/v1/withdrawals", self.get_withdrawals),
             web.get("/v1/payouts", self.get_payout_batches),
             web.get("/v1/head", self.get_head),
@@ -62,13 +65,10 @@ class ReadApi:
         return create_json_response(create_network_status(self._state))
 
     async def get_parameters(self, request: web.Request) -> web.Response:
-        history = self._state.parameter_history
-        revision = parse_integer("revision", request.match_info["revision"])
-        if revision >= len(history):
-            raise RequestError(
-                ErrorCode.NOT_FOUND, f"Revision {revision} is above the current {len(history) - 1}."
-            )
-        return create_json_response(history[revision])
+        return _create_revision_response(request, self._state.parameter_history)
+
+    async def get_recipe(self, request: web.Request) -> web.Response:
+        return _create_revision_response(request, self._state.recipe_history)
 
     async def get_withdrawals(self, request: web.Request) -> web.Response:
         start, count = _parse_page(request, first_index=0)
@@ -159,6 +159,15 @@ class ReadApi:
                 f"Request {request_id} is not in the ledger up to index {state.index}.",
             )
         return create_json_response(state.receipts[request_id])
+
+
+def _create_revision_response(request: web.Request, history: Sequence[object]) -> web.Response:
+    revision = parse_integer("revision", request.match_info["revision"])
+    if revision >= len(history):
+        raise RequestError(
+            ErrorCode.NOT_FOUND, f"Revision {revision} is above the current {len(history) - 1}."
+        )
+    return create_json_response(history[revision])
 
 
 def _parse_page(request: web.Request, first_index: int) -> tuple[int, int]:

@@ -6,20 +6,18 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from mirelay.consensus.transport import CONSENSUS_PATH
-from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, SHARDS_PATH
+from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, UPLOADS_PATH
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
-from mirelay.replica.blobs.upload_feed import UPLOADS_PATH
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.serving.poll_batches import POLLS_PATH
 
 _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     CONSENSUS_PATH: {Role.REPLICA},
     POLLS_PATH: {Role.REPLICA},
-    UPLOADS_PATH: {Role.REPLICA},
+    UPLOADS_PATH: {Role.REPLICA, Role.VALIDATOR},
     JOBS_PATH: {Role.VALIDATOR},
     PROBLEMS_PATH: {Role.VALIDATOR},
-    SHARDS_PATH: {Role.VALIDATOR},
 }
 
 

@@ -1,0 +1,26 @@
+"""The published held-out metrics. The ledger enforces their schedule."""
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import Event
+from mirelay.protocol.records import Turn
+from mirelay.protocol.subjects import require_subject
+
+
+def find_unevaluated_turn(state: LedgerState) -> Turn | None:
+    """Return the turn whose version awaits an evaluation."""
+    version = state.unevaluated_version
+    turn_id = None if version is None else state.versions[version].turn_id
+    return None if turn_id is None else state.turns[turn_id]
+
+
+def report_evaluation(state: LedgerState, report: commands.ReportEvaluation) -> list[Event]:
+    turn, version = find_unevaluated_turn(state), report.evaluation.version
+    if turn is None or (turn.turn_id, turn.version) != (report.turn_id, version):
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Version {version} of turn {report.turn_id} does not await an evaluation.",
+        )
+    require_subject(report.subject_hash, turn)
+    return [events.ModelEvaluated(report.evaluation)]

@@ -1,0 +1,65 @@
+"""The first and the last line of a receipt: what happened to a turn, and what to do next."""
+
+from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason
+from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
+
+_NO_ACTION = "Nothing. The turn settles by itself, also while you are offline."
+_CHECK_LABELS = "Check your examples for wrong labels before you contribute again."
+_ADD_EXAMPLES = "Contribute again with more examples, or with ones that the model has not seen."
+_OPEN_TURN_SUMMARIES = {
+    TurnState.TRAINING: ("Your turn is in progress.", "Keep `mirelay contribute` running."),
+    TurnState.SUBMITTED: ("Your training has arrived and is being checked.", _NO_ACTION),
+    TurnState.ACCEPTED: ("Your training was added to the model.", _NO_ACTION),
+}
+
+
+def summarize_turn(turn: Turn) -> tuple[str, str]:
+    """Return the summary and the advice."""
+    if (settlement := turn.settlement) is None:
+        if turn.refusal is None:
+            return _OPEN_TURN_SUMMARIES[turn.state]
+        cause, _ = _explain_refusal(turn.refusal.finding)
+        return f"{cause}, and a second test will decide on your deposit.", _NO_ACTION
+    cost = f"you paid a fee of {settlement.forfeited}"
+    if settlement.outcome.is_forfeiture:
+        cost = f"you lost your deposit of {settlement.forfeited}"
+    if settlement.outcome is Outcome.VOIDED:
+        advice = "Run `mirelay contribute`, or keep it running, for another turn."
+        if settlement.reason_code == NETWORK_CLOSED_REASON_CODE:
+            advice = "The network is closed. Collect your credits with `mirelay withdraw`."
+        return "Your turn was cancelled through no fault of yours, and cost you nothing.", advice
+    if turn.refusal is not None:
+        cause, advice = _explain_refusal(turn.refusal.finding)
+        return f"{cause}, and {cost}.", advice
+    if settlement.outcome is Outcome.ABANDONED:
+        return (
+            f"Your turn ended without a result that the network could use, and {cost}.",
+            "Run `mirelay check`, and keep the computer awake and online during your next turn.",
+        )
+    if settlement.reason_code in EXACT_FINDING_CODES:
+        return (
+            f"Your upload broke a published limit of the network, and {cost}.",
+            "Use an unmodified, current Mirelay, which checks these limits before it submits.",
+        )
+    if settlement.outcome.is_forfeiture:
+        return f"Your training was found to harm the model, and {cost}.", _CHECK_LABELS
+    if settlement.reward:
+        return (
+            f"Your training improved the model, and you earned {settlement.reward}.",
+            "Contribute again with new examples, or collect your credits with `mirelay withdraw`.",
+        )
+    return "Your training was accepted, but added too little to earn a reward.", _ADD_EXAMPLES
+
+
+def _explain_refusal(finding: Reason) -> tuple[str, str]:
+    match finding.code, finding.values:
+        case "group_harm", {"class_name": name}:
+            effect = f'made the model worse at "{name}"'
+            advice = f'Check that your examples of "{name}" have that label, and that no others do.'
+        case "no_benefit", _:
+            effect, advice = "did not improve the model", _ADD_EXAMPLES
+        case "copied_delta", _:
+            effect, advice = "repeated an earlier change", _ADD_EXAMPLES
+        case _:
+            effect, advice = "made the model worse", _CHECK_LABELS
+    return f"Your training was not used because in a test it {effect}", advice
