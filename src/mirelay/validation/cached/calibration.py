@@ -23,9 +23,6 @@ class Interval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if not self.low <= self.high:
             raise ValueError(f"interval has low={self.low} and high={self.high}")
 
-    def __contains__(self, value: float) -> bool:
-        return self.low <= value <= self.high
-
     def clip_value(self, value: float) -> float:
         return min(max(value, self.low), self.high)
 

@@ -176,7 +176,7 @@ def _measure_turn(
     offsets = range(MAX_GATE_EXAMPLE_COUNT)
     comparison = compare_versions(cache, before, after, offsets)
     outputs = cache.get_outputs(before.weights_hash, offsets)
-    if comparison is None or not all(item.is_finite.all() for item in outputs):
+    if not (comparison.is_finite and all(item.is_finite.all() for item in outputs)):
         raise CalibrationError("the loss is not finite on some examples of secret_data")
     cache.record_version(before)
     if before.weights_hash not in lineage_hashes:

@@ -19,6 +19,8 @@ class Comparison:
     curvature: float
     """The mean second derivative of the loss on that line."""
     groups: Indices | None
+    is_finite: bool = True
+    """False if the child has a non-finite result for an example and the parent does not."""
 
     def split_harms(self, min_count: int) -> dict[int, Losses]:
         """Return the harms of each group that has at least `min_count` examples."""
@@ -30,14 +32,14 @@ class Comparison:
 
 def compare_versions(
     cache: OutputCache, parent: HashedWeights, child: HashedWeights, offsets: range
-) -> Comparison | None:
-    """Return None if the child has a non-finite result for an example and the parent does not."""
+) -> Comparison:
+    """An example on which the parent has a non-finite result counts as unchanged."""
+    is_finite = True
     harms, slopes, scale_slopes, curvatures = [], [], [], []
     for before, after in zip(
         cache.compute_outputs(parent, offsets), cache.compute_outputs(child, offsets), strict=True
     ):
-        if (before.is_finite & ~after.is_finite).any():
-            return None
+        is_finite &= not (before.is_finite & ~after.is_finite).any()
         change = (after.values.astype(np.float64) - before.values) * before.is_finite[:, None]
         harms.append((after.losses - before.losses) * before.is_finite)
         slopes.append(-(change * before.gradients).sum(axis=1))
@@ -48,6 +50,7 @@ def compare_versions(
         remove_scale_effect(np.hstack(slopes), np.hstack(scale_slopes)),
         float(np.mean(curvatures)),
         cache.get_groups(offsets),
+        is_finite,
     )
 
 

@@ -20,6 +20,8 @@ from mirelay.validation.cached.weight_checks import check_weights, compute_delta
 MAX_GATE_EXAMPLE_COUNT = 512
 
 _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
+# The self-check has none, so that another processor's rounding cannot cause a forfeit.
+_ROUNDING_TOLERANCE = 0.005
 _REFUSAL_ERROR_RATE = 0.1
 _FORFEIT_ERROR_RATE = 1e-4
 _SLOPE_STANDARD_ERRORS = 2
@@ -31,7 +33,7 @@ def check_submission(
     cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
 ) -> Finding | None:
     """Return None to accept `child`. An exact finding rejects it, and any other refuses it."""
-    if finding := check_weights(calibration, parent.weights, child.weights):
+    if finding := check_weights(calibration, parent.weights, child.weights, _ROUNDING_TOLERANCE):
         return finding
     cache.record_version(parent)
     cosine = cache.copy_detector.compute_max_cosine(parent.weights, child.weights)
@@ -45,6 +47,14 @@ def check_submission(
     )
 
 
+def recheck_harm(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Repeat the gate's harm tests on its largest sample, for a challenge without evidence."""
+    comparison = compare_versions(cache, parent, child, range(MAX_GATE_EXAMPLE_COUNT))
+    return find_harm(comparison, calibration.refusal_limits, _REFUSAL_ERROR_RATE)
+
+
 def confirm_harm(
     cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
 ) -> Finding | None:
@@ -53,19 +63,16 @@ def confirm_harm(
     The sample is fixed, so repeating the call does not add to the false-positive rate.
     """
     offsets = range(MAX_GATE_EXAMPLE_COUNT, 2 * MAX_GATE_EXAMPLE_COUNT)
-    if (comparison := compare_versions(cache, parent, child, offsets)) is None:
-        return Finding(ReasonCode.NON_FINITE_LOSS)
+    comparison = compare_versions(cache, parent, child, offsets)
     return find_harm(comparison, calibration.forfeit_limits, _FORFEIT_ERROR_RATE)
 
 
 def judge_comparisons(
-    calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison | None]
+    calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison]
 ) -> Finding | None:
     """Read growing samples until one decides. A turn that stays undecided is accepted."""
     limits = calibration.refusal_limits
     for comparison in comparisons:
-        if comparison is None:
-            return Finding(ReasonCode.NON_FINITE_LOSS)
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
         slope = float(comparison.slopes.mean())

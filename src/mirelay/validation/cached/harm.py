@@ -17,6 +17,8 @@ MIN_GROUP_EXAMPLE_COUNT = 4
 
 def find_harm(comparison: Comparison, limits: HarmLimits, error_rate: float) -> Finding | None:
     """`error_rate` is the false-positive rate of all tests together (Bonferroni's correction)."""
+    if not comparison.is_finite:
+        return Finding(ReasonCode.NON_FINITE_LOSS)
     tests = list(_iterate_tests(comparison, limits))
     for group, harms, limit in tests:
         quantile = compute_t_quantile(error_rate / len(tests), len(harms) - 1)

@@ -5,11 +5,12 @@ submitting gets the result that the gate will get.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
 from mirelay.validation.blocks import Block, multiply_vectors, sum_blocks
-from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.calibration import Calibration, Interval
 from mirelay.validation.cached.findings import Finding, ReasonCode
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -19,18 +20,19 @@ from mirelay.weights.model_weights import FloatArray, Weights
 _SQUARED_NORM_FLOOR = 0.01
 
 
-def check_weights(calibration: Calibration, parent: Weights, child: Weights) -> Finding | None:
-    """Return the first failure of structure, value, norm, layer scale or buffer."""
-    if finding := _check_structure(parent, child) or _check_norms(calibration, parent, child):
+def check_weights(
+    calibration: Calibration, parent: Weights, child: Weights, tolerance: float = 0.0
+) -> Finding | None:
+    """Return the first failure of structure, value, norm, layer scale or buffer.
+
+    A value may pass a limit by the share `tolerance` of that limit.
+    """
+    if finding := _check_structure(parent, child):
         return finding
-    for name, changes in compute_scale_changes(parent, child).items():
-        interval = calibration.scale_change_ranges[name]
-        for change in changes:
-            if change not in interval:
-                return Finding(ReasonCode.LAYER_SCALE, change, interval.clip_value(change), name)
-    for name, change in compute_buffer_changes(parent, child).items():
-        if change > (limit := calibration.max_buffer_changes[name]):
-            return Finding(ReasonCode.BUFFER_CHANGE, change, limit, name)
+    for reason_code, name, value, interval in _iterate_limits(calibration, parent, child):
+        limit = interval.clip_value(value)
+        if not abs(value - limit) <= tolerance * abs(limit):
+            return Finding(reason_code, value, limit, name)
     return None
 
 
@@ -110,13 +112,29 @@ def _check_structure(parent: Weights, child: Weights) -> Finding | None:
     return None
 
 
-def _check_norms(calibration: Calibration, parent: Weights, child: Weights) -> Finding | None:
-    tensor_norms, interval = compute_tensor_norms(parent, child), calibration.norm_range
-    if (norm := math.hypot(*tensor_norms.values())) not in interval:
-        code = ReasonCode.NORM_TOO_SMALL if norm < interval.low else ReasonCode.NORM_TOO_LARGE
-        return Finding(code, norm, interval.clip_value(norm))
+def _iterate_limits(
+    calibration: Calibration, parent: Weights, child: Weights
+) -> Iterator[tuple[ReasonCode, str | None, float, Interval]]:
+    """Yield the reason code, tensor name, value and allowed range of each check."""
+    tensor_norms, norm_range = compute_tensor_norms(parent, child), calibration.norm_range
+    norm = math.hypot(*tensor_norms.values())
+    code = ReasonCode.NORM_TOO_SMALL if norm < norm_range.low else ReasonCode.NORM_TOO_LARGE
+    yield code, None, norm, norm_range
     # Damage that is concentrated in one small tensor can exceed what later turns repair.
-    for name, tensor_norm in tensor_norms.items():
-        if tensor_norm > (limit := calibration.max_tensor_norms[name]):
-            return Finding(ReasonCode.NORM_TOO_LARGE, tensor_norm, limit, name)
-    return None
+    for name, value in tensor_norms.items():
+        yield (
+            ReasonCode.NORM_TOO_LARGE,
+            name,
+            value,
+            Interval(0, calibration.max_tensor_norms[name]),
+        )
+    for name, changes in compute_scale_changes(parent, child).items():
+        for value in changes:
+            yield ReasonCode.LAYER_SCALE, name, value, calibration.scale_change_ranges[name]
+    for name, value in compute_buffer_changes(parent, child).items():
+        yield (
+            ReasonCode.BUFFER_CHANGE,
+            name,
+            value,
+            Interval(0, calibration.max_buffer_changes[name]),
+        )
