@@ -25,6 +25,7 @@ ATTENTION_OPTIONS = {
 def optimize_small_tensors(monkeypatch):
     monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
     monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.recomputation._MAX_STORED_BYTES", 500)
     torch.manual_seed(0)
 
 

@@ -31,6 +31,7 @@ def optimize_small_tensors(monkeypatch):
     monkeypatch.setattr("mirelay.tasks.linear_kernels.MIN_WEIGHT_COUNT", WIDTH**2)
     monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
     monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
+    monkeypatch.setattr("mirelay.tasks.recomputation._MAX_STORED_BYTES", 500)
     monkeypatch.setattr("mirelay.tasks.session._MIN_LARGE_PARAMETER_COUNT", 0)
     monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
 

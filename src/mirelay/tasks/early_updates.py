@@ -20,9 +20,12 @@ def apply_gradients(optimizer: Optimizer) -> None:
 
 
 def backpropagate_mean_loss(
-    compute_losses: Callable[[], Tensor], optimizer: Optimizer, early_parameters: list[nn.Parameter]
+    compute_losses: Callable[[], Tensor],
+    optimizer: Optimizer,
+    early_parameters: list[nn.Parameter],
+    min_group_size: int,
 ) -> None:
-    """Apply and free the gradient of each of `early_parameters` as soon as it is complete.
+    """Apply and free the complete gradients of `early_parameters`, per `min_group_size` values.
 
     Autograd orders only the reads of a parameter that its graph records. If the forward pass has
     another one, as with reentrant checkpointing or `detach`, the backward pass may need the
@@ -34,10 +37,19 @@ def backpropagate_mean_loss(
     detector = _UnrecordedReadDetector()
     with detector:
         loss = compute_losses().mean()
+    pending_size = 0
+
+    def add_gradient(parameter: Tensor) -> None:
+        nonlocal pending_size
+        pending_size += parameter.numel()
+        if pending_size >= min_group_size:
+            pending_size = 0
+            _apply_early_gradients(optimizer)
+
     with ExitStack() as hooks:
         for parameter in [] if detector.has_unrecorded_read else early_parameters:
             hook = parameter.register_post_accumulate_grad_hook(  # type: ignore[no-untyped-call]
-                lambda _: _apply_early_gradients(optimizer)
+                add_gradient
             )
             hooks.callback(hook.remove)
         _run_backward_pass(loss)

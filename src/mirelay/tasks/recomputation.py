@@ -4,31 +4,58 @@ These are the bfloat16 copies of the weights, and the outputs of GELU and layer 
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import Any
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
-_MIN_RECOMPUTED_SIZE = 1 << 21
+_MIN_RECOMPUTED_SIZE = 1 << 20
+_MAX_STORED_BYTES = 850_000_000  # A forward pass that saves less keeps all its tensors.
 
 _Loader = Callable[[], Tensor]
 
 
-def recompute_cheap_tensors() -> torch.autograd.graph.saved_tensors_hooks:
-    """Return a context for the forward pass."""
-    return torch.autograd.graph.saved_tensors_hooks(_pack_tensor, lambda load: load())
+@contextmanager
+def recompute_cheap_tensors() -> Iterator[None]:
+    """Enclose the forward pass."""
+    packer = _Packer()
+    try:
+        with torch.autograd.graph.saved_tensors_hooks(packer.pack_tensor, lambda item: item.load()):
+            yield
+    finally:
+        packer.recomputable.clear()  # Its nodes refer to the hooks, which would form a cycle.
 
 
-def _pack_tensor(tensor: Tensor) -> _Loader:
-    is_candidate = tensor.numel() >= _MIN_RECOMPUTED_SIZE and tensor._version == 0
-    if is_candidate and (load := _create_loader(tensor.grad_fn)):
-        device, dtype, shape = tensor.device, tensor.dtype, tensor.shape
-        return lambda: load().to(device, dtype).reshape(shape)
-    # Without `detach`, a saved output would form a reference cycle with its node.
-    with torch._C.DisableTorchFunction():  # It is not a read that prevents early updates.
-        return functools.partial(_get_unmodified_tensor, tensor.detach(), tensor._version)
+@dataclass
+class _SavedTensor:
+    load: _Loader
+
+
+class _Packer:
+    def __init__(self) -> None:
+        self._saved_bytes = 0
+        self.recomputable: list[tuple[_SavedTensor, _Loader]] = []
+
+    def pack_tensor(self, tensor: Tensor) -> _SavedTensor:
+        with torch._C.DisableTorchFunction():  # This is not a read that prevents early updates.
+            # Without `detach`, a saved output would form a reference cycle with its node.
+            version, size = tensor._version, tensor.numel()
+            saved = _SavedTensor(
+                functools.partial(_get_unmodified_tensor, tensor.detach(), version)
+            )
+            self._saved_bytes += size * tensor.element_size()
+            is_candidate = size >= _MIN_RECOMPUTED_SIZE and version == 0
+            if is_candidate and (load := _create_loader(tensor.grad_fn)):
+                device, dtype, shape = tensor.device, tensor.dtype, tensor.shape
+                self.recomputable.append((saved, lambda: load().to(device, dtype).reshape(shape)))
+        while self.recomputable and self._saved_bytes > _MAX_STORED_BYTES:
+            item, recompute = self.recomputable.pop()
+            item.load = recompute
+        return saved
 
 
 def _create_loader(node: Any) -> _Loader | None:

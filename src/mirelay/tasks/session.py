@@ -32,6 +32,7 @@ _Result = TypeVar("_Result")
 
 # The gradient of a smaller tensor is not worth an additional call of the optimizer.
 _MIN_EARLY_UPDATE_SIZE = 1 << 18
+_MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all parameters.
 
 # For a smaller model, time is scarcer than memory.
 _MIN_LARGE_PARAMETER_COUNT = 1 << 26
@@ -72,6 +73,8 @@ class TrainingSession:
             self._resources = resources.pop_all()
         self._state: tuple[Weights, Optimizer] | None = weights, optimizer
         self._peak_rates = [group["lr"] for group in optimizer.param_groups]
+        group_size = parent.manifest.parameter_count // _MAX_EARLY_UPDATE_COUNT
+        self._min_group_size = group_size if backend.is_optimized else 0
         self._early_parameters = [
             item
             for item in model.parameters()
@@ -103,7 +106,9 @@ class TrainingSession:
         compute_losses = functools.partial(self._run_forward_pass, batch)
         with self._random_state.activate():
             with self._backend.use_kernels():
-                backpropagate_mean_loss(compute_losses, optimizer, self._early_parameters)
+                backpropagate_mean_loss(
+                    compute_losses, optimizer, self._early_parameters, self._min_group_size
+                )
             apply_gradients(optimizer)
         torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
 
