@@ -16,7 +16,7 @@ from mirelay.validator.process import run_validator
 
 class _PublicExchangeRecorder(ExchangeRecorder):
     def __call__(self, attempt: Attempt) -> None:
-        # The internal routes carry only soft state, which includes the gate's secret seed.
+        # The internal routes carry only soft state.
         if not attempt.path.startswith("/internal/"):
             super().__call__(attempt)
 

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from mirelay.cli.common import run_command
+from mirelay.cli.device_option import device_option
 from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
@@ -13,6 +14,7 @@ from mirelay.validator.metrics import serve_metrics
 
 @click.command()
 @click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
+@device_option
 @log_format_option
 def validator(config: Path, log_format: str) -> None:
     """Run the validator that the TOML file CONFIG describes, until it is stopped."""

@@ -27,7 +27,7 @@ from mirelay.protocol.api import (
 )
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
-from mirelay.protocol.network import Genesis, Parameters
+from mirelay.protocol.network import Genesis, Parameters, RecipeRecord
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import T
 
@@ -68,6 +68,7 @@ class BaseClient:
         self._membership = Membership(invite.urls, is_internal, on_urls_changed)
         self._genesis: Genesis | None = None
         self._parameters: dict[int, Parameters] = {}  # By revision.
+        self._recipes: dict[int, RecipeRecord] = {}
         self._selector = ReplicaSelector(self.replica_count)
         self.retry_policy = RetryPolicy(is_internal)
         self._history = HistoryTracker(min_index, checkpoint_file)

@@ -112,8 +112,9 @@ class NetworkClient(BaseClient):
         if revision == 0:
             task = (await self.get_genesis()).task
             return RecipeRecord(task.recipe_json, task.calibration_json)
-        # Not cached, because a restored ledger reuses revision numbers.
-        return await self._read(f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True)
+        if revision not in self._recipes:
+            self._recipes[revision] = await self._read(f"/v1/recipes/{revision}", RecipeRecord)
+        return self._recipes[revision]
 
     async def get_withdrawals(self, start: int) -> list[Withdrawal]:
         return await self._read(f"/v1/withdrawals?start={start}", list[Withdrawal])

@@ -17,7 +17,7 @@ from mirelay.protocol.types import Message
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.task import Task
-from mirelay.validation.calibrator import MIN_SECRET_EXAMPLE_COUNT
+from mirelay.validation.cached.output_cache import MIN_SECRET_EXAMPLE_COUNT
 from mirelay.validator.secret_data import get_rotated_path
 
 
@@ -36,8 +36,10 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             pack_path = Path(name) / "secret_data"
             source = await asyncio.to_thread(pack_directory, task, secret_data, pack_path)
-            public_data = Path(name) / "public-data"
-            await download_blob(client, specification.public_data, public_data)
+            public_data = None
+            if specification.public_data is not None:
+                public_data = Path(name) / "public-data"
+                await download_blob(client, specification.public_data, public_data)
             secret_data_hash = await asyncio.to_thread(
                 _check_secret_data, task, secret_data, public_data
             )
@@ -50,13 +52,13 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
     return Rotation(secret_data_hash, (paths or [default_path])[0].name, tuple(map(str, paths)))
 
 
-def _check_secret_data(task: Task, path: Path, public_path: Path) -> str:
+def _check_secret_data(task: Task, path: Path, public_path: Path | None) -> str:
     dataset = task.load_dataset(path)
     if len(dataset) < MIN_SECRET_EXAMPLE_COUNT:
         raise ConfigError(
             f"{path} has {len(dataset)} examples; at least {MIN_SECRET_EXAMPLE_COUNT} are needed."
         )
-    if count := count_shared_examples(dataset, task.load_dataset(public_path)):
+    if public_path and (count := count_shared_examples(dataset, task.load_dataset(public_path))):
         raise ConfigError(f"{path} shares {count} examples with the network's public dataset.")
     return dataset.compute_fingerprint()
 

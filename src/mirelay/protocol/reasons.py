@@ -12,7 +12,7 @@ _EXACT_FINDING_TEMPLATES = {
     "invalid_structure": "The submitted tensors are not those of the model.",
     "non_finite": "The submitted weights are not all finite.",
     "norm_too_small": "The change has a norm of {value}, and the minimum is {limit}.",
-    "norm_too_large": "The change to {tensor_name} has a norm of {value}, and the limit is {limit}.",
+    "norm_too_large": "The change to {tensor_name} has a norm of {value}, above {limit}.",
     "layer_scale": "The scale of {tensor_name} changed by {value}, and the limit is {limit}.",
     "buffer_change": "The buffer {tensor_name} changed by {value}, and the limit is {limit}.",
 }
@@ -84,7 +84,7 @@ def describe_reasons(reasons: Iterable[Reason]) -> str:
 
 def _describe_reason(reason: Reason) -> str:
     try:
-        return _TEMPLATES[reason.code].format_map(reason.values)
+        return _TEMPLATES[reason.code].format_map({"tensor_name": "the model", **reason.values})
     except KeyError:  # The code belongs to retired rules.
         values = "".join(f", {name}={value}" for name, value in reason.values.items())
         return f"{reason.code}{values}."

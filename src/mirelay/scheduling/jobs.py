@@ -4,6 +4,7 @@ A validator caches the outputs of recent versions, so all audits go to one valid
 to one. They are different ones where possible, so that a gate has all cores.
 """
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -95,12 +96,14 @@ class JobTable:
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_suspicion(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
-        reservation_ms = state.parameters.gate_timeout_ms // 2
-        if job.kind is JobKind.GATE:
-            reservation_ms = GATE_RESERVATION_MS
+        # An audit stays reserved, because another validator would first have to fill its cache.
+        reservation_ms = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.AUDIT: math.inf}.get(
+            job.kind, state.parameters.gate_timeout_ms // 2
+        )
         if time_ms - job_state.changed_ms >= reservation_ms:
             return validator_index in indexes
         gate_indexes, audit_indexes = _find_last_validators(state)
+        audit_indexes = self._list_auditing_validators() or audit_indexes
         if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
@@ -111,6 +114,13 @@ class JobTable:
             indexes = indexes & audit_indexes or indexes
         indexes = indexes - gate_indexes or indexes
         return validator_index in (indexes - audit_indexes or indexes)
+
+    def _list_auditing_validators(self) -> set[int]:
+        return {
+            item.validator_index
+            for item in self._job_states.values()
+            if item.job.kind is JobKind.AUDIT and item.validator_index is not None
+        }
 
     def _update_job_states(self, time_ms: int) -> None:
         self._job_states = {

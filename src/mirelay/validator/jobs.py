@@ -1,159 +1,172 @@
 """Turns a validator job into a verdict.
 
-A rejection forfeits a deposit, so only a property of the submission may cause one. Every failure
+A finding can cost a deposit, so only a property of the submission may cause one. Every failure
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
-import asyncio
-import dataclasses
-import functools
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import ParamSpec
+from collections.abc import Sequence
+from typing import assert_never
 
 import numpy as np
 
 from mirelay.client.errors import InvalidResponseError
-from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.client.network_client import NetworkClient
+from mirelay.protocol import commands
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.commands import (
-    GateDecision,
-    ReportAudit,
-    ReportChallenge,
-    ReportGate,
-    ValidatorRequest,
-)
-from mirelay.protocol.records import Challenge, Turn
+from mirelay.protocol.evaluations import create_evaluation
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Evaluation, Submission, Turn
 from mirelay.protocol.subjects import compute_subject_hash
-from mirelay.protocol.types import MAX_TEXT_LENGTH, T, to_micros
-from mirelay.validation.audit import audit_turn, measure_public_loss
-from mirelay.validation.context import ValidationContext
-from mirelay.validation.evidence import evaluate_evidence
-from mirelay.validation.gate import check_submission
-from mirelay.validation.history import History
-from mirelay.validator.history_cache import HistoryCache
-from mirelay.validator.sharding import ShardCoordinator
+from mirelay.protocol.types import T, to_micros
+from mirelay.tasks.quality import measure_quality
+from mirelay.tasks.task import EvidenceError
+from mirelay.validation.cached.calibration import Calibration, adapt_calibration
+from mirelay.validation.cached.evidence import evaluate_evidence
+from mirelay.validation.cached.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.cached.output_cache import HashedWeights
+from mirelay.validation.cached.score import STACK_LENGTH, score_turn
+from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
+from mirelay.validator.segments import SegmentPrefetcher
+from mirelay.validator.versions import VersionReader
+from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import SegmentError, create_child
 
-_P = ParamSpec("_P")
+_MAX_EVALUATION_EXAMPLE_COUNT = 1024
 
 
 class JobRunner:
-    """`executor` must have one thread, because `context` holds one model."""
+    """Runs one job at a time, under the recipe and the calibration of its turn's assignment."""
 
     def __init__(
         self,
-        context: ValidationContext,
-        synchronizer: WeightsSynchronizer,
-        histories: HistoryCache,
-        executor: ThreadPoolExecutor,
-        shards: ShardCoordinator,
+        client: NetworkClient,
+        worker: Worker,
+        reader: VersionReader,
+        segments: SegmentPrefetcher,
     ) -> None:
-        self.context = context
-        self._synchronizer = synchronizer
-        self._histories = histories
-        self._executor = executor
-        self._shards = shards
+        self.worker = worker
+        self._client = client
+        self._reader = reader
+        self._segments = segments
 
-    async def run_job(self, job: Job) -> ValidatorRequest:
-        if job.challenge is not None:
-            return await self._run_challenge(job.turn, job.challenge)
-        if job.kind is JobKind.AUDIT:
-            return await self._run_audit(job.turn)
-        return await self._run_gate(job)
+    async def run_job(self, job: Job) -> commands.ValidatorRequest:
+        turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
+        record = await self._client.get_recipe(turn.recipe_revision)
+        recipe, calibration = load_turn_settings(self.worker.runner.task, record)
+        calibration = adapt_calibration(calibration, recipe, turn.parent_version)
+        match job.kind:
+            case JobKind.GATE:
+                finding = await self._run_gate(turn, calibration)
+                return commands.ReportGate(turn.turn_id, subject_hash, finding)
+            case JobKind.AUDIT:
+                score = await self._score_turn(turn, calibration)
+                return commands.ReportAudit(turn.turn_id, subject_hash, to_micros(score))
+            case JobKind.CHALLENGE:
+                challenge = _require_field(job.challenge, "challenge")
+                result = await self._test_harm(job, calibration)
+                return commands.ReportChallenge(challenge.challenge_id, subject_hash, *result)
+            case JobKind.CONFIRMATION:
+                is_harmful, finding = await self._test_harm(job, calibration)
+                challenge_id = None if job.challenge is None else job.challenge.challenge_id
+                return commands.ReportConfirmation(
+                    turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
+                )
+            case JobKind.EVALUATION:
+                evaluation = await self._evaluate_export(turn, recipe.export_version_count)
+                return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
+            case _:
+                assert_never(job.kind)
 
-    async def _run_gate(self, job: Job) -> ReportGate:
-        turn = job.turn
-        if turn.submission is None:
-            raise InvalidResponseError(f"The gate job's turn {turn.turn_id} has no submission.")
-        segments = await self._synchronizer.get_segments(
-            turn.parent_version + 1, turn.submission.segments
+    async def _run_gate(self, turn: Turn, calibration: Calibration) -> Reason | None:
+        worker = self.worker
+        parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
+        if isinstance(child := await self._get_child(turn, parent), Reason):
+            return child
+        finding = await worker.run_function(
+            check_submission, worker.cache, calibration, parent, child
         )
-        history = await self._histories.get_history(turn.parent_version)
-        seed = job.seed or _create_secret_generator().bytes(32).hex()
-        generator = np.random.default_rng(int(seed, 16))
-        arguments = (history, turn, segments, turn.submission.weights_hash, generator)
-        mapper = self._shards.create_mapper(job.job_id, seed, is_sharded=job.seed is not None)
-        context = dataclasses.replace(self.context, map_examples=mapper)
-        report = await self._run_in_executor(judge_submission, context, *arguments)
-        self._shards.record_gate(mapper)
-        return report
+        if finding is None:
+            self._reader.recent.add_weights(child)
+        return convert_finding(worker.runner.task, finding)
 
-    async def _run_audit(self, turn: Turn) -> ReportAudit:
-        parent, child = await self._get_versions(turn)
-        result = await self._run_in_executor(
-            audit_turn, self.context, parent, child, _create_secret_generator()
-        )
-        loss = await self._run_in_executor(measure_public_loss, self.context, child)
-        return ReportAudit(
-            turn.turn_id,
-            compute_subject_hash(turn),
-            result.is_harmful,
-            result.message[:MAX_TEXT_LENGTH],
-            to_micros(result.effect),
-            None if loss is None else round(loss * 1e6),  # Public data needs no coarse rounding.
-        )
+    async def _score_turn(self, turn: Turn, calibration: Calibration) -> float:
+        """Missing outputs are computed first, so the score does not depend on the cache's state."""
+        worker, version = self.worker, _require_field(turn.version, "version")
+        lineage = await self._reader.list_lineage(version, STACK_LENGTH + 1)
+        for record in lineage:
+            if not worker.cache.has_version(calibration, record.weights_hash):
+                weights = await self._reader.get_weights(record.version, record.weights_hash)
+                await worker.run_function(worker.cache.add_version, calibration, weights)
+        hashes = [record.weights_hash for record in lineage]
+        return await worker.run_function(score_turn, worker.cache, calibration, hashes)
 
-    async def _run_challenge(self, turn: Turn, challenge: Challenge) -> ReportChallenge:
-        versions, generator = await self._get_versions(turn), _create_secret_generator()
-        if challenge.evidence:
-            evidence = await self._run_in_executor(
-                evaluate_evidence, self.context, challenge.evidence, versions, generator
+    async def _test_harm(self, job: Job, calibration: Calibration) -> tuple[bool, Reason]:
+        """A confirmation reads examples that neither a gate nor a challenge reads."""
+        worker, turn, is_confirmation = self.worker, job.turn, job.kind is JobKind.CONFIRMATION
+        parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
+        if isinstance(child := await self._get_child(turn, parent), Reason):
+            raise InvalidResponseError(f"The gate decoded turn {turn.turn_id}, but here: {child}")
+        if job.challenge is None or not job.challenge.evidence:
+            test = confirm_harm if is_confirmation else recheck_harm
+            finding = await worker.run_function(test, worker.cache, calibration, parent, child)
+            reason = convert_finding(worker.runner.task, finding)
+            return reason is not None, reason or Reason("no_harm")
+        try:
+            rates = await worker.run_function(
+                evaluate_evidence,
+                worker.runner,
+                worker.secret_data,
+                job.challenge.evidence,
+                (parent.weights, child.weights),
+                is_confirmation=is_confirmation,
             )
-            is_upheld, message = evidence.is_upheld, evidence.message
-        else:
-            audit = await self._run_in_executor(
-                audit_turn, self.context, *versions, generator, is_challenged=True
-            )
-            is_upheld, message = audit.is_harmful, audit.message
-        subject_hash = compute_subject_hash(turn, challenge)
-        return ReportChallenge(
-            challenge.challenge_id, subject_hash, is_upheld, message[:MAX_TEXT_LENGTH]
+        except EvidenceError as error:
+            return False, convert_error("invalid_evidence", error)
+        return rates.is_upheld, convert_attack_rates(rates)
+
+    async def _evaluate_export(self, turn: Turn, version_count: int) -> Evaluation:
+        worker, version = self.worker, _require_field(turn.version, "version")
+        lineage = await self._reader.list_lineage(version, version_count)
+        mean = RunningMean()
+        for record in lineage:
+            item = await self._reader.get_weights(record.version, record.weights_hash)
+            await worker.run_function(mean.add_weights, item.weights)
+        order = np.random.default_rng(0).permutation(len(worker.secret_data))
+        loss, metrics = await worker.run_function(
+            measure_quality,
+            worker.runner,
+            mean.get_weights(),
+            worker.secret_data,
+            order[:_MAX_EVALUATION_EXAMPLE_COUNT],
+        )
+        return create_evaluation(version, len(lineage), loss, metrics.get("accuracy"))
+
+    async def _get_child(self, turn: Turn, parent: HashedWeights) -> HashedWeights | Reason:
+        submission = _require_field(turn.submission, "submission")
+        if turn.version is not None:
+            return await self._reader.get_weights(turn.version, submission.weights_hash)
+        segments = await self._segments.take_segments(submission.segments)
+        return await self.worker.run_function(
+            decode_submission, turn, submission, parent.weights, segments
         )
 
-    async def _get_versions(self, turn: Turn) -> tuple[Weights, Weights]:
-        """Return the weights of the accepted turn's parent, and its own."""
-        if turn.version is None:
-            raise InvalidResponseError(f"The job's turn {turn.turn_id} has no version.")
-        parent = await self._synchronizer.get_weights(turn.parent_version)
-        return parent, await self._synchronizer.get_weights(turn.version)
 
-    async def _run_in_executor(
-        self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
-    ) -> T:
-        return await asyncio.wrap_future(self._executor.submit(function, *arguments, **keywords))
-
-
-def judge_submission(
-    context: ValidationContext,
-    history: History,
-    turn: Turn,
-    segments: Sequence[bytes],
-    declared_hash: str,
-    random_generator: np.random.Generator,
-) -> ReportGate:
-    """Decode hash-verified `segments` onto `history.head`, and run `check` on the result."""
-    create_report = functools.partial(ReportGate, turn.turn_id, compute_subject_hash(turn))
+def decode_submission(
+    turn: Turn, submission: Submission, parent: Weights, segments: Sequence[bytes]
+) -> HashedWeights | Reason:
+    """Apply hash-verified `segments` to `parent`, or return why the submission is invalid."""
     try:
-        child = create_child(
-            history.head, segments, parent_hash=turn.parent_hash, turn_id=turn.turn_id
-        )
+        child = create_child(parent, segments, parent_hash=turn.parent_hash, turn_id=turn.turn_id)
     except SegmentError as error:
-        explanation = f"The segments cannot be decoded: {error}"[:MAX_TEXT_LENGTH]
-        return create_report(GateDecision.REJECT, "invalid_segment", explanation, 0)
-    if (actual_hash := child.compute_hash()) != declared_hash:
-        explanation = f"The segments decode to {actual_hash}, but weights_hash is {declared_hash}."
-        return create_report(GateDecision.REJECT, "hash_mismatch", explanation, 0)
-    result = check_submission(context, history, child, random_generator)
-    return create_report(
-        result.decision,
-        result.reason_code.value,
-        result.message[:MAX_TEXT_LENGTH],
-        to_micros(result.effect),
-    )
+        return convert_error("invalid_segment", error)
+    if (actual_hash := child.compute_hash()) != submission.weights_hash:
+        return Reason("hash_mismatch", {"actual_hash": actual_hash})
+    return HashedWeights(actual_hash, child)
 
 
-def _create_secret_generator() -> np.random.Generator:
-    """Seed from the operating system, so that no contributor can predict the examples."""
-    return np.random.default_rng()
+def _require_field(value: T | None, name: str) -> T:
+    if value is None:
+        raise InvalidResponseError(f"The job has no {name}.")
+    return value

@@ -43,7 +43,7 @@ class ValidatorMetrics:
         )
         for kind in JobKind:
             self._job_durations.labels(kind)
-        self._started_job: tuple[JobKind, float] | None = None
+        self._started_jobs: dict[tuple[JobKind, ...], tuple[JobKind, float]] = {}
 
     def record_attempt(self, attempt: Attempt) -> None:
         if attempt.failure not in (None, "cancelled"):
@@ -54,11 +54,11 @@ class ValidatorMetrics:
             self._last_poll.set_to_current_time()
         if attempt.request.job_id is not None:
             return
-        if self._started_job is not None:
-            kind, start_time = self._started_job
+        if started_job := self._started_jobs.pop(attempt.request.kinds, None):
+            kind, start_time = started_job
             self._job_durations.labels(kind).observe(max(attempt.start_time - start_time, 0))
-        job = attempt.response
-        self._started_job = (job.kind, attempt.end_time) if isinstance(job, Job) else None
+        if isinstance(attempt.response, Job):
+            self._started_jobs[attempt.request.kinds] = (attempt.response.kind, attempt.end_time)
 
 
 @contextmanager

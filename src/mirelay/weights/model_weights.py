@@ -108,22 +108,37 @@ def average_weights(versions: Iterable[Weights]) -> Weights:
     Each version is read before the next is requested, so `versions` may yield one object that
     it updates in place.
     """
-    iterator = iter(versions)
-    first = next(iterator, None)
-    if first is None:
-        raise ValueError("average_weights requires at least one version")
-    mean = first.copy()
-    del first
-    for count, version in enumerate(iterator, start=2):
+    mean = RunningMean()
+    for version in versions:
+        mean.add_weights(version)
+    return mean.get_weights()
+
+
+class RunningMean:
+    """Computes `average_weights` of versions that arrive one by one."""
+
+    def __init__(self) -> None:
+        self._mean: Weights | None = None
+        self._count = 0
+
+    def add_weights(self, version: Weights) -> None:
+        self._count += 1
+        if (mean := self._mean) is None:
+            self._mean = version.copy()
+            return
         if version.manifest != mean.manifest:
-            raise ValueError(f"version at index {count - 1} has a different manifest")
-        _update_mean_in_blocks(mean.parameters, version.parameters, count)
+            raise ValueError(f"version at index {self._count - 1} has a different manifest")
+        _update_mean_in_blocks(mean.parameters, version.parameters, self._count)
         for name, buffer in mean.buffers.items():
             if buffer.dtype.kind == "f":
-                _update_mean(buffer, version.buffers[name], count)
+                _update_mean(buffer, version.buffers[name], self._count)
             else:
                 buffer[...] = version.buffers[name]
-    return mean
+
+    def get_weights(self) -> Weights:
+        if self._mean is None:
+            raise ValueError("average_weights requires at least one version")
+        return self._mean
 
 
 def _update_mean_in_blocks(mean: Array, values: Array, count: int) -> None:

@@ -1,0 +1,54 @@
+"""The weights of versions, for readers that must not wait for each other."""
+
+from collections import OrderedDict
+from pathlib import Path
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
+from mirelay.protocol.records import Version
+from mirelay.validation.cached.output_cache import HashedWeights
+from mirelay.weights.model_weights import Weights
+
+_MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
+_MAX_RECENT_COUNT = 10  # Audits and evaluations then replay nothing.
+_MAX_RECENT_BYTES = 1 << 30
+
+
+class RecentWeights:
+    """The newest versions, which all readers share."""
+
+    def __init__(self, size_bytes: int) -> None:
+        self.size_bytes = size_bytes
+        count = min(_MAX_RECENT_BYTES // size_bytes, _MAX_RECENT_COUNT)
+        self._max_count = max(count, _MIN_RECENT_COUNT)
+        self._weights: OrderedDict[str, Weights] = OrderedDict()
+
+    def find_weights(self, weights_hash: str) -> Weights | None:
+        return self._weights.get(weights_hash)
+
+    def add_weights(self, version: HashedWeights) -> None:
+        self._weights[version.weights_hash] = version.weights
+        self._weights.move_to_end(version.weights_hash)
+        if len(self._weights) > self._max_count:
+            self._weights.popitem(last=False)
+
+
+class VersionReader:
+    """Keeps the last version that it returned, so ascending reads replay each version once."""
+
+    def __init__(self, client: NetworkClient, directory: Path, recent: RecentWeights) -> None:
+        self.synchronizer = WeightsSynchronizer(
+            client, directory, max_disk_bytes=MIN_DISK_SNAPSHOT_COUNT * recent.size_bytes
+        )
+        self.recent = recent
+
+    async def list_lineage(self, version: int, count: int) -> list[Version]:
+        """Return up to `count` surviving versions that end with `version`, oldest first."""
+        return (await self.synchronizer.get_lineage(version, count))[::-1]
+
+    async def get_weights(self, version: int, weights_hash: str) -> HashedWeights:
+        if (weights := self.recent.find_weights(weights_hash)) is None:
+            weights = await self.synchronizer.get_weights(version)
+        else:
+            self.synchronizer.add_weights(weights_hash, weights)
+        return HashedWeights(weights_hash, weights)

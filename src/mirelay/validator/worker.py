@@ -1,0 +1,94 @@
+"""A thread that evaluates the model. A validator has one for gates, and one for other jobs."""
+
+import asyncio
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import ParamSpec
+
+import torch
+
+from mirelay.protocol.network import TaskSpecification
+from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.types import T
+from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Batch, Dataset, Task
+from mirelay.tasks.threads import limit_default_threads
+from mirelay.validation.cached.copies import CopyDetector
+from mirelay.validation.cached.output_cache import OutputCache
+from mirelay.validator.secret_data import load_secret_data
+from mirelay.weights.model_weights import Weights
+
+_P = ParamSpec("_P")
+
+
+class PausableRunner(ModelRunner):
+    """Starts a batch only while `may_run` is set."""
+
+    def __init__(self, task: Task, may_run: threading.Event) -> None:
+        super().__init__(task)
+        self._may_run = may_run
+
+    def map_batches(
+        self,
+        weights: Weights,
+        batches: Iterable[Batch],
+        function: Callable[[torch.nn.Module, Batch], T],
+    ) -> list[T]:
+        permitted_batches = (batch for batch in batches if self._may_run.wait())
+        return super().map_batches(weights, permitted_batches, function)
+
+
+class Worker:
+    """`load_secret` sets the public attributes, which only this thread may evaluate with."""
+
+    runner: ModelRunner
+    secret_data: Dataset
+    cache: OutputCache
+
+    def __init__(
+        self, config: ValidatorConfig, task: TaskSpecification, executor: ThreadPoolExecutor
+    ) -> None:
+        self.secret_data_hash: str | None = None
+        self._config = config
+        self._task = task
+        self._executor = executor
+        self._may_run = threading.Event()
+        self._may_run.set()
+
+    async def run_function(
+        self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
+    ) -> T:
+        return await asyncio.wrap_future(self._executor.submit(function, *arguments, **keywords))
+
+    @contextmanager
+    def pause_evaluation(self) -> Iterator[None]:
+        self._may_run.clear()
+        try:
+            yield
+        finally:
+            self._may_run.set()
+
+    def set_copy_detector(self, detector: CopyDetector) -> None:
+        self.cache.copy_detector = detector
+
+    async def load_secret(self, secret_data_hash: str) -> None:
+        """Switch to that dataset, with an empty cache of outputs."""
+        await self.run_function(self._load_secret, secret_data_hash)
+
+    def _load_secret(self, secret_data_hash: str) -> None:
+        config = self._config
+        limit_default_threads()
+        if config.thread_count:
+            torch.set_num_threads(config.thread_count)
+        is_first = self.secret_data_hash is None
+        task = load_pinned_task(self._task, config.task_file) if is_first else self.runner.task
+        self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
+        if is_first:
+            self.runner = PausableRunner(task, self._may_run)
+        cache = OutputCache(self.runner, self.secret_data)
+        if not is_first:
+            cache.copy_detector = self.cache.copy_detector
+        self.cache, self.secret_data_hash = cache, secret_data_hash
