@@ -1,0 +1,105 @@
+"""The operations that `ContributorCore` asks of its host. Each docstring names the result."""
+
+import msgspec
+
+from mirelay.protocol.commands import WithdrawalCause
+from mirelay.protocol.records import Turn
+
+from mirelay.contributor.submission import EncodedTurn
+
+
+class Effect(msgspec.Struct, eq=False, kw_only=True):
+    """At most one of each type runs. The host retries a request until it has a final outcome."""
+
+    delay_ms: float = 0  # Before it starts.
+
+
+class SendPoll(Effect):
+    """Result: the `PresenceReply`. Each attempt sends a new `ContributorCore.create_presence`."""
+
+
+class ReplaceDeviceId(Effect):
+    pass
+
+
+class UpdateUsedExamples(Effect):
+    """Release the examples of every submission that is not in the head's lineage."""
+
+
+class RequestTicket(Effect):
+    """Result: False if the credits for a deposit are still locked in an earlier turn."""
+
+
+class PrepareTraining(Effect):
+    """Load the task and select the examples. Raise if this machine cannot complete a turn."""
+
+
+class ObtainVersion(Effect):
+    """Replace the held version, which nothing may read meanwhile. Result: the weights hash."""
+
+    version: int
+
+
+class ReportVerdict(Effect):
+    """Free the turn's session and files, and show its receipt. Result: the `Turn`."""
+
+    turn_id: int
+
+
+class ReportSettlement(Effect):
+    """Show the receipt of an accepted turn, if it is settled. Result: the `Turn`."""
+
+    turn_id: int
+
+
+class TurnEffect(Effect):
+    """It is cancelled when the turn leaves the state `training`."""
+
+    turn: Turn
+
+
+class LoadResult(TurnEffect):
+    """Result: the `EncodedTurn` that an earlier process checked and saved, or None."""
+
+
+class StartSession(TurnEffect):
+    """Start from the held version. Result: the `TurnBudget`."""
+
+
+class MeasureUplink(TurnEffect):
+    """Result: bytes per second, or None if the probe was refused."""
+
+    max_bytes: int
+
+
+class RunStep(TurnEffect):
+    pass
+
+
+class RebaseSession(TurnEffect):
+    """Move the session to the held version."""
+
+
+class EncodeResult(TurnEffect):
+    """End the session. Result: the `EncodedTurn`, or a `SelfCheckError`."""
+
+    byte_share: float  # Of the network's bits per parameter.
+
+
+class CheckResult(TurnEffect):
+    """Check and save it. Result: `result`, a smaller replacement, or a `SelfCheckError`."""
+
+    result: EncodedTurn
+
+
+class UploadResult(TurnEffect):
+    result: EncodedTurn
+
+
+class SubmitResult(TurnEffect):
+    result: EncodedTurn
+
+
+class Withdraw(TurnEffect):
+    cause: WithdrawalCause
+    explanation: str
