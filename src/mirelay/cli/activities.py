@@ -7,8 +7,7 @@ from mirelay.cli.contributor_text import format_stall, format_wait
 from mirelay.cli.progress import Activity, Bar, DownloadTracker, create_transfer_bar
 from mirelay.client.overviews import fetch_best_overview
 from mirelay.contributor.check.readiness import ReadinessCheck
-from mirelay.contributor.loop import Contributor
-from mirelay.contributor.training import Training
+from mirelay.contributor.host import Contributor
 from mirelay.protocol.api import PresenceReply, QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.overview import Overview
@@ -16,18 +15,14 @@ from mirelay.protocol.records import Turn, TurnRole, TurnState
 from mirelay.protocol.stalls import NO_VALIDATOR, Stall, StallScope
 from mirelay.scheduling.waiting import estimate_wait
 
+_FIRST_REPLY_INTERVAL_S = 0.1
 _MIN_OVERVIEW_INTERVAL_S = 5.0
 _MAX_OVERVIEW_INTERVAL_S = 30.0
 _OVERVIEW_TIMEOUT_S = 30.0
 _SILENCE_MS = 10_000  # Beyond the poll interval, and longer than an election.
 _ROLE_DESCRIPTIONS = {
-    TurnRole.HOLDER: "it is your turn, and its deposit is locked.",
-    TurnRole.STANDBY: (
-        "you are the standby. If the holder fails, your result is used. "
-        "If not, you get a fee and the front of the queue."
-    ),
-    TurnRole.SUPERSEDED: "the holder succeeded. Recording your result, for the standby fee.",
-    TurnRole.SPOT_CHECK: "your standby result was drawn for a spot check, so it is submitted.",
+    TurnRole.HOLDER: "yours is the next version, and its deposit is locked.",
+    TurnRole.SUCCESSOR: "training while the turns ahead finish. Its deposit is locked.",
 }
 
 
@@ -40,13 +35,13 @@ class CheckActivity:
         practice = self._check.practice
         if not self._check.is_link_measured:
             return Activity("Measuring the link.")
-        missing_bytes = practice.worker.count_missing_bytes() + practice.synchronizer.missing_bytes
-        if bars := self._download.list_bars(missing_bytes):
-            return Activity("Downloading the public data and the model.", bars=bars)
-        if (training := practice.worker.training) is None:
+        if bars := self._download.list_bars(practice.follower.synchronizer.missing_bytes):
+            return Activity("Downloading the model.", bars=bars)
+        if not practice.step_count:
             return Activity("Loading the data and the model.")
-        if training.progress < 1:
-            return Activity("Training a practice turn.", bars=_list_training_bars(training))
+        if practice.progress < 1:
+            bar = _create_training_bar(practice.progress, practice.step_count)
+            return Activity("Training a practice turn.", bars=(bar,))
         return Activity("Checking the result.")
 
 
@@ -58,14 +53,16 @@ class ContributorActivity:
         self._is_leader_pending = False
 
     async def refresh_overview(self) -> NoReturn:
-        """Read rarely behind the front of the queue, and not while streams and turns change."""
-        presence, revision = self._contributor.presence, None
+        """Read rarely behind the front of the queue, and not while the turn or the head changes."""
+        revision = None
         while True:
-            reply = await presence.wait_for_reply(None)
+            if (reply := self._contributor.core.reply) is None:
+                await asyncio.sleep(_FIRST_REPLY_INTERVAL_S)
+                continue
             was_stalled = self._overview is not None and self._overview.stall is not None
             if was_stalled or reply.revision in (None, revision):
                 await self._update_overview()
-            else:  # A turn or stream has changed since the last iteration.
+            else:  # The turn or the head has changed since the last iteration.
                 self._overview = None
             revision = reply.revision
             await asyncio.sleep(_compute_overview_interval_s(reply))
@@ -85,15 +82,14 @@ class ContributorActivity:
 
     def get_activity(self) -> Activity:
         contributor = self._contributor
-        presence, reply = contributor.presence, contributor.presence.reply
+        core, reply = contributor.core, contributor.core.reply
         if reply is None:
             return Activity("Connecting.")
-        bars = self._download.list_bars(
-            contributor.worker.count_missing_bytes() + contributor.follower.count_missing_bytes()
-        )
-        bars += _list_training_bars(contributor.worker.training)
+        bars = self._download.list_bars(contributor.follower.synchronizer.missing_bytes)
+        if (machine := core.turn_machine) is not None and machine.pacer is not None:
+            bars += (_create_training_bar(machine.progress, machine.pacer.step_count),)
         stall = self._overview.stall if self._overview else None
-        silence_ms = presence.estimate_time_ms() - reply.time_ms - reply.poll_interval_ms
+        silence_ms = contributor.estimate_time_ms() - reply.time_ms - reply.poll_interval_ms
         if silence_ms > _SILENCE_MS and (stall is None or stall.scope is not StallScope.LEDGER):
             return Activity("The network does not answer. Retrying.", bars=bars)
         if stall is not None and _is_blocked(reply, stall):
@@ -101,15 +97,12 @@ class ContributorActivity:
             return Activity(f"{prefix} for the network: {format_stall(stall)}", bars=bars)
         if reply.turn is not None:
             return self._describe_turn(reply.turn, bars)
-        if presence.is_stopping:
+        if core.stop_mode is not None:
             return Activity("Stopping.")
-        if not presence.is_available:
+        if not core.is_available:
             return Activity(
                 "On battery: no turn until you plug in. Your ticket keeps its position."
             )
-        if reply.state is QueueState.PROVISIONAL:
-            headline = "You are next: starting early on the previous turn's result, at no risk yet."
-            return Activity(headline, bars=bars)
         if reply.state is QueueState.CALLED:
             headline = "You were drawn: getting the model and following the turns before yours."
             return Activity(headline, bars=bars)
@@ -124,9 +117,8 @@ class ContributorActivity:
             if scheduler and not (scheduler.has_online_validator or scheduler.is_new_leader):
                 state = format_stall(NO_VALIDATOR)  # Also if a pause is the first cause.
             return Activity(f"Turn {turn.turn_id}: submitted. {state}")
-        if (upload := self._contributor.upload).total_bytes:
-            stored_bytes = min(upload.stored_bytes, upload.total_bytes)
-            bars += (create_transfer_bar("Upload", stored_bytes, upload.total_bytes),)
+        if (byte_counts := self._contributor.upload_progress) is not None:
+            bars += (create_transfer_bar("Upload", *byte_counts),)
         return Activity(f"Turn {turn.turn_id}: {_ROLE_DESCRIPTIONS[turn.role]}", bars=bars)
 
     def _describe_position(self, reply: PresenceReply) -> str:
@@ -150,7 +142,5 @@ def _is_blocked(reply: PresenceReply, stall: Stall) -> bool:
     return stall.scope is StallScope.LEDGER
 
 
-def _list_training_bars(training: Training | None) -> tuple[Bar, ...]:
-    if training is None:
-        return ()
-    return (Bar("Training", training.progress, f"step {training.step_count}"),)
+def _create_training_bar(progress: float, step_count: int) -> Bar:
+    return Bar("Training", progress, f"step {step_count}")

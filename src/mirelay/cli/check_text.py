@@ -6,7 +6,7 @@ from rich.filesize import decimal as format_size
 from mirelay.cli.contributor_text import format_stall, format_wait, wrap_text
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
-from mirelay.protocol.network import Parameters, StandbyPolicy
+from mirelay.protocol.network import Parameters
 
 _COLORS = {Verdict.OK: "green", Verdict.WARNING: "yellow", Verdict.FAILED: "red"}
 _FINDING_INDENT = " " * 20
@@ -52,25 +52,16 @@ def _format_section(title: str, items: list[str]) -> str:
 
 
 def _list_payment_terms(parameters: Parameters) -> list[str]:
-    terms = [
+    return [
         f"A turn locks a deposit of {parameters.deposit} credits. If it is accepted, the deposit "
         f"returns with a reward of up to {parameters.max_reward}, after a challenge window of "
         f"{parameters.window_ms / 1000:,g} s. If it is rejected or overturned, you lose the "
         "deposit.",
-        f"A turn that you stop, that fails its self-check or that is inconclusive costs "
-        f"{parameters.withdrawal_fee} to {parameters.expiry_fee}. Going offline during one costs "
-        f"{parameters.expiry_fee}. If it also ran late it costs more, up to the deposit.",
+        "A turn that you stop, that goes offline, that fails its self-check or that is refused "
+        f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, it costs "
+        f"{parameters.expiry_fee} for each {parameters.interval_ms / 1000:,g} s that others "
+        "waited for it, up to the deposit.",
     ]
-    if parameters.standby_policy is not StandbyPolicy.NEVER:
-        frequency = "usually" if parameters.standby_policy is StandbyPolicy.ALWAYS else "sometimes"
-        terms.append(
-            f"You {frequency} train one turn as another contributor's standby first, with the "
-            "same deposit. That doubles your computation, and adds up to "
-            f"{parameters.standby_fee} to your next reward. If its result is drawn for a spot "
-            f"check, going offline costs {parameters.missed_spot_check_fee}, and a rejection the "
-            "deposit."
-        )
-    return terms
 
 
 def _list_disclosures(turn_bytes: int) -> list[str]:
@@ -79,9 +70,10 @@ def _list_disclosures(turn_bytes: int) -> list[str]:
         "less. An accepted change is public for ever. It is computed from your data, and can "
         "reveal information about it.",
         "Signed messages with your account id, a random device id, the client version, hashes of "
-        "weights, your progress and download time, and whether you can take a turn. Your turns, "
+        "weights, your progress, and whether you can take a turn. Your turns, "
         "credits and payout references are public. The operator also sees your IP address, and "
-        "the versions of Python and of its HTTP library.",
+        "the versions of Python and of its HTTP library. Each turn sends random bytes to measure "
+        "the upload.",
         "Never a file, thumbnail, label, file name or metadata. This check sent only requests "
         "for public data and for your balance, and random bytes to measure the upload.",
     ]

@@ -89,8 +89,6 @@ def format_status(status: AccountStatus) -> str:
         lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
-    if account.owed_fee:
-        lines.append(f"Your next paid turn includes standby fees of {account.owed_fee} credits.")
     if status.parameters.min_client_version > CLIENT_VERSION:
         lines.append(describe_outdated_client(status.parameters.min_client_version))
     has_open_turn = not all(receipt.is_final for receipt in status.receipts)
@@ -102,7 +100,7 @@ def format_status(status: AccountStatus) -> str:
 def format_statement(statement: Statement) -> str:
     rows = [
         (" ", statement.vouchers, "Vouchers"),
-        ("+", statement.rewards, "Rewards, with standby fees"),
+        ("+", statement.rewards, "Rewards"),
         ("+", statement.challenge_awards, "Challenge awards"),
         ("-", statement.forfeited_deposits, "Lost deposits and fees"),
         ("-", statement.forfeited_bonds, "Lost challenge bonds"),

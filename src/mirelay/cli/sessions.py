@@ -17,7 +17,8 @@ from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
-from mirelay.contributor.loop import Contributor
+from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
+from mirelay.contributor.host import Contributor
 from mirelay.contributor.requirements import BYTES_PER_UNIT, Limits, Requirements
 from mirelay.contributor.state import Device
 from mirelay.contributor.stopping import run_with_orderly_stop
@@ -72,6 +73,7 @@ class Session:
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:
                 raise click.ClickException(describe_missing_deposit(deposit))
+            await require_resources(client, self._device.directory)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
             return await self._verify_limits(client)
 
@@ -95,11 +97,11 @@ class Session:
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
             activity = ContributorActivity(contributor)
-            restrict_suspension(lambda: not contributor.presence.needs_heartbeats)
+            restrict_suspension(lambda: not contributor.core.needs_heartbeats)
             try:
                 with convert_output_errors(), display.capture_logs():
                     work = run_until_first_exit(
-                        *([] if allow_battery else [watch_battery(contributor.presence)]),
+                        *([] if allow_battery else [watch_battery(contributor.set_availability)]),
                         display.run(activity.get_activity),
                         activity.refresh_overview(),
                         contributor.run(turn_count, max_deposit),
@@ -127,10 +129,12 @@ class Session:
 
     async def _create_options(self, client: NetworkClient) -> WorkOptions:
         requirements = await _fetch_requirements(client)
+        available_bytes = measure_available_disk_bytes(self._device.directory)
+        disk_bytes = min(self._limits.disk_bytes or available_bytes, available_bytes)
         return WorkOptions(
             data_path=self._data,
             trusted_task=self._task,
-            max_cache_bytes=requirements.compute_cache_bytes(self._limits.disk_bytes),
+            max_cache_bytes=requirements.compute_cache_bytes(disk_bytes),
         )
 
 

@@ -1,37 +1,47 @@
-"""Keeps a closed terminal, a closed pipe and Ctrl-Z from letting a turn expire."""
+"""Keeps a closed or blocked terminal, a closed pipe and Ctrl-Z from letting a turn expire."""
 
 import asyncio
 import logging
 import os
 import signal
 import sys
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any, TextIO, cast
+
+_MAX_QUEUED_WRITE_COUNT = 10_000  # Per stream. Further output is dropped while it blocks.
 
 _logger = logging.getLogger(__name__)
 
 
-class _GuardedStream:
-    def __init__(self, stream: TextIO) -> None:
+class _QueuedStream:
+    def __init__(self, stream: TextIO, writer: Executor) -> None:
         self._stream = stream
+        self._writer = writer
+        self._capacity = threading.Semaphore(_MAX_QUEUED_WRITE_COUNT)
 
     def __getattr__(self, name: str) -> Any:
+        if name == "buffer":  # click would write to it directly.
+            raise AttributeError(name)
         return getattr(self._stream, name)
 
     def write(self, text: str) -> int:
-        with self._handle_failure():
-            self._stream.write(text)
+        if not isinstance(text, str):  # click detects a binary stream by writing bytes.
+            raise TypeError(f"write() argument must be str, not {type(text).__name__}")
+        if text and self._capacity.acquire(blocking=False):
+            self._writer.submit(self._write_through, text)
         return len(text)
 
     def flush(self) -> None:
-        with self._handle_failure():
-            self._stream.flush()
+        """The writer flushes after each write."""
 
-    @contextmanager
-    def _handle_failure(self) -> Iterator[None]:
+    def _write_through(self, text: str) -> None:
+        self._capacity.release()
         try:
-            yield
+            self._stream.write(text)
+            self._stream.flush()
         except OSError:
             null_descriptor = os.open(os.devnull, os.O_WRONLY)
             os.dup2(null_descriptor, self._stream.fileno())
@@ -41,10 +51,14 @@ class _GuardedStream:
 
 @contextmanager
 def convert_output_errors() -> Iterator[None]:
-    """A failed write to stdout or stderr sends SIGHUP instead of raising, and mutes the stream."""
+    """Write stdout and stderr in a thread, so that a blocked terminal delays no heartbeat.
+
+    A failed write sends SIGHUP instead of raising, and mutes the stream.
+    """
     with (
-        redirect_stdout(cast(TextIO, _GuardedStream(sys.stdout))),
-        redirect_stderr(cast(TextIO, _GuardedStream(sys.stderr))),
+        ThreadPoolExecutor(1, "output") as writer,
+        redirect_stdout(cast(TextIO, _QueuedStream(sys.stdout, writer))),
+        redirect_stderr(cast(TextIO, _QueuedStream(sys.stderr, writer))),
     ):
         yield
 

@@ -10,6 +10,7 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option
+from mirelay.cli.device_option import device_option
 from mirelay.tasks.thread_environment import create_thread_environment
 
 _Command = TypeVar("_Command", bound=Callable[..., Any])
@@ -47,6 +48,7 @@ def add_work_options(command: _Command) -> _Command:
             expose_value=False,
             help="Compute with at most this many threads. Default: one per core, up to 8.",
         ),
+        device_option,
         _create_limit_option("--max-download", "MBIT_S", "Limit downloads, in Mbit/s."),
         _create_limit_option("--max-upload", "MBIT_S", "Limit uploads, in Mbit/s."),
         _create_limit_option("--max-disk", "GB", "Limit the size of the state directory."),

@@ -95,6 +95,11 @@ class BaseClient:
         return self._transport.index
 
     @property
+    def leader_id(self) -> int | None:
+        """The replica that receives the next write."""
+        return self._selector.leader_id
+
+    @property
     def urls(self) -> tuple[str, ...]:
         """The URLs of the invite, updated with the replacements that this client has seen."""
         return tuple(self._transport.urls)

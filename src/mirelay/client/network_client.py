@@ -48,7 +48,7 @@ from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
-from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T
+from mirelay.protocol.types import MAX_TEXT_LENGTH, T
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
@@ -181,18 +181,6 @@ class NetworkClient(BaseClient):
             # A replica that is repairing its disk lacks blobs that the others have.
             extra_retry_codes=frozenset({ErrorCode.NOT_FOUND}),
             max_response_bytes=max(byte_count, MAX_REQUEST_BYTES),
-        )
-        return await self._execute(call)
-
-    async def get_stream_chunk(self, stream_id: str, segment: BlobReference, offset: int) -> bytes:
-        """Return the encrypted bytes at `offset`, or no bytes if none arrived at the leader."""
-        call = Call(
-            "GET",
-            f"/v1/streams/{stream_id}/{segment.hash}?offset={offset}",
-            lambda response: response.body[: segment.size_bytes - offset],
-            needs_leader=True,
-            hold_s=MAX_WAIT_MS / 1000,
-            is_immutable=True,
         )
         return await self._execute(call)
 

@@ -4,14 +4,13 @@ import asyncio
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import (
     count_stored_bytes,
-    describe_blob,
     download_blob,
     download_weights,
 )
@@ -45,7 +44,10 @@ class WeightsSynchronizer:
         *,
         cache_size: int = 1,
         max_disk_bytes: int | None = None,
+        copy_weights: Callable[[Weights], Weights] = Weights.copy,
     ) -> None:
+        """`copy_weights` gives the memory in which a cached version is replayed. It may block."""
+        self._copy_weights = copy_weights
         self._client = client
         self._directory = directory
         self._cache_size = cache_size
@@ -92,16 +94,9 @@ class WeightsSynchronizer:
         while len(self._cache) > self._cache_size:
             self._cache.popitem(last=False)
 
-    async def store_segments(self, version: int, segments: Sequence[bytes]) -> None:
-        """Write segments that the caller has into the directory, which saves their download."""
-
-        def write_segments() -> None:
-            for segment in segments:
-                self._get_segment_path(version, describe_blob(segment)).write_bytes(segment)
-
-        async with self._lock:
-            await self._evict_files(version)
-            await asyncio.to_thread(write_segments)
+    def add_record(self, record: Version) -> None:
+        """Remember a record that the caller has, which saves a round trip."""
+        self._records[record.version] = record
 
     async def get_segments(self, version: int, references: Sequence[BlobReference]) -> list[bytes]:
         """Return the verified segments of `version`, which may still await the gate."""
@@ -125,7 +120,7 @@ class WeightsSynchronizer:
         base = lineage[base_index]
         await self._plan_downloads(lineage[: base_index + 1])
         if base.weights_hash in self._cache:
-            weights = await asyncio.to_thread(self._cache[base.weights_hash].copy)
+            weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
         else:
             await self._evict_files(base.version)
             weights = await download_weights(self._client, base, self._get_snapshot_path(base))
@@ -182,6 +177,8 @@ class WeightsSynchronizer:
             else:
                 base_cost = math.inf
             costs.append(base_cost + replay_cost)
+            if base_cost == 0:  # Every older base costs more.
+                break
             replay_cost += sum(
                 _estimate_cost(self._get_segment_path(record.version, blob), blob.size_bytes)
                 for blob in record.segments

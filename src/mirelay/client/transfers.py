@@ -127,29 +127,17 @@ async def _append_chunks(
     return replica_id
 
 
-async def download_stream_chunk(
-    client: NetworkClient, stream_id: str, segment: BlobReference, offset: int
-) -> bytes:
-    """Return the next encrypted bytes. The holder's uplink paces them, so they are no sample."""
-    start_time = await client.link.downlink.wait_for_allowance()
-    chunk = await client.get_stream_chunk(stream_id, segment, offset)
-    client.link.downlink.charge_allowance(len(chunk), start_time)
-    return chunk
-
-
 async def upload_segment(
     client: NetworkClient,
     key: SigningKey,
     turn_id: int,
     segment: bytes,
     *,
-    segment_index: int = 0,
-    weights_hash: str | None = None,
     on_progress: Callable[[int], None] = lambda received_bytes: None,
 ) -> BlobReference:
     """Store `segment` on the leader, from whatever offset the current leader reports."""
     reference = await asyncio.to_thread(describe_blob, segment)
-    declaration = UploadDeclaration(turn_id, reference, segment_index, weights_hash)
+    declaration = UploadDeclaration(turn_id, reference)
     message = key.sign(client.network_id, Purpose.UPLOAD, declaration)
     uplink, offset = client.link.uplink, 0
     while offset < len(segment):

@@ -1,12 +1,11 @@
 """Keeps a contributor out of the draw while her machine runs on its battery."""
 
 import asyncio
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
 import psutil
-
-from mirelay.contributor.presence import PresenceLoop
 
 CHECK_INTERVAL_S = 2.0
 _POWER_SUPPLY_DIRECTORY = Path("/sys/class/power_supply")
@@ -34,9 +33,9 @@ def _has_only_peripheral_batteries() -> bool:
     )
 
 
-async def watch_battery(presence: PresenceLoop) -> NoReturn:
-    presence.set_availability(not is_on_battery())  # Before the first poll.
+async def watch_battery(set_availability: Callable[[bool], None]) -> NoReturn:
+    set_availability(not is_on_battery())  # Before the first poll.
     while True:
         await asyncio.sleep(CHECK_INTERVAL_S)
         # Reading a battery's controller can block.
-        presence.set_availability(not await asyncio.to_thread(is_on_battery))
+        set_availability(not await asyncio.to_thread(is_on_battery))

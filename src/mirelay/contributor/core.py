@@ -148,7 +148,9 @@ class ContributorCore:
             if (machine := self.turn_machine) is not None:
                 if self._is_stop_announced and self.stop_mode is not None:
                     machine.request_stop(self.stop_mode)
-                is_usable = self._is_prepared and not self._running.has_effect(effects.ObtainVersion)
+                is_usable = self._is_prepared and not self._running.has_effect(
+                    effects.ObtainVersion
+                )
                 usable_version = self._held_version if is_usable else None
                 machine.plan_effects(now_ms, self.estimate_time_ms(now_ms), reply, usable_version)
             if self.stop_mode is None:
@@ -200,8 +202,8 @@ class ContributorCore:
             self._window_ends_ms[turn.turn_id] = int(self.estimate_time_ms(now_ms)) + 1
             return
         del self._window_ends_ms[turn.turn_id]
-        # Released examples only add to the selected ones, so a prepared device stays ready.
-        self._is_usage_current &= turn.settlement.outcome is Outcome.PAID or self.turn is not None
+        if turn.settlement.outcome is not Outcome.PAID and self.turn is None:
+            self._invalidate_usage()
 
     def _invalidate_usage(self) -> None:
         self._running.cancel_effects(effects.UpdateUsedExamples, effects.PrepareTraining)

@@ -2,10 +2,9 @@
 
 import msgspec
 
+from mirelay.contributor.submission import EncodedTurn
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.records import Turn
-
-from mirelay.contributor.submission import EncodedTurn
 
 
 class Effect(msgspec.Struct, eq=False, kw_only=True):

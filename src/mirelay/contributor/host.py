@@ -1,44 +1,48 @@
-"""The outer loop of a contributor: queue, succeed the holder, hold a turn, and queue again."""
+"""Runs the effects of `ContributorCore` with asyncio. It makes no decision of its own."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
 
-from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.streams import RETRY_DELAY_S
-from mirelay.contributor.following import Follower
-from mirelay.contributor.holding import TurnHolder
-from mirelay.contributor.presence import PresenceLoop
-from mirelay.contributor.requests import TurnRequests
+from mirelay.client.transfers import upload_segment
+from mirelay.contributor import effects
+from mirelay.contributor.check.link_probe import measure_uplink
+from mirelay.contributor.check.resources import require_resources
+from mirelay.contributor.core import ContributorCore
+from mirelay.contributor.effect_runner import EffectRunner
+from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
-from mirelay.contributor.succession import Successor
-from mirelay.contributor.work import WorkOptions
+from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
+from mirelay.contributor.tickets import agree_to_deposit, join_queue
+from mirelay.contributor.turn_machine import StopMode
+from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.api import PresenceReply, QueueState
-from mirelay.protocol.commands import JoinQueue
-from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import CLIENT_VERSION
-from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.records import Turn
+from mirelay.weights.model_weights import Weights
 
 _SIGN_OFF_TIMEOUT_S = 3.0
-_STOP_REPLY_TIMEOUT_S = 30.0  # A stop does not wait for the end of a longer outage.
+_STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
+_STOP_CHECK_INTERVAL_S = 0.1
+# The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
+_RECONNECT_INTERVAL_COUNT = 1.25
 
 _logger = logging.getLogger(__name__)
 
 
-class Contributor(TurnRequests):
+class Contributor(Worker):
     """Takes turns until cancelled. Give `client` a `timeout_s` of `math.inf` to outlast outages.
 
-    Only the ledger decides which turn the account holds, and `turn_id` fences every request, so
-    no restart or second process can cause a second charge. `on_receipt` receives each turn after
-    its verdict and, if it was accepted, again after its settlement. Subclasses may override
-    `send_poll`, `hold_turn`, `sign_off` and the methods of `TurnRequests`.
+    `on_receipt` receives each turn after its verdict and, if that is not final, again after its
+    settlement. Subclasses may override the method of any effect.
     """
-
-    worker_type = Worker
 
     def __init__(
         self,
@@ -47,171 +51,193 @@ class Contributor(TurnRequests):
         options: WorkOptions,
         on_receipt: Callable[[Turn], None] = lambda turn: None,
     ) -> None:
-        super().__init__(client, device.directory.load_key())
-        self.device = device
-        self.worker = self.worker_type(client, device, options)
-        self.presence = PresenceLoop(device, self.send_poll)
-        self.follower = Follower(
-            client,
-            self.presence,
-            device.directory.weights_directory,
-            options.recent_version_count,
-            options.on_milestone,
-            options.max_cache_bytes,
-        )
-        self.presence.get_progress = self.worker.get_progress
-        self.presence.estimate_ready_ms = self.follower.estimate_ready_ms
+        super().__init__(client, device, options)
+        self.key = device.directory.load_key()
+        self.core = ContributorCore()
+        self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
+        self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
-        self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
-        self._holder: TurnHolder | None = None  # It outlives an interrupted turn, for `sign_off`.
-        self._is_usage_current = False
+        self._max_deposit = 0
+        self._byte_share = 1.0
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
 
-        A superseded turn does not count, because only the next turn can pay its fee. Without
-        `max_deposit`, the account's last agreement applies, or at first the current deposit.
+        Without `max_deposit`, the account's last agreement applies, or at first the current deposit.
         """
-        await self.worker.check_options()
-        max_deposit = await self._agree_to_deposit(max_deposit)
+        await self.check_options()
+        self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
+        self.core.remaining_turn_count = turn_count
         try:
-            await run_until_first_exit(
-                self.presence.run(), self.follower.run(), self._take_turns(turn_count, max_deposit)
-            )
+            await self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
         finally:
-            self.worker.discard_training()
             with contextlib.suppress(TimeoutError, NetworkUnavailableError, RequestError):
                 async with asyncio.timeout(_SIGN_OFF_TIMEOUT_S):
                     await self.sign_off()
 
-    async def send_poll(self) -> PresenceReply:
-        return await self.client.send_presence(
-            self.key,
-            self.presence.create_presence,
-            reconnect_delay_s=self.presence.reconnect_delay_s,
-        )
-
     async def prepare_stop(self) -> None:
         """Decline further turns, and return once cancelling `run` would lose no finished result."""
-        presence, holder = self.presence, self._holder
-        presence.announce_stop()
-        if holder is None or not holder.has_undelivered_result:
-            return
-        _logger.warning(
-            "Stopping once the finished result of turn %d is delivered, or no longer needed. "
-            "Press Ctrl-C again to stop now, which can cost a fee.",
-            holder.turn_id,
-        )
-        reply = await presence.wait_for_reply(None)
-        with contextlib.suppress(TimeoutError):
-            while reply.turn is not None and reply.turn.state is TurnState.TRAINING:
-                async with asyncio.timeout(_STOP_REPLY_TIMEOUT_S):
-                    reply = await presence.wait_for_reply(reply)
+        core = self.core
+        core.request_stop(StopMode.ORDERLY)
+        self._runner.request_planning()
+        if core.has_undelivered_result:
+            _logger.warning(
+                "Stopping once the result of the turn is delivered. "
+                "Press Ctrl-C again to stop now, which can cost a fee."
+            )
+        while core.has_undelivered_result and core.reply is not None:
+            if self.estimate_time_ms() - core.reply.time_ms > _STOP_REPLY_TIMEOUT_MS:
+                return
+            await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
 
     async def sign_off(self) -> None:
-        """Retract readiness, and end a turn in training, which costs less than its expiry."""
-        if self.presence.reply is None:
-            return
-        self.presence.announce_stop()
-        turn = (await self.send_poll()).turn
-        while turn is not None and turn.is_awaiting_draw:  # The leader's next entry has the draw.
-            await asyncio.sleep(RETRY_DELAY_S)
-            turn = (await self.send_poll()).turn
-        if turn is not None and turn.state is TurnState.TRAINING:
-            await (self._holder or self._create_holder(turn)).leave_turn(turn)
+        self.core.request_stop(StopMode.IMMEDIATE)
+        await self._runner.run_until(lambda: self.core.is_finished)
 
-    async def _take_turns(self, turn_count: int | None, max_deposit: int) -> None:
-        successor = Successor(self.client, self.presence, self.follower, self.worker)
-        reply: PresenceReply | None = None
-        finished_count, description = 0, ""
-        while finished_count != turn_count:
-            reply = await self.presence.wait_for_reply(reply)
-            if description != (description := _describe_queue_state(reply)):
-                _logger.info("%s", description)
-            if reply.turn is not None:
-                turn = await self.hold_turn(reply.turn)
-                is_rejected = turn.settlement and turn.settlement.outcome is Outcome.REJECTED
-                finished_count += bool(is_rejected or not turn.is_superseded)
-                continue
-            if not self._is_usage_current:
-                await self._update_used_examples()
-            # A ledger that was restored from a backup issues the same turn ids again.
-            self.device.directory.submission_path.unlink(missing_ok=True)
-            if self.presence.accepts_calls:
-                await successor.handle_reply(reply)
-            else:
-                self.worker.discard_training()
-                self.presence.weights_hash = None
-            needs_ticket = reply.state is QueueState.IDLE and not self.presence.is_stopping
-            if needs_ticket and await self._join_queue(max_deposit):
-                reply = self.presence.reply  # It may predate the ticket, so wait for the next.
-                self.presence.request_poll()
-            await self._report_settlements()
+    def set_availability(self, is_available: bool) -> None:
+        """An unavailable device keeps its ticket and finishes its turn, but gets no call."""
+        self.core.is_available = is_available
+        self._runner.request_planning()
 
-    async def _agree_to_deposit(self, max_deposit: int | None) -> int:
-        """The ledger remembers the agreement, so it also survives a move to another machine."""
-        account = await self.client.get_account(self.key.public_key)
-        max_deposit = (
-            max_deposit or account.max_deposit or (await self.client.get_parameters()).deposit
+    def estimate_time_ms(self) -> float:
+        return self.core.estimate_time_ms(1000 * time.monotonic())
+
+    def create_presence(self) -> Presence:
+        return self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
+
+    async def send_poll(self) -> PresenceReply:
+        reply, delay_s = self.core.reply, None
+        if reply is not None and reply.revision is not None:  # A lease is running, or may start.
+            delay_s = _RECONNECT_INTERVAL_COUNT * reply.poll_interval_ms / 1000
+        return await self.client.send_presence(
+            self.key, self.create_presence, reconnect_delay_s=delay_s
         )
-        if account.ticket is not None and account.max_deposit != max_deposit:
-            await self._request_ticket(max_deposit)
-        return max_deposit
 
-    async def _join_queue(self, max_deposit: int) -> bool:
-        """Return False while the credits for a deposit are locked in an earlier turn."""
-        await self.worker.check_unused_examples()
-        status = await self.client.get_status()
-        account = await self.client.get_account(self.key.public_key)
-        has_open_turn = any(turn.account_id == account.account_id for turn in status.open_turns)
-        if has_open_turn and account.total_balance < status.parameters.deposit:
-            return False
-        await self._request_ticket(max_deposit)
-        return True
+    async def obtain_version(self, version: int) -> None:
+        if self.core.reply is not None and self.core.reply.head is not None:
+            self.follower.synchronizer.add_record(self.core.reply.head)
+        await self.follower.obtain_version(version)
 
-    async def _request_ticket(self, max_deposit: int) -> None:
-        try:
-            await self.client.submit_request(self.key, JoinQueue(max_deposit, CLIENT_VERSION))
-        except RequestError as error:
-            if error.code is not ErrorCode.ALREADY_QUEUED:
-                raise
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        terms, head = await fetch_terms(self.client, turn), self.follower.head
+        _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
+        return await self.run_computation(lambda: self.trainer.start_session(head, terms))
 
-    async def hold_turn(self, turn: Turn) -> Turn:
-        self.presence.weights_hash = None
-        self._holder = self._create_holder(turn)
-        turn = await self._holder.hold_turn()
-        self._holder = None
-        if not turn.is_superseded:  # A superseded turn records none, and the next one is urgent.
-            await self._update_used_examples()
-        if turn.settlement is None and turn.window_end_ms is not None:
-            self._window_ends_ms[turn.turn_id] = turn.window_end_ms
-        self._on_receipt(turn)
+    async def run_step(self) -> None:
+        await self.run_computation(self.trainer.run_step)
+
+    async def rebase_session(self) -> None:
+        head = self.follower.head
+        await self.run_computation(lambda: self.trainer.rebase_session(head))
+
+    async def finish_session(self) -> Weights:
+        return await self.run_computation(self.trainer.finish_session)
+
+    async def encode_result(self, turn: Turn) -> EncodedTurn:
+        trained = await self.finish_session()
+        return await self.run_computation(
+            lambda: self.trainer.encode_result(turn.turn_id, trained, self._byte_share)
+        )
+
+    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        return await self.run_computation(lambda: self.trainer.check_result(result))
+
+    async def upload_result(self, result: EncodedTurn) -> None:
+        def record_progress(stored_bytes: int) -> None:
+            self.upload_progress = stored_bytes, len(segment)
+
+        for segment in result.segments:
+            await upload_segment(
+                self.client, self.key, result.turn_id, segment, on_progress=record_progress
+            )
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        request = SubmitTurn(turn.turn_id, result.references, result.weights_hash)
+        await self.client.submit_request(self.key, request)
+
+    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
+        await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
+
+    def _execute_effect(self, effect: Any) -> Awaitable[object]:
+        handlers: dict[type[effects.Effect], Callable[[], Awaitable[object]]] = {
+            effects.SendPoll: self.send_poll,
+            effects.ReplaceDeviceId: self._replace_device_id,
+            effects.UpdateUsedExamples: lambda: self.used_examples.update_from_lineage(self.client),
+            effects.RequestTicket: self._request_ticket,
+            effects.PrepareTraining: self._prepare_training,
+            effects.ObtainVersion: lambda: self._replace_head(effect.version),
+            effects.ReportVerdict: lambda: self._report_verdict(effect.turn_id),
+            effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
+            effects.LoadResult: lambda: self._load_result(effect.turn),
+            effects.StartSession: lambda: self.start_session(effect.turn),
+            effects.MeasureUplink: lambda: self._measure_uplink(effect.max_bytes),
+            effects.RunStep: self.run_step,
+            effects.RebaseSession: self.rebase_session,
+            effects.EncodeResult: lambda: self._encode_share(effect),
+            effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),
+            effects.UploadResult: lambda: self.upload_result(effect.result),
+            effects.SubmitResult: lambda: self.submit_result(effect.turn, effect.result),
+            effects.Withdraw: lambda: self._explain_and_withdraw(effect),
+        }
+        return handlers[type(effect)]()
+
+    async def _replace_device_id(self) -> None:
+        self.device.replace_device_id()
+
+    async def _request_ticket(self) -> bool:
+        if self.has_trainer:  # Exhausted data then ends the run before a wait in the queue.
+            await self.load_trainer()
+        return await join_queue(self.client, self.key, self._max_deposit)
+
+    async def _prepare_training(self) -> None:
+        await require_resources(self.client, self.device.directory)
+        await self.load_trainer()
+
+    async def _replace_head(self, version: int) -> str:
+        await self.obtain_version(version)
+        return self.follower.head.weights_hash
+
+    async def _load_result(self, turn: Turn) -> EncodedTurn | None:
+        path = self.device.directory.submission_path
+        return await asyncio.to_thread(load_encoded_turn, path, turn.turn_id, turn.parent_hash)
+
+    async def _measure_uplink(self, max_bytes: int) -> float | None:
+        await measure_uplink(self.client, self.client.leader_id or 0, max_bytes)
+        uplink = self.client.link.uplink
+        return uplink.bytes_per_s or uplink.max_bytes_per_s
+
+    async def _encode_share(self, effect: effects.EncodeResult) -> EncodedTurn:
+        self._byte_share = effect.byte_share
+        return await self.encode_result(effect.turn)
+
+    async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        def save_result() -> None:
+            # Before the submission, which can be accepted while this process is stopped.
+            self.used_examples.add_submission(
+                turn.parent_version + 1, result.weights_hash, result.example_ids
+            )
+            try:
+                save_encoded_turn(self.device.directory.submission_path, result)
+            except OSError as error:
+                _logger.warning("A restart would have to train this turn again: %s", error)
+
+        result = await self.check_result(turn, result)
+        await self.run_computation(save_result)
+        return result
+
+    async def _explain_and_withdraw(self, effect: effects.Withdraw) -> None:
+        _logger.warning("Withdrawing from turn %d. %s", effect.turn.turn_id, effect.explanation)
+        await self.withdraw_turn(effect.turn.turn_id, effect.cause)
+
+    async def _report_verdict(self, turn_id: int) -> Turn:
+        if self.has_trainer:
+            await self.run_computation(self.trainer.discard_turn)
+        self.device.directory.submission_path.unlink(missing_ok=True)
+        self.upload_progress = None
+        self._on_receipt(turn := await self.client.get_turn(turn_id))
         return turn
 
-    def _create_holder(self, turn: Turn) -> TurnHolder:
-        return TurnHolder(turn, self, self.device, self.presence, self.follower, self.worker)
-
-    async def _update_used_examples(self) -> None:
-        await self.worker.used_examples.update_from_lineage(self.client)
-        self._is_usage_current = True
-
-    async def _report_settlements(self) -> None:
-        for turn_id, window_end_ms in list(self._window_ends_ms.items()):
-            if self.presence.estimate_time_ms() >= window_end_ms:
-                turn = await self.client.get_turn(turn_id)
-                if turn.settlement is not None:
-                    del self._window_ends_ms[turn_id]
-                    self._is_usage_current &= turn.settlement.outcome is Outcome.PAID
-                    self._on_receipt(turn)
-
-
-def _describe_queue_state(reply: PresenceReply) -> str:
-    if (turn := reply.turn) is not None:
-        return f"Holding turn {turn.turn_id} on version {turn.parent_version}, as {turn.role}."
-    if reply.state is QueueState.PROVISIONAL:
-        return f"Starting on the probable successor of version {reply.head_version}, at no risk."
-    if reply.state is QueueState.CALLED:
-        return f"Called: preparing version {reply.head_version}."
-    if reply.state is QueueState.WAITING:
-        return f"Waiting behind {reply.position} online contributors. Waiting is free."
-    return "Joining the queue as soon as the balance covers a deposit."
+    async def _report_settlement(self, turn_id: int) -> Turn:
+        if (turn := await self.client.get_turn(turn_id)).settlement is not None:
+            self._on_receipt(turn)
+        return turn

@@ -4,16 +4,15 @@ import math
 from dataclasses import dataclass
 
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
+from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_BYTE_SHARE
 from mirelay.protocol.network import Genesis, Parameters
-from mirelay.weights.stream_plan import MIN_TURN_BYTE_SHARE
 
-# The gate's thresholds are calibrated for turns down to this share of the full length.
-MIN_TURN_SHARE = 1 / 3
-# Of a turn's slack, for encoding, uploading and checking. A late start may use the rest.
-RESERVED_SLACK_SHARE = 1 / 2
 BYTES_PER_UNIT = {"GB": 10**9, "Mbit/s": 125_000}
 _BITS_PER_SNAPSHOT_VALUE = 32
-_SPILLED_SNAPSHOT_COUNT = 2  # The head and, during a handoff, its parent.
+_SPILLED_SNAPSHOT_COUNT = 2  # The base of a session, and one that the kernel has yet to free.
+# The session's weights, two moments of its optimizer, its activations and the head.
+_RESIDENT_SNAPSHOT_COUNT = 5
+_LIBRARY_MEMORY_BYTES = 300_000_000
 
 
 class LimitError(ValueError):
@@ -36,14 +35,15 @@ class Requirements:
             self.snapshot_bytes * parameters.bits_per_parameter / _BITS_PER_SNAPSHOT_VALUE
         )
         # Below this rate, the chain grows faster than she downloads it.
-        self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.turn_duration_ms
+        self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
         # The smallest turn must fit the slack that is reserved after training.
-        reserved_ms = RESERVED_SLACK_SHARE * parameters.slack_ms
-        self.min_upload_bytes_per_s = 1000 * MIN_TURN_BYTE_SHARE * self.turn_bytes / reserved_ms
+        reserved_ms = (1 - LATE_TRAINING_SHARE) * parameters.slack_ms
+        self.min_upload_bytes_per_s = 1000 * MIN_BYTE_SHARE * self.turn_bytes / reserved_ms
+        self.min_memory_bytes = (
+            _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes + _LIBRARY_MEMORY_BYTES
+        )
         self._other_disk_bytes = (
-            _SPILLED_SNAPSHOT_COUNT * self.snapshot_bytes
-            + genesis.task.public_data.size_bytes
-            + parameters.max_upload_bytes
+            _SPILLED_SNAPSHOT_COUNT * self.snapshot_bytes + parameters.max_upload_bytes
         )
         self.min_disk_bytes = self._other_disk_bytes + MIN_DISK_SNAPSHOT_COUNT * self.snapshot_bytes
 

@@ -38,12 +38,6 @@ def spill_weights(weights: Weights, directory: Path) -> Weights | None:
     return resident
 
 
-def release_pages(weights: Weights) -> None:
-    """Return spilled `weights` to their file after a read. Other weights are unaffected."""
-    if (mapping := _find_mapping(weights)) is not None:
-        mapping.madvise(mmap.MADV_DONTNEED)
-
-
 def trim_heap(weights: Weights) -> None:
     """Release the freed temporaries of a pass over large `weights`, which glibc keeps resident."""
     if weights.parameters.nbytes >= MIN_SPILL_BYTES and platform.libc_ver()[0] == "glibc":

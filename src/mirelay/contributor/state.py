@@ -1,9 +1,7 @@
 """The files of one installation: its key, its invite and what must survive a restart."""
 
-import math
 import os
 import secrets
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -30,8 +28,6 @@ from mirelay.storage.keys import KeyFileError, load_key, save_key
 
 # Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
 _SEQUENCE_BLOCK_SIZE = 4096
-# A laptop may move to a slower link, and planning for the old one would stall the chain.
-MAX_UPLINK_AGE_S = 1800
 
 
 class StateError(ValueError):
@@ -49,8 +45,9 @@ class _InviteFile(StateFile, frozen=True):
 class _DeviceFile(StateFile, frozen=True):
     device_id: Identifier = msgspec.field(default_factory=lambda: secrets.token_hex(16))
     sequence_limit: Natural = 0  # No poll has used this sequence number or a higher one.
-    uplink_bytes_per_s: Positive | None = None  # As measured in the last turn.
-    uplink_measured_s: int = 0  # Wall-clock time. A wrong clock only causes a new measurement.
+    # Not read. The files of version 0.1.0 contain them.
+    uplink_bytes_per_s: Positive | None = None
+    uplink_measured_s: int = 0
 
 
 _File = TypeVar("_File", bound=StateFile)
@@ -66,7 +63,6 @@ class StateDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.weights_directory = path / "weights"
-        self.public_data_path = path / "public-data"
         self.submission_path = path / "submission.msgpack"
         self.used_examples_path = path / "used-examples.msgpack"
         self.key_path = path / "key.json"
@@ -197,16 +193,6 @@ class Device:
 
     def replace_device_id(self) -> None:
         self._save_fields(device_id=_DeviceFile().device_id)
-
-    def find_uplink_rate(self) -> int | None:
-        """Return the bytes per second of a recent turn."""
-        is_recent = 0 <= time.time() - self._content.uplink_measured_s < MAX_UPLINK_AGE_S
-        return self._content.uplink_bytes_per_s if is_recent else None
-
-    def save_uplink_rate(self, bytes_per_s: float) -> None:
-        self._save_fields(
-            uplink_bytes_per_s=math.ceil(bytes_per_s), uplink_measured_s=int(time.time())
-        )
 
     def _save_fields(self, **fields: object) -> None:
         content = msgspec.structs.replace(self._content, **fields)

@@ -6,18 +6,50 @@ from typing import Literal
 import msgspec
 from blake3 import blake3
 
-from mirelay.protocol.types import Message
+from mirelay.client.transfers import describe_blob
+from mirelay.contributor.following import HeldVersion
+from mirelay.protocol.types import BlobReference, Message
 from mirelay.storage.files import open_atomically
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import SegmentError, encode_turn
 
 _CHECKSUM_BYTES = 32
 
 
+class SelfCheckError(Exception):
+    """The gate would reject the trained weights."""
+
+
 class EncodedTurn(Message, frozen=True):
     turn_id: int
+    parent_hash: str
     segments: tuple[bytes, ...]
     weights_hash: str
     example_ids: bytes  # Of the examples that the turn read. They never leave this machine.
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4  # Format 3 was saved before its self-check, so it is not used.
+
+    @property
+    def references(self) -> tuple[BlobReference, ...]:
+        return tuple(map(describe_blob, self.segments))
+
+
+def create_encoded_turn(
+    turn_id: int,
+    parent: HeldVersion,
+    trained: Weights,
+    bits_per_parameter: float,
+    example_ids: bytes,
+) -> tuple[EncodedTurn, Weights]:
+    """Return the turn, and the weights that it decodes to."""
+    try:
+        segments, child = encode_turn(
+            parent.weights, parent.weights_hash, turn_id, trained, bits_per_parameter
+        )
+    except SegmentError as error:
+        raise SelfCheckError(f"The trained weights cannot be encoded: {error}.") from error
+    return EncodedTurn(
+        turn_id, parent.weights_hash, tuple(segments), child.compute_hash(), example_ids
+    ), child
 
 
 def save_encoded_turn(path: Path, encoded: EncodedTurn) -> None:
@@ -27,7 +59,7 @@ def save_encoded_turn(path: Path, encoded: EncodedTurn) -> None:
         file.write(content)
 
 
-def load_encoded_turn(path: Path, turn_id: int) -> EncodedTurn | None:
+def load_encoded_turn(path: Path, turn_id: int, parent_hash: str) -> EncodedTurn | None:
     """Return None for a file that is missing, damaged or from another turn.
 
     Submitting damaged segments would forfeit the deposit, and training again costs nothing.
@@ -38,4 +70,6 @@ def load_encoded_turn(path: Path, turn_id: int) -> EncodedTurn | None:
         encoded = msgspec.msgpack.decode(content, type=EncodedTurn)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeError):
         return None
-    return encoded if blake3(content).digest() == checksum and encoded.turn_id == turn_id else None
+    # A ledger that was restored from a backup issues the same turn ids again.
+    is_current = (encoded.turn_id, encoded.parent_hash) == (turn_id, parent_hash)
+    return encoded if is_current and blake3(content).digest() == checksum else None

@@ -1,97 +1,160 @@
-"""The computation of a turn. Importing this module imports torch, and every call blocks."""
+"""The task and the private dataset. Importing this module imports torch, and every call blocks."""
 
-import math
-from collections.abc import Callable
+import logging
+import time
 from pathlib import Path
 
 import numpy as np
 
 from mirelay.contributor.examples import ExampleOrder
+from mirelay.contributor.following import HeldVersion
+from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
-from mirelay.contributor.training import Training
-from mirelay.contributor.work import InsufficientDataError, TrainingInput, WorkOptions
-from mirelay.protocol.network import Genesis
+from mirelay.contributor.submission import EncodedTurn, SelfCheckError, create_encoded_turn
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT, InsufficientDataError, TurnTerms
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.backend_selection import list_devices, select_training_backend
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
+from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe
+from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.network_task import load_network_task
-from mirelay.validation.self_check import SelfCheckResult, prepare_submission
+from mirelay.validation.calibration import Calibration, adapt_calibration, decode_calibration
+from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import get_turn_byte_budget
+
+_logger = logging.getLogger(__name__)
 
 
 class Trainer:
-    """Not thread-safe, except for `list_unused_indices`."""
+    """One thread at a time may use it. Call `select_examples` before any training."""
 
-    def __init__(
-        self, genesis: Genesis, options: WorkOptions, public_data_path: Path, task_file: Path | None
-    ) -> None:
+    indices: Indices  # The unused examples, in the order of training.
+    recipe: RecipeSettings
+    calibration: Calibration
+    # These exist from `start_session` to `discard_turn`.
+    session: TrainingSession
+    base: HeldVersion  # On which the session started or was last rebased.
+    _child: Weights  # What the encoded result decodes to.
+
+    def __init__(self, task: TaskSpecification, task_file: Path | None, data_path: Path) -> None:
         limit_default_threads()
-        self._options = options
-        self._runner, self.calibration = load_network_task(genesis.task, task_file)
-        self._public_data = self._runner.task.load_dataset(public_data_path)
-        self._dataset = self._runner.task.load_dataset(options.data_path)
-        self.required_count = self._runner.count_required_examples(self.calibration.step_count)
-        seed = [int(self._dataset.compute_fingerprint(), 16), options.seed]
-        self._random_generator = np.random.default_rng(seed)
-        self._order = ExampleOrder(list_example_ids(self._dataset), self._random_generator)
+        retain_freed_memory()
+        list_devices()
+        self.runner = ModelRunner(load_pinned_task(task, task_file))
+        self.dataset = self.runner.task.load_dataset(data_path)
+        self._data_path = data_path
+        self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
+        self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
+        self._step_ms = self._encode_ms = 0.0
+        self._bits_per_parameter = 0.0
 
     def pack_aliased_ids(self, used_ids: ExampleIds) -> bytes:
         """Return the ids of the examples that `used_ids` contains only under an alias."""
-        return resolve_aliases(self._dataset, used_ids).astype("<u8").tobytes()
+        return resolve_aliases(self.dataset, used_ids).astype("<u8").tobytes()
 
-    def list_unused_indices(self, used_ids: ExampleIds) -> Indices:
-        """Raise `InsufficientDataError` if they are too few for a turn."""
-        indices = self._order.list_unused_indices(used_ids)
-        if len(indices) < self.required_count:
+    def select_examples(self, used_ids: ExampleIds) -> None:
+        """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
+        self.indices = self._order.list_unused_indices(used_ids)
+        if len(self.indices) < MIN_EXAMPLE_COUNT:
             raise InsufficientDataError(
-                f"{self._options.data_path} has {len(indices)} unused examples of "
-                f"{len(self._order.indices)}, and a turn needs {self.required_count}. A turn on "
+                f"{self._data_path} has {len(self.indices)} unused examples of "
+                f"{len(self._order.indices)}, and a turn needs {MIN_EXAMPLE_COUNT}. A turn on "
                 "used examples risks the deposit, so continue with new data."
             )
-        return indices
 
-    def warm_up(self) -> None:
-        """Run one step, so that lazy imports and allocations do not use the time of a turn."""
-        weights = self._runner.create_initial_weights(0)
-        self._runner.train_turn(
-            weights, self._dataset, self._order.indices, step_count=1, time_limit_s=math.inf, seed=0
+    def warm_up(self, terms: TurnTerms) -> None:
+        """Select the backend, and time a step and an encoding, before a deposit is locked."""
+        weights = self.runner.create_initial_weights(0)
+        select_training_backend(self.runner, weights, self.dataset)
+        self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+        start_time = time.monotonic()
+        self.run_step()
+        step_end_time = time.monotonic()
+        self.encode_result(0, self.finish_session(), byte_share=1.0)
+        self._step_ms = 1000 * (step_end_time - start_time)
+        self._encode_ms = 1000 * (time.monotonic() - step_end_time)
+        self.discard_turn()
+
+    def start_session(self, head: HeldVersion, terms: TurnTerms) -> TurnBudget:
+        self.discard_turn()
+        self.base, self.calibration = head, decode_calibration(terms.calibration_json)
+        self.recipe = (
+            create_recipe(self.runner.task, {"optimizer": "task", "learning_rate": None})
+            if terms.recipe_json is None
+            else decode_recipe(terms.recipe_json)
+        )
+        self._bits_per_parameter = terms.parameters.bits_per_parameter
+        step_count = min(
+            self.calibration.max_step_count, self.recipe.count_max_steps(len(self.indices))
+        )
+        self.session = start_recipe_session(
+            self.runner,
+            self.recipe,
+            head.weights,
+            self.dataset,
+            self.indices[: step_count * self.recipe.batch_size],
+            seed=int(self._random_generator.integers(1 << 62)),
+        )
+        return TurnBudget(
+            interval_ms=terms.parameters.interval_ms,
+            max_step_count=step_count,
+            byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
+            step_ms=self._step_ms,
+            encode_ms=self._encode_ms,
         )
 
-    def run_training(self, training: Training) -> tuple[Weights, bytes]:
-        weights = self._options.create_weights(
-            TrainingInput(
-                turn_id=training.turn_id,
-                runner=self._runner,
-                recent_versions=training.parent.recent_versions,
-                dataset=self._dataset,
-                indices=training.indices,
-                public_data=self._public_data,
-                calibration=self.calibration,
-                time_limit_s=training.time_limit_s,
-                seed=int(self._random_generator.integers(1 << 62)),
-                stop_event=training.stop_event,
-                on_start=training.record_start,
-                on_step=training.record_step,
-                stream_weights=training.stream_weights,
-            )
-        )
-        read_count = training.step_count * self._runner.task.recipe.batch_size
-        return weights, self._order.pack_ids(training.indices[:read_count])
+    def run_step(self) -> None:
+        run_recipe_step(self.session, self.recipe, self.base.version)
 
-    def check_child(
-        self, parent: Weights, child: Weights, apply_codec: Callable[[Weights], Weights]
-    ) -> SelfCheckResult:
-        """Run `prepare_submission`, which may halve the delta of `child` in place."""
-        trim_heap(parent)  # The optimizer state of a model with many tensors stays in the heap.
-        result = prepare_submission(
-            self._runner,
-            self.calibration,
-            self._public_data,
-            parent,
-            child,
-            apply_codec,
-            self._random_generator,
+    def rebase_session(self, head: HeldVersion) -> None:
+        """Skipping versions gives the same weights as rebasing on each, with no step between."""
+        old, self.base = self.base, head
+        trim_heap(head.weights)
+        alpha = self.recipe.rebase_alpha ** (head.version - old.version)
+        self.session.rebase(old.weights, head.weights, alpha)
+
+    def finish_session(self) -> Weights:
+        with self.session:
+            return self.session.get_live_weights()
+
+    def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
+        self._bits_per_parameter *= byte_share
+        result, self._child = create_encoded_turn(
+            turn_id,
+            self.base,
+            trained,
+            self._bits_per_parameter,
+            self._order.pack_ids(self.indices[: self.session.used_example_count]),
         )
-        if result.halving_count:
-            self._options.on_scaling(0.5**result.halving_count)
         return result
+
+    def check_result(self, result: EncodedTurn) -> EncodedTurn:
+        """Return `result`, or a smaller delta, which no exact check of the gate can reject."""
+        calibration = adapt_calibration(self.calibration, self.recipe, self.base.version)
+        parent = self.base.weights
+        finding = run_self_check(calibration, parent, self._child)
+        if finding is not None and (shrunk := shrink_delta(calibration, parent, self._child)):
+            _logger.warning(
+                "The result is scaled by %.2f to pass the check %s.", shrunk[1], finding.reason_code
+            )
+            result = self.encode_result(result.turn_id, shrunk[0], byte_share=1.0)
+            finding = run_self_check(calibration, parent, self._child)
+        if finding is not None:
+            raise SelfCheckError(
+                f"The result fails the check {finding.reason_code}"
+                f"{f' in {finding.tensor_name}' if finding.tensor_name else ''}: "
+                f"the value is {finding.value:g}, and the limit {finding.limit:g}."
+            )
+        return result
+
+    def discard_turn(self) -> None:
+        if hasattr(self, "session"):
+            self.session.close()
+        for name in ("session", "base", "_child"):
+            vars(self).pop(name, None)

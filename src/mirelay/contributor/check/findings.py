@@ -6,10 +6,9 @@ from enum import StrEnum
 from rich.filesize import decimal as format_size
 
 from mirelay.contributor.check.practice import PracticeResult
+from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_STEP_COUNT
 from mirelay.contributor.requirements import (
     BYTES_PER_UNIT,
-    MIN_TURN_SHARE,
-    RESERVED_SLACK_SHARE,
     Requirements,
 )
 from mirelay.protocol.api import Account
@@ -54,22 +53,24 @@ def assess_data(result: PracticeResult) -> Finding:
 
 def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
     step_share, slack_s = result.step_count / result.full_step_count, parameters.slack_ms / 1000
+    min_step_count = min(MIN_STEP_COUNT, result.full_step_count)
     detail = (
-        f"{result.step_count} of {result.full_step_count} steps in {result.training_s:.1f} s "
+        f"{result.step_count} steps ({result.full_step_count} are typical) on {result.backend}, "
+        f"in {result.training_s:.1f} s "
         f"({parameters.turn_duration_ms / 1000:g} s allowed), then {result.checking_s:.1f} s to "
         f"encode and check ({slack_s:g} s allowed)."
     )
     remedy = (
         "Plug in, close other programs, or allow more --threads. Fewer steps earn less, a turn "
-        f"needs {math.ceil(MIN_TURN_SHARE * result.full_step_count)}, and a late one costs a fee."
+        f"needs {min_step_count}, and a late one costs a fee."
     )
     return _create_finding(
         "Speed",
         detail,
         remedy,
         is_ok=step_share >= _MIN_OK_STEP_SHARE
-        and result.checking_s <= RESERVED_SLACK_SHARE * slack_s,
-        is_usable=step_share >= MIN_TURN_SHARE and result.checking_s <= slack_s,
+        and result.checking_s <= (1 - LATE_TRAINING_SHARE) * slack_s,
+        is_usable=result.step_count >= min_step_count and result.checking_s <= slack_s,
     )
 
 

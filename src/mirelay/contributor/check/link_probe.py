@@ -1,6 +1,7 @@
 """Measures both directions of the link, with public and random bytes only."""
 
 import logging
+import math
 import os
 import time
 from collections.abc import Awaitable, Callable
@@ -26,28 +27,42 @@ async def measure_link(client: NetworkClient, replica_id: int) -> None:
     async def download_chunk(byte_count: int) -> None:
         await client.get_byte_range(f"/v1/blobs/{blob.hash}", 0, byte_count, replica_id)
 
+    max_download_bytes = min(MIN_DOWNLOAD_CHUNK_BYTES, blob.size_bytes)
+    await _measure_direction(client.link.downlink, download_chunk, max_download_bytes)
+    await measure_uplink(client, replica_id)
+
+
+async def measure_uplink(
+    client: NetworkClient, replica_id: int, max_total_bytes: float = math.inf
+) -> None:
+    """Discard earlier samples, since a laptop may have moved to a slower link."""
+
     async def upload_chunk(byte_count: int) -> None:
         await client.send_upload_probe(replica_id, os.urandom(byte_count))
 
-    max_download_bytes = min(MIN_DOWNLOAD_CHUNK_BYTES, blob.size_bytes)
-    await _measure_direction(client.link.downlink, download_chunk, max_download_bytes)
-    await _measure_direction(client.link.uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES)
+    uplink = client.link.uplink
+    uplink.reset_rate(None)
+    await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
 
 
 async def _measure_direction(
-    meter: RateMeter, transfer_chunk: Callable[[int], Awaitable[None]], max_chunk_bytes: int
+    meter: RateMeter,
+    transfer_chunk: Callable[[int], Awaitable[None]],
+    max_chunk_bytes: int,
+    max_total_bytes: float = math.inf,
 ) -> None:
     """The chunks double, so that a slow link ends early and round trips do not hide a fast one."""
     end_time = time.monotonic() + _MAX_DURATION_S
+    end_bytes = meter.total_bytes + max_total_bytes
     for index in range(_MAX_CHUNK_COUNT):
         byte_count = meter.limit_chunk_bytes(min(_FIRST_CHUNK_BYTES << index, max_chunk_bytes))
         start_time = await meter.wait_for_allowance()
         try:
             await transfer_chunk(byte_count)
         except (RequestError, NetworkUnavailableError) as error:
-            _logger.warning("The link probe ended early: %s", error)
+            _logger.info("The link probe ended early: %s", error)
             return
         meter.charge_allowance(byte_count, start_time)
         meter.record_transfer(byte_count, time.monotonic() - start_time)
-        if time.monotonic() > end_time:
+        if time.monotonic() > end_time or meter.total_bytes >= end_bytes:
             return

@@ -1,10 +1,7 @@
 """`mirelay check`: measures the machine, the link and the data, with no ticket or deposit."""
 
 import resource
-import shutil
 import sys
-
-import psutil
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
@@ -13,16 +10,17 @@ from mirelay.contributor.check import findings
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.link_probe import measure_link
 from mirelay.contributor.check.practice import PracticeResult, PracticeTurn
+from mirelay.contributor.check.resources import (
+    measure_available_disk_bytes,
+    measure_available_memory_bytes,
+)
 from mirelay.contributor.requirements import Limits, Requirements
-from mirelay.contributor.state import Device, StateDirectory
+from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
-
-# The weights, their gradients, the optimizer's state and the published weights.
-_MIN_RESIDENT_SNAPSHOT_COUNT = 4
 
 
 class ReadinessReport(Message, frozen=True):
@@ -48,7 +46,7 @@ class ReadinessCheck:
 
     async def run(self) -> ReadinessReport:
         client, directory = self._client, self._device.directory
-        await self.practice.worker.check_options()
+        await self.practice.check_options()
         parameters, overview = await client.get_parameters(), await client.get_overview()
         requirements = Requirements(await client.get_genesis(), parameters)
         await measure_link(client, overview.replica_id)
@@ -56,7 +54,7 @@ class ReadinessCheck:
         disk_finding = findings.assess_disk(
             requirements.compute_disk_bytes(self._limits.disk_bytes),
             requirements.min_disk_bytes,
-            _measure_available_disk_bytes(directory),
+            measure_available_disk_bytes(directory),
         )
         all_findings = [
             disk_finding,
@@ -65,8 +63,6 @@ class ReadinessCheck:
         ]
         if disk_finding.verdict is not Verdict.FAILED:
             all_findings += await self._assess_practice(parameters, requirements)
-        if client.link.uplink.bytes_per_s is not None:
-            self._device.save_uplink_rate(client.link.uplink.bytes_per_s)
         account = await client.get_account_or_empty(directory.load_key().public_key)
         all_findings += [
             findings.assess_power(is_on_battery()),
@@ -86,12 +82,12 @@ class ReadinessCheck:
     async def _assess_practice(
         self, parameters: Parameters, requirements: Requirements
     ) -> list[Finding]:
-        available_bytes = psutil.virtual_memory().available + psutil.Process().memory_info().rss
-        min_bytes = _MIN_RESIDENT_SNAPSHOT_COUNT * requirements.snapshot_bytes
+        available_bytes = measure_available_memory_bytes()
+        min_bytes = requirements.min_memory_bytes
         if min_bytes > available_bytes:  # The practice turn itself would exhaust the memory.
             return [findings.assess_memory(min_bytes, available_bytes, is_measured=False)]
         try:
-            self._result = await self.practice.run(parameters)
+            self._result = await self.practice.run()
         except InsufficientDataError as error:
             return [Finding("Data", Verdict.FAILED, str(error), "Add data, and check again.")]
         return [
@@ -99,12 +95,6 @@ class ReadinessCheck:
             findings.assess_speed(self._result, parameters),
             findings.assess_data(self._result),
         ]
-
-
-def _measure_available_disk_bytes(directory: StateDirectory) -> int:
-    """Earlier downloads count as available, because later ones replace them."""
-    used_bytes = sum(path.stat().st_size for path in directory.weights_directory.glob("*"))
-    return shutil.disk_usage(directory.path).free + used_bytes
 
 
 def _measure_peak_bytes() -> int:

@@ -1,0 +1,51 @@
+"""Measures the memory and the disk space that are available for a turn. This needs no torch."""
+
+import asyncio
+import contextlib
+import resource
+import shutil
+from pathlib import Path
+
+import psutil
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.check import findings
+from mirelay.contributor.requirements import LimitError, Requirements
+from mirelay.contributor.state import StateDirectory
+
+_CONTAINER_MEMORY_PATH = Path("/sys/fs/cgroup/memory.max")
+
+
+async def require_resources(client: NetworkClient, directory: StateDirectory) -> None:
+    """Raise `LimitError` if a turn would run out of memory or of disk space."""
+    genesis = await client.get_genesis()
+    requirements = Requirements(genesis, genesis.parameters)
+    disk_bytes = await asyncio.to_thread(measure_available_disk_bytes, directory)
+    for finding in (
+        findings.assess_memory(
+            requirements.min_memory_bytes, measure_available_memory_bytes(), is_measured=False
+        ),
+        findings.assess_disk(requirements.min_disk_bytes, requirements.min_disk_bytes, disk_bytes),
+    ):
+        if finding.verdict is findings.Verdict.FAILED:
+            raise LimitError(f"{finding.topic}: {finding.detail} {finding.remedy}")
+
+
+def measure_available_memory_bytes() -> int:
+    """The memory of this process counts as available."""
+    usage = psutil.Process().memory_info()
+    limits = [psutil.virtual_memory().available + usage.rss]
+    if (address_bytes := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
+        limits.append(address_bytes - usage.vms + usage.rss)
+    with contextlib.suppress(OSError, ValueError):  # Without a limit, the file contains "max".
+        limits.append(int(_CONTAINER_MEMORY_PATH.read_text()))
+    return int(min(limits))
+
+
+def measure_available_disk_bytes(directory: StateDirectory) -> int:
+    """Earlier downloads count as available, because later ones replace them."""
+    used_bytes = 0
+    for path in directory.weights_directory.glob("*"):
+        with contextlib.suppress(FileNotFoundError):  # A running download renames its file.
+            used_bytes += path.stat().st_size
+    return shutil.disk_usage(directory.path).free + used_bytes

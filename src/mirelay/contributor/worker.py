@@ -1,0 +1,79 @@
+"""Runs the trainer on its own thread. It loads torch on first use."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.following import Follower
+from mirelay.contributor.state import Device
+from mirelay.contributor.work import WorkOptions, fetch_terms
+from mirelay.protocol.network import TaskSpecification
+from mirelay.protocol.types import T
+from mirelay.tasks.pinning import find_trusted_task_file
+from mirelay.tasks.task import ExampleIds, TaskError
+
+if TYPE_CHECKING:
+    from mirelay.contributor.trainer import Trainer
+
+
+class Worker:
+    """What a real turn and a practice turn share."""
+
+    trainer: Trainer  # Set by `load_trainer`.
+
+    def __init__(self, client: NetworkClient, device: Device, options: WorkOptions) -> None:
+        self.client = client
+        self.device = device
+        self.options = options
+        self.used_examples = UsedExamples(device.directory)
+        self.follower = Follower(
+            client, device.directory.weights_directory, options.max_cache_bytes
+        )
+        self.has_trainer = False
+        # One thread, so that a cancelled computation ends before the next one starts.
+        self._executor = ThreadPoolExecutor(1, "trainer")
+        self._excluded_ids: ExampleIds | None = None  # From the trainer's selection.
+
+    async def check_options(self) -> Path | None:
+        """Refuse what can be detected without torch. Return the file of a custom task."""
+        if not await asyncio.to_thread(self.options.data_path.exists):
+            raise TaskError(f"The dataset {self.options.data_path} does not exist.")
+        task = (await self.client.get_genesis()).task
+        return await asyncio.to_thread(find_trusted_task_file, task, self.options.trusted_task)
+
+    async def load_trainer(self) -> None:
+        """Also select the unused examples, or raise `InsufficientDataError`."""
+        if self.has_trainer:
+            await self._select_examples()
+            return
+        task, task_file = (await self.client.get_genesis()).task, await self.check_options()
+        self.trainer = await self.run_computation(lambda: self._create_trainer(task, task_file))
+        # An alias can change with a library's version, so the example's own id is stored too.
+        if ids := await asyncio.to_thread(self.trainer.pack_aliased_ids, self.used_examples.ids):
+            self.used_examples.add_ids(ids)
+        await self._select_examples()
+        terms = await fetch_terms(self.client)
+        await self.run_computation(lambda: self.trainer.warm_up(terms))
+        self.has_trainer = True
+
+    async def run_computation(self, function: Callable[[], T]) -> T:
+        return await asyncio.wrap_future(self._executor.submit(function))
+
+    async def _select_examples(self) -> None:
+        """Its time grows with the dataset, so it runs only after the used examples changed."""
+        used_ids = self.used_examples.ids
+        if not self.has_trainer or used_ids is not self._excluded_ids:
+            await self.run_computation(lambda: self.trainer.select_examples(used_ids))
+            self._excluded_ids = used_ids
+
+    def _create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
+        # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
+        from mirelay.contributor.trainer import Trainer
+
+        return Trainer(task, task_file, self.options.data_path)
