@@ -30,7 +30,7 @@ from mirelay.validator.findings import convert_attack_rates, convert_error, conv
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import RunningMean, Weights
 from mirelay.weights.segment import SegmentError, create_child
 
 _MAX_EVALUATION_EXAMPLE_COUNT = 1024
