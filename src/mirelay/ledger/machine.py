@@ -48,6 +48,7 @@ class Ledger:
 
     def __init__(self, genesis: Genesis | LedgerEntry) -> None:
         entry = create_genesis_entry(genesis) if isinstance(genesis, Genesis) else genesis
+        rules_versions.require_known_rules(entry.rules_version)
         self.state, self.last_entry = LedgerState.from_genesis_entry(entry), entry
 
     @classmethod
@@ -63,7 +64,11 @@ class Ledger:
     @property
     def has_retired_rules(self) -> bool:
         """Whether this release cannot decide the next entry."""
-        return self.state.rules_version < rules_versions.MIN_RULES_VERSION
+        versions = [
+            self.state.rules_version,
+            *(turn.rules_version for turn in self.state.open_turns),
+        ]
+        return min(versions) < rules_versions.MIN_RULES_VERSION
 
     def fork(self) -> Self:
         """Return a copy, at constant cost. It is valid until this ledger changes."""
@@ -92,6 +97,7 @@ class Ledger:
     def apply_entry(self, entry: LedgerEntry) -> None:
         """Apply a stored entry. Unless its rules are retired, they must give the same events."""
         state, previous = self.state, self.last_entry
+        rules_versions.require_known_rules(entry.rules_version)
         if (entry.index, entry.previous_hash) != (previous.index + 1, previous.hash):
             raise LedgerInvariantError(
                 f"Entry {entry.index} has previous_hash={entry.previous_hash}, but it follows "
@@ -126,9 +132,9 @@ class Ledger:
         state = self.state
         if self.has_retired_rules:
             raise LedgerInvariantError(
-                f"The network has rules_version={state.rules_version}, and this release needs at "
-                f"least {rules_versions.MIN_RULES_VERSION}. Run the previous release, and "
-                "`mirelay network activate-rules`."
+                f"This release needs rules_version={rules_versions.MIN_RULES_VERSION} for the "
+                f"network, which has {state.rules_version}, and for its open turns. With the "
+                "previous release, run `mirelay network activate-rules` and let those turns close."
             )
         self._advance_time(proposal.time_ms)
         events: list[Event] = []

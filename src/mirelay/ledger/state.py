@@ -188,7 +188,7 @@ class LedgerState(Struct, kw_only=True):
             case events.NetworkCreated():
                 raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
             case events.RulesActivated():
-                self.rules_version = event.rules_version
+                self._activate_rules(event.rules_version)
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
@@ -249,6 +249,12 @@ class LedgerState(Struct, kw_only=True):
                 self._record_refusal(event)
             case _:
                 assert_never(event)
+
+    def _activate_rules(self, rules_version: int) -> None:
+        if self.rules_version == 1:  # Those rules end with format 1, even for open turns.
+            for turn_id in self._open_turn_ids:
+                self._update_turn(turn_id, rules_version=rules_version)
+        self.rules_version = rules_version
 
     def _change_pause(self, event: events.PauseChanged) -> None:
         self.pause_reason = event.explanation if event.is_paused else None

@@ -90,14 +90,17 @@ def create_entry(fields: EntryBody) -> LedgerEntry:
 
 
 def decode_body(body: bytes) -> LedgerEntry:
-    """Raise `UpgradeRequiredError` for a format or rules of a later release."""
+    """Raise `UpgradeRequiredError` for a later release's entry that this one cannot read."""
     header = ENTRY_HEADER_DECODER.decode(body)
     if header.format_version == 1:
         return _attach_body(_BODY_DECODER.decode(convert_body(body)), body)
     if header.format_version != LEDGER_FORMAT_VERSION:
         raise UpgradeRequiredError("format_version", header.format_version, LEDGER_FORMAT_VERSION)
-    require_known_rules(header.rules_version)
-    return _attach_body(_BODY_DECODER.decode(body), body)
+    try:
+        return _attach_body(_BODY_DECODER.decode(body), body)
+    except msgspec.ValidationError:
+        require_known_rules(header.rules_version)
+        raise
 
 
 def compute_entry_hash(entry: StoredEntry) -> str:

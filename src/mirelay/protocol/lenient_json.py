@@ -3,6 +3,8 @@
 The same types occur in signed messages and in configuration files, so they stay strict themselves.
 """
 
+import functools
+from collections.abc import Callable
 from types import UnionType
 from typing import Generic
 
@@ -10,6 +12,8 @@ import msgspec
 from msgspec import inspect
 
 from mirelay.protocol.types import T
+
+_get_type_info: Callable[[object], inspect.Type] = functools.cache(inspect.type_info)
 
 
 class LenientDecoder(Generic[T]):
@@ -21,7 +25,7 @@ class LenientDecoder(Generic[T]):
             return self._decoder.decode(data)
         except msgspec.ValidationError:
             value = msgspec.json.decode(data)
-        _remove_unknown_fields(value, inspect.type_info(self._decoder.type))
+        _remove_unknown_fields(value, _get_type_info(self._decoder.type))
         return self._decoder.decode(msgspec.json.encode(value))
 
 

@@ -7,7 +7,7 @@ from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positi
 
 REPLICA_COUNTS = (1, 3, 5)
 # Increment it with each change to the contributor that an operator may need to require.
-CLIENT_VERSION = 1
+CLIENT_VERSION = 2
 # The gate's thresholds were measured with these, so they keep the values of the genesis record.
 CALIBRATED_PARAMETERS = ("centibits_per_parameter", "reference_effect_micros")
 

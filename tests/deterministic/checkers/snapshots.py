@@ -45,9 +45,9 @@ class SnapshotChecker:
         ledger = Ledger(self._genesis)
         for entry in entries[1:]:
             ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))
-        expected_state = _convert_state(ledger.state)
+        expected_state = convert_state(ledger.state)
         for machine in machines:
-            state = _convert_state(machine.process.core.get_ledger().state)
+            state = convert_state(machine.process.core.get_ledger().state)
             if names := [name for name in state if state[name] != expected_state[name]]:
                 raise ViolationError("wrong_snapshot", f"{machine} differs from a replay: {names}")
 
@@ -61,7 +61,7 @@ class SnapshotChecker:
                 )
 
 
-def _convert_state(state):
+def convert_state(state):
     def convert_collection(value):
         return dict(value) if isinstance(value, Mapping) else list(value)
 

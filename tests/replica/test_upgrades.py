@@ -1,0 +1,86 @@
+"""Processes whose code differs, in one network."""
+
+import pytest
+
+from mirelay.client import network_client
+from mirelay.operator.diagnosis import list_findings
+from mirelay.operator.health import fetch_network_health
+from mirelay.protocol import reasons, rules_versions
+from mirelay.protocol.commands import ActivateRules
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
+from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.validator.connection import create_validator_client
+from tests.releases.test_open_turns import ARCHIVE_PATH
+from tests.releases.test_stored_data import extract_archive, start_stored_network
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def network(tmp_path):
+    async with start_stored_network(extract_archive(ARCHIVE_PATH, tmp_path)) as network:
+        yield network
+
+
+async def wait_for_health(network, condition=lambda health: health.is_healthy):
+    return await wait_until(lambda: fetch_network_health(network.operator.invite), condition)
+
+
+async def test_reworded_text_forks_no_replica_and_status_reports_a_real_fork(network, monkeypatch):
+    index = (await network.operator.set_paused(True)).ledger_index
+    (expected_entry,) = await wait_until(lambda: network.client.get_stored_entries(index, 1), bool)
+    await network.stop_replica(2)
+    monkeypatch.setitem(reasons._TEMPLATES, "operator_paused", "The network was paused.")
+    await network.start_replica(2)
+    await wait_for_health(network)
+    assert await network.client.get_replica_entry(2, index) == expected_entry
+
+    read_entries = StateSnapshots.read_entries
+
+    def read_forked_entries(snapshots, start_index, count):
+        page = read_entries(snapshots, start_index, count)
+        is_forked = "replica-2" in snapshots.log.path.parts
+        return page.replace(b'"time_ms":', b'"time_ms":1') if is_forked else page
+
+    monkeypatch.setattr(StateSnapshots, "read_entries", read_forked_entries)
+    health = await wait_for_health(network, lambda health: health.divergence)
+    hashes = health.divergence.hashes
+    assert hashes[0] == hashes[1] != hashes[2]
+    assert not health.is_healthy
+    assert "ledger_diverged" in [finding.code for finding in list_findings(health, 0)]
+
+
+async def test_activation_waits_for_every_process_and_then_refuses_old_ones(network, monkeypatch):
+    next_version = MAX_RULES_VERSION + 1
+
+    async def activate_rules():
+        await network.client.submit_request(network.operator.key, ActivateRules(next_version))
+
+    async def fetch_refusal():
+        with pytest.raises(RequestError) as refusal:
+            await activate_rules()
+        return str(refusal.value)
+
+    await wait_for_health(network)
+    await wait_until(fetch_refusal, lambda text: text.count("supports up to") == 3)
+    monkeypatch.setattr(rules_versions, "MAX_RULES_VERSION", next_version)
+    for index in range(3):
+        await network.stop_replica(index)
+        await network.start_replica(index)
+    await wait_until(fetch_refusal, lambda text: ": validator 0 has not reported" in text)
+    paths = sorted(network.directory.glob("network/validator-*/config.toml"))
+    configs = [load_config(path, ValidatorConfig) for path in paths]
+    for config in configs:
+        async with create_validator_client(config, None) as client:
+            await client.poll_job("gate-3")
+            assert f": validator {config.index} supports up to" in await fetch_refusal()
+            with monkeypatch.context() as patch:
+                patch.setattr(network_client, "MAX_RULES_VERSION", next_version)
+                await client.poll_job("gate-3")
+    await activate_rules()
+    assert (await network.client.get_status()).rules_version == next_version
+    async with create_validator_client(configs[0], None) as client:
+        with pytest.raises(RequestError, match="Upgrade Mirelay"):
+            await client.poll_job()
