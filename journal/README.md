@@ -13,6 +13,9 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Ledger time](ledger-time.md): a clock that stops without a majority, and who pays for an expired lease.
 - [State snapshots](state-snapshots.md): restarts that do not replay the log.
 - [Stored formats](stored-formats.md): the archive that every later release must open.
+- [Lost requests](lost-requests.md): verdicts and vouchers that a restore made replayable.
+- [Checkpoints](checkpoints.md): telling a restored history from a lagging replica.
+- [Message admission](message-admission.md): ambiguous JSON, small-order keys and route roles.
 - [Input limits](input-limits.md): floods on the public port, forwarding and fuzzing.
 - [Overload](overload.md): priority for turn traffic while a crowd reconnects.
 
@@ -47,11 +50,18 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [The token task](second-task.md): a second architecture, loss and optimizer for the gate.
 - [The photo tasks](photo-tasks.md): recipes, the index, and data from other distributions.
 - [The gate on photos](photo-gate.md): seven changes that did not help.
+- [Photo exclusions](photo-exclusions.md): what a picture directory must not contribute.
+- [Photo ids](photo-ids.md): ids that no decoder changes, and their migration.
+- [Plain PyTorch](plain-pytorch.md): three optimizations that broke ordinary models.
+- [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
 - [Task pinning](task-pinning.md): running a custom task only by its hash.
 
 ## Contributors and operators
 
 - [The contributor's experience](contributor-experience.md): batteries, consent, limits, key backups and start-up time.
+- [Orderly stops](orderly-stop.md): signals, terminals and finished results.
+- [Used examples](used-examples.md): deriving them from the lineage.
+- [Stall reporting](stall-reporting.md): one cause for a stalled chain, in every interface.
 - [The dashboard](dashboard.md): its loss curve, its one route and the account statement.
 - [Client failover](client-failover.md): hedged reads, and probes for a new leader.
 - [Creating a network](network-initialization.md): atomic initialization, funding, and networks in tests.
@@ -68,6 +78,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Fault injection](fault-injection.md): faults of real processes, without root.
 - [Separate machines](separate-machines.md): real power losses and links.
 - [The promise check](promise-check.md): an independent checker and its findings.
+- [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.
+- [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.
 - [User journeys](user-journeys.md): the product, used from the manual alone.
