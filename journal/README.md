@@ -13,6 +13,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Ledger time](ledger-time.md): a clock that stops without a majority, and who pays for an expired lease.
 - [State snapshots](state-snapshots.md): restarts that do not replay the log.
 - [Stored formats](stored-formats.md): the archive that every later release must open.
+- [The ledger format](ledger-format.md): stored bytes, rules versions, and the frozen first format.
 - [Lost requests](lost-requests.md): verdicts and vouchers that a restore made replayable.
 - [Checkpoints](checkpoints.md): telling a restored history from a lagging replica.
 - [Message admission](message-admission.md): ambiguous JSON, small-order keys and route roles.

@@ -64,8 +64,9 @@ def test_seed_determines_the_trace_in_any_process():
     assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
 
 
-def test_snapshots_do_not_change_the_ledger():
-    result, expected = run_seed(0), run_seed(0, has_frequent_snapshots=False)
+@pytest.mark.parametrize("seed", range(2))
+def test_snapshots_do_not_change_the_ledger(seed):
+    result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
     assert result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
     assert (result.violation_kind, result.description) == (None, expected.description)
 
