@@ -164,6 +164,7 @@ async def test_contribute_displays_the_cause(monkeypatch, responses, turn, silen
     presence = SimpleNamespace(
         reply=reply,
         is_available=True,
+        is_stopping=False,
         estimate_time_ms=lambda: silence_ms,
         wait_for_reply=lambda previous: asyncio.sleep(0, reply),
     )
