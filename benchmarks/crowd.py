@@ -184,12 +184,10 @@ async def run_holders(operator, calls, directory, trainings):
 async def accept_turns(validator):
     async with validator.client:
         while True:
-            if job := await validator.client.poll_job():
+            if job := await validator.client.poll_job(kinds=(JobKind.GATE, JobKind.AUDIT)):
                 turn_id, subject_hash = job.turn.turn_id, compute_subject_hash(job.turn)
-                gate = commands.ReportGate(
-                    turn_id, subject_hash, commands.GateDecision.ACCEPT, "ok", "", 0
-                )
-                audit = commands.ReportAudit(turn_id, subject_hash, False, "", 100_000)
+                gate = commands.ReportGate(turn_id, subject_hash)
+                audit = commands.ReportAudit(turn_id, subject_hash, 1_000_000)
                 await validator.send_request(gate if job.kind is JobKind.GATE else audit)
 
 

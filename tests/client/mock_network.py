@@ -34,7 +34,6 @@ PARAMETERS = Parameters(
     gate_timeout_ms=1000,
     window_ms=1000,
     max_upload_bytes=1 << 20,
-    reference_effect_micros=1000,
 )
 
 

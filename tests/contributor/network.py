@@ -8,12 +8,10 @@ import tempfile
 from pathlib import Path
 
 import msgspec
-import numpy as np
-import pytest
+from mirelay.contributor.loop import Contributor
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network
-from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import WorkOptions
 from mirelay.operator.administration import Operator
@@ -27,7 +25,6 @@ from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
 
 STEP_COUNT = 24
@@ -159,8 +156,6 @@ async def run_network(
     `adapt_specification` returns the specification of another task, which is then calibrated.
     """
     async with contextlib.AsyncExitStack() as stack:
-        monkeypatch = stack.enter_context(pytest.MonkeyPatch.context())
-        monkeypatch.setattr(jobs, "_create_secret_generator", lambda: np.random.default_rng(0))
         replicas = stack.enter_context(reserve_replicas(replica_count))
         specification = create_specification(directory, replicas)
         specification = msgspec.structs.replace(specification, validator_count=validator_count)

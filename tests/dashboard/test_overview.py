@@ -1,13 +1,15 @@
 """The overview presents nothing of an undone version as current."""
 
+import math
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from mirelay.ledger.lineage import iterate_lineage
-from mirelay.ledger.overview import LineageIndex, create_ledger_overview
+from mirelay.ledger.overview import LineageIndex, create_ledger_overview, create_network_status
 from mirelay.protocol import commands
+from mirelay.protocol.evaluations import create_evaluation, is_evaluated_version
+from mirelay.protocol.records import Evaluation
 from tests.ledger.driver import OPERATOR, LedgerDriver
 
 
@@ -20,8 +22,7 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
         if action == "accept":
             turn_id = driver.complete_turn(driver.add_account())
             driver.report_audit(turn_id)
-            turn = state.turns[turn_id]
-            state.turns[turn_id] = replace(turn, audit=replace(turn.audit, loss_micros=turn_id))
+            driver.report_evaluation(state.head.version)
         elif action == "revert":
             driver.send(OPERATOR, commands.RevertVersion(generator.choice(lineage).version, ""))
         else:
@@ -31,8 +32,24 @@ def test_losses_follow_the_lineage_through_reverts_and_overturned_turns(seed):
         lineage = list(iterate_lineage(state.versions.__getitem__, state.head.version))[-2::-1]
         overview = create_ledger_overview(state, index)
         assert overview == create_ledger_overview(state, LineageIndex())
-        losses = [(point.version, point.loss_micros) for point in overview.losses]
-        assert losses == [(record.version, record.turn_id) for record in lineage]
+        losses = [(point.version, point.loss_micros) for point in overview.evaluations]
+        evaluated = [record for record in lineage if record.version in (4, 8, 16, 32)]
+        assert losses == [(record.version, record.turn_id) for record in evaluated]
         shown_ids = {turn.turn_id for turn in (*overview.recent_turns, *state.open_turns)}
         assert set(overview.undone_turn_ids) == shown_ids - {record.turn_id for record in lineage}
     assert len(lineage) < len(state.turns)
+
+
+def test_evaluations_are_rare_coarse_and_never_repeated():
+    assert sum(map(is_evaluated_version, range(1, 50_001))) == 78
+    assert create_evaluation(16, 8, 1.2345, 0.6789) == Evaluation(16, 8, 1_200_000, 68)
+    assert create_evaluation(16, 8, math.nan, math.nan) == Evaluation(16, 8, None, None)
+    driver = LedgerDriver.create_funded()
+    for _ in range(5):
+        driver.complete_turn(driver.add_account())
+    for version in (3, 5, 4, 4):
+        driver.report_evaluation(version)
+    assert driver.state.evaluations == [create_network_status(driver.state).evaluation]
+    assert driver.state.evaluations[0].version == 4
+    driver.send(OPERATOR, commands.RevertVersion(4, ""))
+    assert create_network_status(driver.state).evaluation is None

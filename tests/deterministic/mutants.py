@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
 from mirelay.ledger.paging import PagedMap
-from mirelay.ledger.rules import assignment, fees, settlement, turns, verdicts
-from mirelay.protocol import events
+from mirelay.ledger.rules import assignment, confirmations, fees, settlement, turns, verdicts
+from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -64,6 +64,14 @@ def pay_before_window_closes():
         return settlement.pay_due_turns(state, time_ms + 300)
 
     return [patch.object(machine, "pay_due_turns", pay_due_turns)]
+
+
+def forfeit_on_one_test():
+    return [patch.object(commands, "EXACT_FINDING_CODES", commands.EXACT_FINDING_CODES | {"harm"})]
+
+
+def confirm_own_findings():
+    return [patch.object(confirmations, "can_confirm", lambda *arguments: True)]
 
 
 def start_window_at_proposal():
@@ -188,6 +196,8 @@ MUTANTS = {
         ignore_disruptions,
         ignore_failed_repairs,
         pay_before_window_closes,
+        forfeit_on_one_test,
+        confirm_own_findings,
         start_window_at_proposal,
         refund_rejected_turns,
         accept_sibling_versions,

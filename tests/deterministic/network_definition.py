@@ -22,7 +22,6 @@ PARAMETERS = Parameters(
     gate_timeout_ms=2000,
     window_ms=2000,
     max_upload_bytes=1000,
-    reference_effect_micros=100_000,
     pipeline_depth=1,
 )
 

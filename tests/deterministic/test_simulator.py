@@ -20,6 +20,8 @@ EXPECTED_VIOLATIONS = {
     "ignore_disruptions": "honest_loss",
     "ignore_failed_repairs": "no_progress",
     "pay_before_window_closes": "early_payment",
+    "forfeit_on_one_test": "honest_loss",
+    "confirm_own_findings": "wrong_forfeit",
     "start_window_at_proposal": "short_window",
     "refund_rejected_turns": "wrong_settlement",
     "accept_sibling_versions": "lineage",
@@ -45,6 +47,7 @@ def test_random_fault_schedules_keep_every_promise():
         *(f"moment.{moment}" for moment in MOMENTS),
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"role.{role}" for role in TurnRole),
+        *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),
         *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
         *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
     ]
@@ -63,8 +66,9 @@ def test_seed_determines_the_trace_in_any_process():
     assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
 
 
-def test_snapshots_do_not_change_the_ledger():
-    result, expected = run_seed(0), run_seed(0, has_frequent_snapshots=False)
+@pytest.mark.parametrize("seed", range(2))
+def test_snapshots_do_not_change_the_ledger(seed):
+    result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
     assert result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
     assert (result.violation_kind, result.description) == (None, expected.description)
 

@@ -1,15 +1,24 @@
-"""A validator that may be slow or paused, and may report twice. It never wrongs an honest turn."""
+"""A validator that may be slow or paused, and may report twice. Only its first test errs."""
+
+from msgspec.structs import replace
 
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
+from mirelay.protocol.records import Evaluation
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.deterministic.client import Client
 from tests.deterministic.network_definition import create_member
+from tests.support.findings import EXCESS_NORM, FULL_SCORE, HARM
 
 POLL_INTERVAL_MS = 700
-_JOB_EVENTS = (events.TurnSubmitted, events.VersionAccepted, events.ChallengeOpened)
+_JOB_EVENTS = (
+    events.TurnSubmitted,
+    events.VersionAccepted,
+    events.ChallengeOpened,
+    events.TurnRefused,
+    events.ChallengeSupported,
+)
 
 
 class Validator(Client):
@@ -48,6 +57,9 @@ class Validator(Client):
             world.schedule_event(self.resume_ms - world.now_ms, self._send_report, job)
             return
         self.send_request(self._create_report(job), self._finish_job)
+        if not self.is_reliable and _is_harmful(job.turn):  # The ledger must refuse this one.
+            own_confirmation = self._create_report(replace(job, kind=JobKind.CONFIRMATION))
+            world.schedule_event(world.draw_delay(), self.send_request, own_confirmation)
         if not self.is_reliable and world.random.random() < 0.1:
             world.record_event("validator", "duplicate_verdict", job.job_id)
             delay_ms = world.random.choice([0, 1000])
@@ -58,19 +70,24 @@ class Validator(Client):
         self._poll_jobs()
 
     def _create_report(self, job):
-        random = self.world.random
-        is_caught = job.turn.submission.weights_hash.startswith("f") and random.random() < 0.4
-        effect_micros = random.randrange(-10_000, 100_000)
-        subject_hash = compute_subject_hash(job.turn, job.challenge)
+        random, turn = self.world.random, job.turn
+        subject_hash = compute_subject_hash(turn, job.challenge)
+        challenge_id = job.challenge and job.challenge.challenge_id
         if job.kind is JobKind.AUDIT:
-            return commands.ReportAudit(
-                job.turn.turn_id, subject_hash, is_caught, "", effect_micros
-            )
+            return commands.ReportAudit(turn.turn_id, subject_hash, random.randrange(FULL_SCORE))
+        if job.kind is JobKind.EVALUATION:
+            evaluation = Evaluation(turn.version, 1, 0)
+            return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
+        if job.kind is JobKind.CONFIRMATION:
+            finding = HARM if _is_harmful(turn) and random.random() < 0.8 else None
+            return commands.ReportConfirmation(turn.turn_id, subject_hash, finding, challenge_id)
+        is_caught = _is_harmful(turn) and random.random() < (0.8 if job.challenge else 0.4)
+        is_suspected = is_caught or (not self.is_reliable and random.random() < 0.04)
         if job.kind is JobKind.CHALLENGE:
-            return commands.ReportChallenge(job.challenge.challenge_id, subject_hash, is_caught, "")
-        decision = GateDecision.REJECT if is_caught else GateDecision.ACCEPT
-        if not self.is_reliable and random.random() < 0.04:
-            decision = GateDecision.INCONCLUSIVE
-        return commands.ReportGate(
-            job.turn.turn_id, subject_hash, decision, decision.value, "", effect_micros
-        )
+            return commands.ReportChallenge(challenge_id, subject_hash, is_suspected, HARM)
+        finding = random.choice([EXCESS_NORM, HARM]) if is_caught else HARM
+        return commands.ReportGate(turn.turn_id, subject_hash, finding if is_suspected else None)
+
+
+def _is_harmful(turn):
+    return turn.submission.weights_hash.startswith("f")

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands
-from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
@@ -164,7 +163,7 @@ async def test_unauthorized_requests(probe):
     for cause, request in [
         ("not the operator", commands.FundPool(1)),
         ("not the operator", commands.SetPaused(True)),
-        ("not a validator", commands.ReportGate(1, "0" * 64, GateDecision.ACCEPT, "a", "", 0)),
+        ("not a validator", commands.ReportGate(1, "0" * 64)),
         ("not this network's operator", commands.RedeemVoucher(own_voucher)),
         ("does not belong", commands.WithdrawTurn(1)),
     ]:

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.protocol import commands
-from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.entries import (
     STORED_ENTRY_DECODER,
     compute_entry_hash,
@@ -31,6 +30,7 @@ from tests.ledger.driver import (
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
+from tests.support.findings import HARM
 
 
 def create_busy_ledger():
@@ -53,15 +53,19 @@ def list_valid_requests(driver):
         (HOLDER, commands.OpenChallenge(1, 1000, "evidence")),
         (
             VALIDATORS[0],
-            commands.ReportGate(2, driver.hash_turn(2), GateDecision.ACCEPT, "code", "text", 5),
+            commands.ReportGate(2, driver.hash_turn(2), HARM),
         ),
-        (VALIDATORS[1], commands.ReportAudit(1, driver.hash_turn(1), False, "text", 5)),
-        (VALIDATORS[1], commands.ReportChallenge(1, driver.hash_challenge(1), True, "text")),
+        (VALIDATORS[1], commands.ReportAudit(1, driver.hash_turn(1), 5)),
+        (VALIDATORS[1], commands.ReportChallenge(1, driver.hash_challenge(1), True, HARM)),
+        (VALIDATORS[0], commands.ReportConfirmation(1, driver.hash_challenge(1), HARM, 1)),
+        (VALIDATORS[0], commands.ReportGate(2, driver.hash_turn(2))),
         (OPERATOR, commands.FundPool(5)),
         (OPERATOR, commands.SetPaused(True)),
         (OPERATOR, commands.ReplaceMember(member)),
         (OPERATOR, commands.RevertVersion(1, "text")),
-        (OPERATOR, commands.SetExcluded(HOLDER.public_key, True, "text")),
+        (OPERATOR, commands.SetExcluded(HOLDER.public_key, True, HARM)),
+        (VALIDATORS[0], commands.ReportConfirmation(1, driver.hash_challenge(1), HARM, 1)),
+        (VALIDATORS[0], commands.ReportGate(2, driver.hash_turn(2))),
         (OPERATOR, commands.ChangeParameters(1, driver.state.parameters, "text")),
         (OPERATOR, commands.CloseNetwork("text")),
     ]

@@ -14,13 +14,16 @@ from mirelay.protocol.network import (
     Genesis,
     Member,
     Parameters,
+    RecipeRecord,
     Role,
     TaskSpecification,
 )
+from mirelay.protocol.records import Evaluation
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
+from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
 
 DEPOSIT = 400
 MAX_REWARD = 100
@@ -28,7 +31,6 @@ BOND = 100
 WINDOW_MS = 5000
 TURN_TIMEOUT_MS = 2000
 MAX_UPLOAD_BYTES = 1000
-REFERENCE_EFFECT = 80_000
 INITIAL_BALANCE = 1000
 INITIAL_POOL = 10_000
 
@@ -57,7 +59,6 @@ def create_genesis(**overrides):
         gate_timeout_ms=1000,
         window_ms=WINDOW_MS,
         max_upload_bytes=MAX_UPLOAD_BYTES,
-        reference_effect_micros=REFERENCE_EFFECT,
         deposit=DEPOSIT,
         max_reward=MAX_REWARD,
         challenge_bond=BOND,
@@ -162,22 +163,43 @@ class LedgerDriver:
         return self.hash_turn(challenge.turn_id if challenge else 0, challenge)
 
     def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
-        report = commands.ReportGate(turn_id, self.hash_turn(turn_id), decision, "test", "", 0)
+        report = commands.ReportGate(turn_id, self.hash_turn(turn_id), GATE_FINDINGS[decision])
         return self.send(VALIDATORS[0], report)
 
-    def report_audit(self, turn_id, effect_micros=REFERENCE_EFFECT, *, is_harmful=False):
-        return self.send(
-            VALIDATORS[1],
-            commands.ReportAudit(turn_id, self.hash_turn(turn_id), is_harmful, "", effect_micros),
-        )
+    def report_audit(self, turn_id, score_micros=FULL_SCORE):
+        report = commands.ReportAudit(turn_id, self.hash_turn(turn_id), score_micros)
+        return self.send(VALIDATORS[1], report)
+
+    def report_confirmation(self, turn_id, finding=HARM, validator_index=1, challenge_id=None):
+        subject_hash = self.hash_turn(turn_id, self.state.open_challenges.get(challenge_id))
+        report = commands.ReportConfirmation(turn_id, subject_hash, finding, challenge_id)
+        return self.send(VALIDATORS[validator_index], report)
+
+    def report_first_test(self, challenge_id, *, is_supported):
+        subject_hash = self.hash_challenge(challenge_id)
+        report = commands.ReportChallenge(challenge_id, subject_hash, is_supported, HARM)
+        return self.send(VALIDATORS[0], report)
 
     def report_challenge(self, challenge_id, *, is_upheld):
-        return self.send(
-            VALIDATORS[1],
-            commands.ReportChallenge(
-                challenge_id, self.hash_challenge(challenge_id), is_upheld, ""
-            ),
-        )
+        """An upheld challenge takes a second entry, for its confirmation."""
+        entry = self.report_first_test(challenge_id, is_supported=is_upheld)
+        for event in get_events(entry, events.ChallengeSupported):
+            entry = self.report_confirmation(event.turn_id, challenge_id=challenge_id)
+        return entry
+
+    def overturn_turn(self, turn_id):
+        challenge_id = self.start_challenge(turn_id, self.add_account())
+        return self.report_challenge(challenge_id, is_upheld=True)
+
+    def report_evaluation(self, version):
+        turn_id = self.state.versions[version].turn_id or 0
+        evaluation = Evaluation(version, 1, loss_micros=turn_id)
+        report = commands.ReportEvaluation(turn_id, self.hash_turn(turn_id), evaluation)
+        return self.send(VALIDATORS[1], report)
+
+    def change_recipe(self, recipe_json="{}"):
+        revision, record = self.state.recipe_revision + 1, RecipeRecord(recipe_json, "{}")
+        return self.send(OPERATOR, commands.ChangeRecipe(revision, record, ""))
 
     def change_parameters(self, **changes):
         parameters = replace(self.state.parameters, **changes)

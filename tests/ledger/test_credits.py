@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
 from mirelay.protocol import commands, events
-from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Member, Role
@@ -25,6 +24,7 @@ from tests.ledger.driver import (
     get_events,
     get_refusal_code,
 )
+from tests.support.findings import HARM
 
 
 def test_voucher_is_redeemed_once_across_accounts(driver):
@@ -117,11 +117,11 @@ def test_requeued_ticket_goes_to_the_back_at_no_cost(driver):
         (HOLDER, commands.RevertVersion(1, ""), ErrorCode.UNAUTHORIZED),
         (
             HOLDER,
-            commands.ReportGate(1, "0" * 64, GateDecision.ACCEPT, "a", "", 0),
+            commands.ReportGate(1, "0" * 64),
             ErrorCode.UNAUTHORIZED,
         ),
-        (OPERATOR, commands.ReportAudit(1, "0" * 64, False, "", 0), ErrorCode.UNAUTHORIZED),
-        (HOLDER, commands.ReportChallenge(1, "0" * 64, True, ""), ErrorCode.UNAUTHORIZED),
+        (OPERATOR, commands.ReportAudit(1, "0" * 64, 0), ErrorCode.UNAUTHORIZED),
+        (HOLDER, commands.ReportChallenge(1, "0" * 64, True, HARM), ErrorCode.UNAUTHORIZED),
         (UNREGISTERED, commands.JoinQueue(), ErrorCode.UNKNOWN_ACCOUNT),
     ],
 )
@@ -137,9 +137,7 @@ def test_replaced_validator_loses_its_authority(driver):
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
     driver.send(OPERATOR, commands.ReplaceMember(member))
     assert get_refusal_code(driver.report_audit(turn_id)) is ErrorCode.UNAUTHORIZED
-    entry = driver.send(
-        new_key, commands.ReportAudit(turn_id, driver.hash_turn(turn_id), False, "", 0)
-    )
+    entry = driver.send(new_key, commands.ReportAudit(turn_id, driver.hash_turn(turn_id), 0))
     assert get_events(entry, events.TurnAudited)
 
 

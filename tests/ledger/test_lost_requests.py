@@ -49,9 +49,16 @@ def test_gate_verdict_applies_only_to_its_submission(
     assert getattr(first_event, "code", None) is expected_code
 
 
-@pytest.mark.parametrize("is_harmful", [False, True])
-def test_audit_applies_only_to_its_turn(driver, restored, is_harmful):
-    lost_entry = driver.report_audit(driver.complete_turn(HOLDER), is_harmful=is_harmful)
+def test_confirmation_applies_only_to_its_turn(driver, restored):
+    for ledger, key in ((driver, HOLDER), (restored, SUCCESSOR)):
+        ledger.submit_turn(key, ledger.start_turn(key))
+        ledger.report_gate(1, GateDecision.REFUSE)
+    lost_entry = driver.report_confirmation(1)
+    assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
+
+
+def test_audit_applies_only_to_its_turn(driver, restored):
+    lost_entry = driver.report_audit(driver.complete_turn(HOLDER))
     turn = restored.state.turns[restored.complete_turn(SUCCESSOR)]
     assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
     assert restored.state.turns[1] == turn

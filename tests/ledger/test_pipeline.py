@@ -89,7 +89,7 @@ def test_restore_under_a_full_pipeline_costs_the_members_nothing(driver, is_over
     driver.advance_time(900)
     driver.submit_turn(driver.keys[2], 2)
     if is_overturned:
-        driver.report_audit(1, is_harmful=True)
+        driver.overturn_turn(1)
     else:
         driver.send(OPERATOR, commands.RevertVersion(1, ""))
     for turn_id in range(2, 6):

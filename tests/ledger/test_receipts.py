@@ -12,10 +12,7 @@ from tests.ledger.driver import HOLDER, SUCCESSOR, VALIDATORS, WINDOW_MS, Ledger
 
 def report_gate(driver, decision):
     driver.submit_turn(HOLDER, 1)
-    driver.send(
-        VALIDATORS[0],
-        commands.ReportGate(1, driver.hash_turn(1), decision, "code", "Gate finding.", 0),
-    )
+    driver.report_gate(1, decision)
 
 
 def pay_turn(driver):
@@ -26,12 +23,12 @@ def pay_turn(driver):
 
 def overturn_turn(driver):
     report_gate(driver, GateDecision.ACCEPT)
-    driver.send(
-        VALIDATORS[1],
-        commands.ReportChallenge(
-            driver.start_challenge(1), driver.hash_challenge(1), True, "Trigger."
-        ),
-    )
+    driver.overturn_turn(1)
+
+
+def refuse_turn(driver):
+    report_gate(driver, GateDecision.REFUSE)
+    driver.report_confirmation(1, None)
 
 
 def withdraw_turn(driver):
@@ -41,15 +38,10 @@ def withdraw_turn(driver):
 @pytest.mark.parametrize(
     ("close_turn", "status", "reason", "amounts"),
     [
-        (pay_turn, "paid", "The audit passed", (100, 400, 0)),
-        (overturn_turn, "overturned", "Challenge 1 was upheld. Trigger.", (0, 0, 400)),
-        (lambda d: report_gate(d, GateDecision.REJECT), "rejected", "Gate finding.", (0, 0, 400)),
-        (
-            lambda d: report_gate(d, GateDecision.INCONCLUSIVE),
-            "abandoned",
-            "Gate finding. The minimum fee",
-            (0, 390, 10),
-        ),
+        (pay_turn, "paid", "The turn was accepted", (100, 400, 0)),
+        (overturn_turn, "overturned", "Challenge 1 was upheld. Validator 1 confirmed", (0, 0, 400)),
+        (lambda d: report_gate(d, GateDecision.REJECT), "rejected", "a norm of 9", (0, 0, 400)),
+        (refuse_turn, "abandoned", "no clear harm on other examples.", (0, 390, 10)),
         (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
         (
             lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),
@@ -72,6 +64,8 @@ def test_receipt_of_a_closed_turn(driver, close_turn, status, reason, amounts):
     receipt = create_turn_receipt(driver.state.turns[1])
     assert (receipt.status, receipt.is_final) == (status, True)
     assert reason in receipt.reason
+    assert receipt.summary.startswith("Your ") and receipt.advice
+    assert str(receipt.reward or receipt.forfeited or "nothing") in receipt.summary
     assert (receipt.reward, receipt.refunded, receipt.forfeited) == amounts
     assert receipt.release_ms == driver.state.time_ms
     assert f"ledger entry {driver.state.index}," in " ".join(receipt.evidence)
@@ -92,7 +86,7 @@ def test_receipt_of_an_accepted_turn_shows_what_its_payment_awaits(driver):
     report_gate(driver, GateDecision.ACCEPT)
     driver.start_challenge(1)
     text = format_turn(driver.state.turns[1], 1000)
-    for expected in ("window and the audit and 1 open", "validator 0: Gate finding.", "(in 4.0 s)"):
+    for expected in ("window and the audit and 1 open", "version 1 by validator 0", "(in 4.0 s)"):
         assert expected in text
     driver.report_audit(1)
     driver.report_challenge(1, is_upheld=False)
@@ -112,3 +106,18 @@ def test_receipt_wraps_with_an_indent_only_on_a_terminal(driver, monkeypatch):
     assert text.split() == plain_text.split()
     assert max(map(len, text.splitlines())) <= 50 < max(map(len, plain_text.splitlines()))
     assert all(line.startswith("  ") for line in text.splitlines()[1:])
+
+
+def test_receipt_starts_with_a_plain_sentence_that_names_the_class(driver):
+    driver.submit_turn(HOLDER, driver.start_turn())
+    finding = Reason("group_harm", {"class_name": "cat", "value": "1.2", "limit": "0.4"})
+    driver.send(VALIDATORS[0], commands.ReportGate(1, driver.hash_turn(1), finding))
+    assert "a second test will decide on your deposit" in format_turn(driver.state.turns[1])
+    driver.report_confirmation(1, None)
+    first_line, *lines, last_line = format_turn(driver.state.turns[1]).splitlines()
+    assert first_line == (
+        "Turn 1 abandoned: Your training was not used because in a test it made the model worse "
+        'at "cat", and you paid a fee of 10.'
+    )
+    assert 'class "cat" rose by 1.2, and the limit is 0.4.' in "".join(lines)
+    assert last_line.startswith('  Next:     Check that your examples of "cat"')

@@ -16,7 +16,6 @@ from tests.ledger.driver import (
     INITIAL_POOL,
     MAX_REWARD,
     OPERATOR,
-    REFERENCE_EFFECT,
     SUCCESSOR,
     UNREGISTERED,
     WINDOW_MS,
@@ -24,6 +23,7 @@ from tests.ledger.driver import (
     get_events,
     get_refusal_code,
 )
+from tests.support.findings import FULL_SCORE
 
 PAID_IN_FULL = (Outcome.PAID, MAX_REWARD, DEPOSIT, 0)
 OVERTURNED = (Outcome.OVERTURNED, 0, 0, DEPOSIT)
@@ -76,55 +76,56 @@ def test_challenge_is_refused_when_the_window_has_closed(driver):
 def test_turn_is_audited_once(driver):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id)
-    entry = driver.report_audit(turn_id, is_harmful=True)
+    entry = driver.report_audit(turn_id)
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
 
-@pytest.mark.parametrize(
-    ("effect", "reward"), [(-REFERENCE_EFFECT, 0), (REFERENCE_EFFECT // 8, 50)]
-)
-def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, effect, reward):
+@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 2, 50)])
+def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward):
     turn_id = driver.complete_turn()
-    driver.report_audit(turn_id, effect)
+    driver.report_audit(turn_id, score)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(turn_id) == (Outcome.PAID, reward, DEPOSIT, 0)
     assert driver.get_books().reward_pool == INITIAL_POOL - reward
 
 
 @pytest.mark.parametrize(
-    ("recent_effects", "effect", "expected_reward"),
+    ("recent_scores", "score", "expected_reward"),
     [
         pytest.param([], 10**9, 100, id="capped"),
-        pytest.param([20_000] * 9, 7500, 50, id="relative to recent turns"),
-        pytest.param([8000] * 8 + [10**9] * 24, 6000, 100, id="three quarters cannot raise it"),
-        pytest.param([-5] * 9, 500, 20, id="quartile has a lower bound"),
-        pytest.param([10**9] * 9, 10_000, 50, id="quartile has an upper bound"),
+        pytest.param([1000] * 3, 250_000, 25, id="too few scores"),
+        pytest.param([20_000] * 9, 20_000, 50, id="relative to recent turns"),
+        pytest.param([20_000] * 9, 5000, 12, id="proportional"),
+        pytest.param([8000] * 25 + [10**9] * 7, 8000, 50, id="a fifth cannot raise it"),
+        pytest.param([8000] * 8 + [0] * 24, 8000, 50, id="three quarters cannot lower it"),
+        pytest.param([0] * 9, 61, 25, id="lower bound"),
+        pytest.param([10**9] * 9, 500_000, 50, id="upper bound"),
     ],
 )
-def test_pay_formula(recent_effects, effect, expected_reward):
-    assert compute_reward(create_genesis().parameters, recent_effects, effect) == expected_reward
+def test_pay_formula(recent_scores, score, expected_reward):
+    assert compute_reward(create_genesis().parameters, recent_scores, score) == expected_reward
 
 
 def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
     turn_id = driver.complete_turn()
-    driver.report_audit(turn_id, 10 * REFERENCE_EFFECT)
+    driver.report_audit(turn_id, 10 * FULL_SCORE)
     driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
-    driver.report_audit(driver.complete_turn(), REFERENCE_EFFECT)
+    driver.report_audit(driver.complete_turn(), FULL_SCORE)
     driver.advance_time(WINDOW_MS)
-    assert list(driver.state.recent_effects_micros) == [REFERENCE_EFFECT]
+    assert list(driver.state.recent_scores_micros) == [FULL_SCORE]
 
 
-def test_audit_uses_the_effects_of_paid_turns(driver):
-    for key in (HOLDER, SUCCESSOR):
-        driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 8)
+def test_audit_uses_the_scores_of_paid_turns(driver):
+    for _ in range(5):
+        driver.report_audit(driver.complete_turn(), FULL_SCORE // 10)
         driver.advance_time(WINDOW_MS)
-    assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [10, 10, 10, 10, 50]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
     driver.complete_turn(SUCCESSOR)
     turn_id = driver.complete_turn(HOLDER)
-    driver.report_audit(turn_id, is_harmful=True)
+    driver.overturn_turn(turn_id)
     head = driver.state.head
     assert driver.get_settlement(turn_id) == OVERTURNED
     assert (head.version, head.parent_version, head.restored_version) == (3, 2, 1)
@@ -134,7 +135,7 @@ def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
 def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
     bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     pending_id = driver.start_turn(CHALLENGER)
-    driver.report_audit(bad_id, is_harmful=True)
+    driver.overturn_turn(bad_id)
     driver.report_audit(later_id)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(later_id) == PAID_IN_FULL
@@ -144,9 +145,9 @@ def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
 
 def test_overturning_an_undone_turn_restores_nothing(driver):
     first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
-    driver.report_audit(first_id, is_harmful=True)
+    driver.overturn_turn(first_id)
     driver.complete_turn(CHALLENGER)
-    entry = driver.report_audit(second_id, is_harmful=True)
+    entry = driver.overturn_turn(second_id)
     assert driver.get_settlement(second_id) == OVERTURNED
     assert not get_events(entry, events.VersionAccepted)
     assert get_lineage(driver) == [4, 0]
@@ -154,7 +155,7 @@ def test_overturning_an_undone_turn_restores_nothing(driver):
 
 def test_restore_never_names_another_restore(driver):
     for key in (HOLDER, SUCCESSOR):
-        driver.report_audit(driver.complete_turn(key), is_harmful=True)
+        driver.overturn_turn(driver.complete_turn(key))
     assert [item.restored_version for item in driver.state.versions] == [None, None, 0, None, 0]
 
 

@@ -23,6 +23,7 @@ from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome, PayoutBatch
 from mirelay.simulation.checker.books import check_outcome_amounts
+from mirelay.simulation.checker.forfeits import check_forfeits
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.checker.pipeline import check_roles
 from tests.ledger.driver import (
@@ -30,7 +31,6 @@ from tests.ledger.driver import (
     CONTRIBUTORS,
     DEPOSIT,
     OPERATOR,
-    REFERENCE_EFFECT,
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
@@ -38,6 +38,7 @@ from tests.ledger.driver import (
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
+from tests.support.findings import FULL_SCORE, HARM
 
 KEYS = st.sampled_from(CONTRIBUTORS)
 KEYS_BY_ACCOUNT = {key.public_key: key for key in CONTRIBUTORS}
@@ -137,14 +138,14 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
             self.driver.report_gate(turn.turn_id, decision)
 
-    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans(), is_harmful=st.booleans())
-    def review_new_version(self, key, challenger, is_upheld, is_harmful):
+    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans())
+    def review_new_version(self, key, challenger, is_upheld):
         """Single steps overturn so few turns that some seeds overturn none."""
         self.finish_first_pending_turn(key, GateDecision.ACCEPT)
         if (turn_id := self.driver.state.head.turn_id) is not None:
             self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND))
             self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
-            self.driver.report_audit(turn_id, is_harmful=is_harmful)
+            self.driver.report_audit(turn_id)
 
     @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
     def contest_head(self, keys, is_disrupted):
@@ -175,9 +176,9 @@ class LedgerMachine(RuleBasedStateMachine):
         self.driver.report_gate(self.select_turn(offset)[0], decision)
 
     @requires_turn
-    @rule(offset=OFFSETS, effect=st.integers(-1000, REFERENCE_EFFECT), is_harmful=st.booleans())
-    def report_audit(self, offset, effect, is_harmful):
-        self.driver.report_audit(self.select_turn(offset)[0], effect, is_harmful=is_harmful)
+    @rule(offset=OFFSETS, score=st.integers(0, FULL_SCORE))
+    def report_audit(self, offset, score):
+        self.driver.report_audit(self.select_turn(offset)[0], score)
 
     @requires_turn
     @rule(offset=OFFSETS, key=KEYS)
@@ -189,6 +190,26 @@ class LedgerMachine(RuleBasedStateMachine):
     def report_challenge(self, offset, is_upheld):
         challenge_id = self.driver.state.last_challenge_id - offset
         self.driver.report_challenge(challenge_id, is_upheld=is_upheld)
+
+    @precondition(lambda machine: machine.driver.state.last_challenge_id)
+    @rule()
+    def support_challenge(self):
+        self.driver.report_first_test(self.driver.state.last_challenge_id, is_supported=True)
+
+    @rule(finding=st.sampled_from([None, HARM]), index=st.integers(0, 1))
+    def report_confirmations(self, finding, index):
+        for item in list(self.driver.state.open_challenges.values()):
+            self.driver.report_confirmation(item.turn_id, finding, index, item.challenge_id)
+        for turn in self.driver.state.open_turns:
+            self.driver.report_confirmation(turn.turn_id, finding, index)
+
+    @rule(keys=st.permutations(CONTRIBUTORS))
+    def evaluate_new_versions(self, keys):
+        self.driver.change_recipe()
+        for key in keys:
+            self.finish_first_pending_turn(key, GateDecision.ACCEPT)
+            if version := self.driver.state.head.version:
+                self.driver.report_evaluation(version)
 
     @rule(elapsed_ms=st.sampled_from([1, TURN_TIMEOUT_MS, WINDOW_MS - 1, WINDOW_MS]))
     def advance_time(self, elapsed_ms):
@@ -249,6 +270,8 @@ class LedgerMachine(RuleBasedStateMachine):
             driver.apply(commands.VoidTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):
             driver.report_challenge(challenge_id, is_upheld=False)
+        for challenge in list(driver.state.open_challenges.values()):
+            driver.report_confirmation(challenge.turn_id, None, 1, challenge.challenge_id)
         for turn in driver.state.unaudited_turns:
             driver.report_audit(turn.turn_id)
         driver.advance_time(WINDOW_MS)
@@ -258,6 +281,7 @@ class LedgerMachine(RuleBasedStateMachine):
         assert verify_ledger(lines).ledger_hash == driver.entries[-1].hash
         view = LedgerView([json.loads(line) for line in lines])
         assert [*check_outcome_amounts(view, None), *check_roles(view, None)] == []
+        assert list(check_forfeits(view, None)) == []
         self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
 
 

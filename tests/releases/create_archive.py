@@ -29,7 +29,8 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_voucher
 from tests.contributor.network import create_harmful_weights, run_network
-from tests.ledger.driver import REFERENCE_EFFECT, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import WINDOW_MS, LedgerDriver
+from tests.support.findings import FULL_SCORE
 
 REPLICA_COUNT = 3
 ACCOUNT_NAMES = ("account-0", "account-1")
@@ -120,7 +121,7 @@ def _create_long_history():
             driver.withdraw_turn(generator.choice(keys), held_ms=generator.randrange(1500))
         else:
             turn_id = driver.complete_turn(generator.choice(keys))
-            driver.report_audit(turn_id, generator.randrange(2 * REFERENCE_EFFECT))
+            driver.report_audit(turn_id, generator.randrange(2 * FULL_SCORE))
             driver.advance_time(WINDOW_MS)
     return driver.export_lines()
 

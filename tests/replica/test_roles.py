@@ -18,10 +18,9 @@ from mirelay.replica.routes.roles import create_role_middleware
 EXPECTED_INTERNAL_ROLES = {
     "/internal/v1/consensus": {Role.REPLICA},
     "/internal/v1/polls": {Role.REPLICA},
-    "/internal/v1/uploads": {Role.REPLICA},
+    "/internal/v1/uploads": {Role.REPLICA, Role.VALIDATOR},
     "/internal/v1/jobs": {Role.VALIDATOR},
     "/internal/v1/problems": {Role.VALIDATOR},
-    "/internal/v1/shards": {Role.VALIDATOR},
 }
 
 

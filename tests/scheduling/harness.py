@@ -23,6 +23,7 @@ from tests.deterministic.network_definition import (
     create_member,
     create_message,
 )
+from tests.support.findings import FULL_SCORE, GATE_FINDINGS
 
 STEP_MS = 100
 
@@ -110,12 +111,12 @@ class Harness:
 
     def report_audit(self, turn):
         subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
-        report = commands.ReportAudit(turn.turn_id, subject_hash, False, "", 100_000)
+        report = commands.ReportAudit(turn.turn_id, subject_hash, FULL_SCORE)
         self.apply_request(create_member(Role.VALIDATOR, 1).public_key, report)
 
     def report_gate(self, turn, decision, validator_index=0):
         subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
-        report = commands.ReportGate(turn.turn_id, subject_hash, decision, "ok", "", 1)
+        report = commands.ReportGate(turn.turn_id, subject_hash, GATE_FINDINGS[decision])
         self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
 
     def list_roles(self):

@@ -13,6 +13,7 @@ from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
 from mirelay.simulation.checker.ledger_view import LedgerView
 from mirelay.simulation.history import Exchange, History, ReplicaObservation
+from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
 
 OPERATOR, VALIDATOR, HOLDER, CHALLENGER, *REPLICAS = (SigningKey(bytes([n]) * 32) for n in range(7))
 BLOB = BlobReference("b" * 64, 10)
@@ -31,7 +32,6 @@ GENESIS = Genesis(
         gate_timeout_ms=5000,
         window_ms=WINDOW_MS,
         max_upload_bytes=100,
-        reference_effect_micros=1000,
     ),
     task=TaskSpecification("task", "{}", "{}", "5" * 64, BLOB),
     weights_hash="0" * 64,
@@ -122,12 +122,10 @@ class _Builder:
         self.send_request(HOLDER, commands.SubmitTurn(turn_id, (BLOB,), str(turn_id) * 64))
         subject_hash = compute_subject_hash(self.state.turns[turn_id])
         self.send_request(
-            VALIDATOR, commands.ReportGate(turn_id, subject_hash, decision, "code", "text", 1000)
+            VALIDATOR, commands.ReportGate(turn_id, subject_hash, GATE_FINDINGS[decision])
         )
         if decision is commands.GateDecision.ACCEPT:
-            self.send_request(
-                VALIDATOR, commands.ReportAudit(turn_id, subject_hash, False, "text", 1000)
-            )
+            self.send_request(VALIDATOR, commands.ReportAudit(turn_id, subject_hash, FULL_SCORE))
 
 
 def create_sample_run():
@@ -140,7 +138,7 @@ def create_sample_run():
     builder.play_turn(commands.GateDecision.ACCEPT)
     builder.send_request(CHALLENGER, commands.OpenChallenge(1, 100))
     subject_hash = compute_subject_hash(builder.state.turns[1], builder.state.open_challenges[1])
-    builder.send_request(VALIDATOR, commands.ReportChallenge(1, subject_hash, False, "text"))
+    builder.send_request(VALIDATOR, commands.ReportChallenge(1, subject_hash, False, HARM))
     for decision in (commands.GateDecision.REJECT, None, commands.GateDecision.ACCEPT):
         builder.play_turn(decision)
     builder.commit_commands(step_ms=WINDOW_MS)

@@ -67,6 +67,12 @@ def remove_entry(run):
     del run.entries[3]
 
 
+@expect_violation("check_forfeits", "turn 2 is rejected without an independent confirmation")
+def forfeit_on_one_statistical_test(run):
+    for event in run.find_events("turn_closed"):
+        event["reason_code"] = event["reason_code"].replace("norm_too_large", "harm")
+
+
 @expect_violation("check_single_child", "child of 0")
 def fork_lineage(run):
     run.find_events("version_accepted")[1]["parent_version"] = 0

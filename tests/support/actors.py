@@ -10,7 +10,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import upload_segment
 from mirelay.protocol import commands
-from mirelay.protocol.api import Presence
+from mirelay.protocol.api import JobKind, Presence
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -18,10 +18,9 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.tls_contexts import create_client_context
-from mirelay.protocol.types import to_micros
 from mirelay.storage.keys import load_key
 from mirelay.weights.segment import apply_segments, encode_turn
-from tests.support.models import REFERENCE_EFFECT
+from tests.support.findings import FULL_SCORE, GATE_FINDINGS, HARM
 from tests.support.waiting import TIMEOUT_S
 
 _POLL_INTERVAL_S = 0.1
@@ -150,7 +149,8 @@ class ScriptedValidator(_Poller):
         self._offered_jobs = {}
 
     async def send_poll(self):
-        if job := await self.client.poll_job():
+        kinds = tuple(set(JobKind) - {JobKind.EVALUATION})
+        if job := await self.client.poll_job(kinds=kinds):
             self._offered_jobs[job.job_id] = job
 
     async def report_gate(self, turn_id, decision=GateDecision.ACCEPT):
@@ -163,21 +163,28 @@ class ScriptedValidator(_Poller):
         apply_segments(weights, segments, parent_hash=turn.parent_hash, turn_id=turn_id)
         assert weights.compute_hash() == turn.submission.weights_hash
         subject_hash = compute_subject_hash(turn)
-        await self.send_request(
-            commands.ReportGate(turn_id, subject_hash, decision, "scripted", "", 0)
-        )
+        await self.send_request(commands.ReportGate(turn_id, subject_hash, GATE_FINDINGS[decision]))
 
-    async def report_audit(self, turn_id, *, is_harmful=False):
+    async def report_audit(self, turn_id):
         subject_hash = compute_subject_hash((await self._wait_for_job(f"audit-{turn_id}")).turn)
-        effect_micros = to_micros(REFERENCE_EFFECT)
-        await self.send_request(
-            commands.ReportAudit(turn_id, subject_hash, is_harmful, "", effect_micros)
-        )
+        await self.send_request(commands.ReportAudit(turn_id, subject_hash, FULL_SCORE))
 
     async def report_challenge(self, challenge_id, *, is_upheld):
         job = await self._wait_for_job(f"challenge-{challenge_id}")
         subject_hash = compute_subject_hash(job.turn, job.challenge)
-        await self.send_request(commands.ReportChallenge(challenge_id, subject_hash, is_upheld, ""))
+        await self.send_request(
+            commands.ReportChallenge(challenge_id, subject_hash, is_upheld, HARM)
+        )
+        if is_upheld:
+            await self.report_confirmation(f"challenge-{challenge_id}", HARM)
+
+    async def report_confirmation(self, job_suffix, finding):
+        job = await self._wait_for_job(f"confirmation-{job_suffix}")
+        subject_hash = compute_subject_hash(job.turn, job.challenge)
+        challenge_id = job.challenge and job.challenge.challenge_id
+        await self.send_request(
+            commands.ReportConfirmation(job.turn.turn_id, subject_hash, finding, challenge_id)
+        )
 
     async def send_request(self, request):
         return await self.client.submit_request(self.key, request)

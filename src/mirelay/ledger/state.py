@@ -195,8 +195,7 @@ class LedgerState(Struct, kw_only=True):
             case events.NetworkCreated():
                 raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
             case events.RulesActivated():
-                self.rules_version = event.rules_version
-                self.recent_scores_micros = []  # Their unit is part of the rules.
+                self._activate_rules(event.rules_version)
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
@@ -265,6 +264,12 @@ class LedgerState(Struct, kw_only=True):
                 self._record_refusal(event)
             case _:
                 assert_never(event)
+
+    def _activate_rules(self, rules_version: int) -> None:
+        if self.rules_version == 1:  # Those rules end with format 1, even for open turns.
+            for turn_id in self._open_turn_ids:
+                self._update_turn(turn_id, rules_version=rules_version)
+        self.rules_version = rules_version
 
     def _change_exclusion(self, event: events.ExclusionChanged) -> None:
         if event.is_excluded:
@@ -372,7 +377,6 @@ class LedgerState(Struct, kw_only=True):
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
-        has_current_unit = turn.rules_version == self.rules_version
-        if event.outcome is Outcome.PAID and turn.audit is not None and has_current_unit:
+        if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
             self.recent_scores_micros.append(turn.audit.score_micros)
             del self.recent_scores_micros[:-PAY_HISTORY_LENGTH]

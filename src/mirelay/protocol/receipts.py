@@ -109,7 +109,7 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
         yield f"Refused by validator {refusal.validator_index}: {finding}"
     if turn.version is not None:
         yield f"Accepted as version {turn.version} by validator {turn.gate_validator_index}."
-    if (audit := turn.audit) is not None:
+    if (audit := turn.audit) is not None and audit.score_micros is not None:
         score = audit.score_micros / MICROS_PER_UNIT
         yield f"Scored {score:g} by validator {audit.validator_index}, which sets the reward."
     if turn.dismissed_challenge_count:

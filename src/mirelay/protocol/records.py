@@ -57,8 +57,8 @@ class Suspicion(Message, frozen=True):
 
 class Audit(Message, frozen=True):
     validator_index: int
-    score_micros: int
     reward: int
+    score_micros: int | None = None  # None in format 1, which measured another quantity.
 
 
 class Evaluation(Message, frozen=True):

@@ -20,7 +20,7 @@ class _Turn:
 class SettlementChecker:
     def __init__(self, parameters):
         self.open_turns = {}
-        self.honest_ids = set()  # Accounts that lose only the fee of an inconclusive gate.
+        self.honest_ids = set()  # Accounts that lose only the fee of a refusal.
         self._parameters = parameters
         self._amounts = Counter()
         # What each account must hold, derived from outcomes and not from transfers.
@@ -105,10 +105,10 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
-        if event.forfeited and turn.account_id in self.honest_ids and not _is_inconclusive(event):
+        if event.forfeited and turn.account_id in self.honest_ids and not _is_unconfirmed(event):
             raise ViolationError("honest_loss", str(event))
         self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward
 
 
-def _is_inconclusive(event):
-    return (event.outcome, event.reason_code) == ("abandoned", "inconclusive")
+def _is_unconfirmed(event):
+    return (event.outcome, event.reason_code) == ("abandoned", "refused")

@@ -22,7 +22,7 @@ def report_audit(
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
     reward = compute_reward(state.get_terms(turn), state.recent_scores_micros, report.score_micros)
-    audit = Audit(validator_index, report.score_micros, reward)
+    audit = Audit(validator_index, reward, report.score_micros)
     return [events.TurnAudited(turn.turn_id, audit)]
 
 

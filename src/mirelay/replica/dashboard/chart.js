@@ -4,8 +4,9 @@ const HEIGHT = 230;
 const MARGIN = { top: 10, right: 10, bottom: 24, left: 48 };
 const INTERVAL_COUNT = 4;
 
-export function createLossChart(points, width) {
-  if (points.length < 2) return createNote("The curve appears after two audited versions.");
+export function createLossChart(evaluations, width) {
+  const points = evaluations.filter((point) => point.loss_micros !== null);
+  if (points.length < 2) return createNote("The curve appears at version 8.");
   const losses = points.map((point) => point.loss_micros / 1e6);
   const [minLoss, maxLoss] = [Math.min(...losses), Math.max(...losses)];
   const lossRange = Math.max(maxLoss - minLoss, 0.004);

@@ -103,7 +103,7 @@ function showOverview(overview) {
   for (const [id, createPanel] of Object.entries(LEDGER_PANELS)) {
     updateChildren(id, createPanel(ledger, overview));
   }
-  updateChildren("loss", [createLossChart(ledger.losses, getElement("loss").clientWidth)]);
+  updateChildren("loss", [createLossChart(ledger.evaluations, getElement("loss").clientWidth)]);
 }
 
 async function createStatementPanel(accountId) {

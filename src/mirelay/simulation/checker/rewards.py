@@ -114,5 +114,5 @@ def _find_payment_problems(ledger: LedgerView, closed: Event) -> Iterator[str]:
     }
     for opened in ledger.get_turn_events("challenge_opened", closed["turn_id"]):
         challenge_id = opened["challenge"]["challenge_id"]
-        if verdicts.get(challenge_id) is not False:
+        if verdicts.get(challenge_id, True):
             yield f"challenge {challenge_id} had not been dismissed"

@@ -1,0 +1,47 @@
+"""Promise 5: a deposit is forfeited only after an exact check, or after two separate tests."""
+
+from collections.abc import Iterator
+
+from mirelay.simulation.checker.ledger_view import Event, LedgerView
+from mirelay.simulation.history import History
+
+_EXACT_REASON_CODES = (
+    "invalid_segment",
+    "hash_mismatch",
+    "invalid_structure",
+    "non_finite",
+    "norm_too_small",
+    "norm_too_large",
+    "layer_scale",
+    "buffer_change",
+)
+
+
+def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
+    for closed in ledger.get_events("turn_closed"):
+        turn_id, outcome = closed["turn_id"], closed["outcome"]
+        reports = ledger.get_turn_events("confirmation_reported", turn_id)
+        confirmations = [event for event in reports if event["finding"] is not None]
+        if outcome not in ("rejected", "overturned"):
+            if confirmations:
+                yield f"turn {turn_id} is {outcome}, although its harm was confirmed"
+        elif outcome == "overturned" or closed["reason_code"] not in _EXACT_REASON_CODES:
+            if not any(_is_independent(ledger, event) for event in confirmations):
+                yield f"turn {turn_id} is {outcome} without an independent confirmation"
+    for refused in ledger.get_events("turn_refused"):
+        if ledger.get_turn_events("version_accepted", refused["turn_id"]):
+            yield f"turn {refused['turn_id']} was both refused and accepted"
+
+
+def _is_independent(ledger: LedgerView, confirmation: Event) -> bool:
+    turn_id, challenge_id = confirmation["turn_id"], confirmation["challenge_id"]
+    event_type = "turn_refused" if challenge_id is None else "challenge_supported"
+    validator_count = sum(member["role"] == "validator" for member in ledger.genesis["members"])
+    return any(
+        event["suspicion"]["validator_index"] != confirmation["validator_index"]
+        or validator_count == 1
+        or confirmation.time_ms >= event.time_ms + ledger.get_terms(turn_id)["gate_timeout_ms"]
+        for event in ledger.get_turn_events(event_type, turn_id)
+        if event.position < confirmation.position
+        and event.fields.get("challenge_id") == challenge_id
+    )
