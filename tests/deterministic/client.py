@@ -39,11 +39,11 @@ class Client:
             return None if self._draw_reply_loss() else result
         return None
 
-    def send_request(self, request, on_outcome=None):
+    def send_request(self, request, on_outcome=None, is_cancelled=lambda: False):
         """Send the same bytes until they have a final outcome: None, or the refusal's code."""
         message = create_message(self.key, replace(request, nonce=self.world.create_name()))
         self.pending_count += 1
-        _Attempt(self, message, on_outcome).send_message()
+        _Attempt(self, message, on_outcome, is_cancelled).send_message()
 
     def _iterate_machines(self):
         first = self._machine
@@ -61,13 +61,14 @@ class Client:
 
 
 class _Attempt:
-    def __init__(self, client, message, on_outcome):
+    def __init__(self, client, message, on_outcome, is_cancelled):
         self._client, self._world = client, client.world
         self._message, self._on_outcome = message, on_outcome
+        self._is_cancelled = is_cancelled
         self._is_resolved = False
 
     def send_message(self):
-        if self._is_resolved:
+        if self._is_resolved or self._is_cancelled():
             return
         if refusal := self._client.call_leader(self._post_message):
             self._resolve_outcome(refusal.code, refusal.body.ledger_index)

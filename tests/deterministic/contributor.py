@@ -1,125 +1,230 @@
-"""A contributor's device. An honest one always trains, submits and sends heartbeats."""
+"""A host of the production `ContributorCore`, with virtual weights. It crashes and restarts."""
 
+from functools import partial
+
+from mirelay.contributor import effects
+from mirelay.contributor.core import ContributorCore
+from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.turn_machine import StopMode
 from mirelay.protocol import commands, events
-from mirelay.protocol.api import Presence, PresenceReply, QueueState
-from mirelay.protocol.errors import RequestError
-from mirelay.protocol.records import TurnState
+from mirelay.protocol.api import UploadDeclaration
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import CLIENT_VERSION
+from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.client import Client
-from tests.deterministic.network_definition import (
-    OPERATOR_KEY,
-    compute_hash,
-    create_message,
-)
-from tests.deterministic.turn_work import TurnWork
+from tests.deterministic.network_definition import OPERATOR_KEY, compute_hash, create_message
 
-# A device that is not honest draws one of these for each turn.
-BEHAVIORS = ("train", "train", "cheat", "cheat", "cheat", "vanish", "late", "withdraw", "idle")
+RETRY_DELAY_MS = 200
+MAX_CRASH_DOWNTIME_MS = 200
+# So that a turn has at most one interruption.
+INTERRUPTION_INTERVALS_MS = (6000, 12_000)
+WAKING_EVENT_TYPES = (
+    events.TurnAssigned,
+    events.RoleChanged,
+    events.VersionAccepted,
+    events.TurnClosed,
+)
 
 
 class Contributor(Client):
-    def __init__(self, world, name, *, is_honest):
+    def __init__(self, world, name):
         super().__init__(world, compute_hash(name))
-        self.is_honest = is_honest
         self._name = name
-        self._device_id = world.create_name()
-        self._sequence = 0
-        self._weights_hash = None
-        self._turn_id = None
-        self._work = None
-        self._provisional_ms = None  # When she started to train on `_weights_hash` without a turn.
-        self._offline_until_ms = 0
-        self._is_registered = False
+        self._step_ms = world.random.choice([20, 50])
+        # These survive a crash.
+        self._device_id, self._sequence, self._ledger_index = world.create_name(), 0, 0
+        self._saved_result = None
+        self._exit_process()
         world.event_listeners.append(self._observe_event)
-        world.schedule_event(world.random.randrange(400), self._run_timer)
+        voucher = commands.Voucher(5000, world.random.random() < 0.2, serial=name)
+        request = commands.RedeemVoucher(create_message(OPERATOR_KEY, voucher))
+        # A second device of the account finds the voucher redeemed.
+        world.schedule_event(
+            world.random.randrange(400), self.send_request, request, lambda _: self._start_process()
+        )
+        world.schedule_event(world.random.randrange(1000, 9000), self._interrupt_process)
 
-    def _run_timer(self):
-        world = self.world
-        world.schedule_event(world.genesis.parameters.heartbeat_interval_ms, self._run_timer)
-        if self._is_registered:
-            self._poll_presence()
-        elif not self.pending_count:
-            voucher = commands.Voucher(5000, world.random.random() < 0.2, serial=self._name)
-            request = commands.RedeemVoucher(create_message(OPERATOR_KEY, voucher))
-            self.send_request(request, self._finish_registration)
+    def _start_process(self):
+        self.core = ContributorCore()
+        self._advance_core()
 
-    def _finish_registration(self, _code):
-        """A second device of the account finds the voucher redeemed."""
-        self._is_registered = True
-        self._poll_presence()
+    def _exit_process(self):
+        self.core, self._effects, self._held_poll = None, [], None
+        self._held_hash = self._base_hash = self._trained_hash = None
+        self._version_hashes, self._ledger_state = {}, None
+
+    def _interrupt_process(self):
+        world, core = self.world, self.core
+        world.schedule_event(
+            world.random.randint(*INTERRUPTION_INTERVALS_MS), self._interrupt_process
+        )
+        if core is None or core.stop_mode is not None:
+            return
+        phase = core.turn_machine.phase.name.lower() if core.turn_machine else "no_turn"
+        if world.random.random() < 0.7:
+            world.record_event("contributor_crash", phase, self._name)
+            self._exit_process()
+            world.schedule_event(world.random.randrange(MAX_CRASH_DOWNTIME_MS), self._start_process)
+        else:
+            world.record_event("contributor_stop", phase, self._name)
+            core.request_stop(StopMode.ORDERLY)
+            self._advance_core()
+
+    def _advance_core(self):
+        if self.core.is_finished:
+            self._exit_process()
+            lease_ms = self.world.genesis.parameters.lease_ms
+            self.world.schedule_event(2 * lease_ms, self._start_process)
+            return
+        previous, self._effects = self._effects, self.core.plan_effects(self.world.now_ms)
+        for effect in self._effects:
+            if effect not in previous:
+                self._continue_effect(int(effect.delay_ms), self._execute_effect, effect)
+
+    def _continue_effect(self, delay_ms, action, effect, *arguments):
+        """Call `action` later, unless `effect` has ended by then."""
+        self.world.schedule_event(
+            delay_ms, lambda: effect in self._effects and action(effect, *arguments)
+        )
+
+    def _finish_effect(self, effect, outcome=None):
+        if isinstance(outcome, RequestError):
+            self.world.record_event("refusal", outcome.code, self._name)
+            self.core.handle_refusal(self.world.now_ms, effect, outcome)
+        else:
+            self.core.handle_result(self.world.now_ms, effect, outcome)
+        self._advance_core()
+
+    def _execute_effect(self, effect):
+        match effect:
+            case effects.SendPoll():
+                self._start_poll(effect)
+            case effects.RequestTicket():
+                self._send_command(effect, commands.JoinQueue(client_version=CLIENT_VERSION))
+            case effects.UploadResult():
+                self._continue_effect(self.world.draw_delay(), self._upload_result, effect)
+            case effects.CheckResult():
+                self._continue_effect(self.world.draw_delay(), self._check_result, effect)
+            case effects.SubmitResult():
+                self._submit_result(effect)
+            case effects.Withdraw():
+                self._withdraw_turn(effect)
+            case _:
+                is_step = isinstance(effect, effects.RunStep)
+                delay_ms = self._step_ms if is_step else self.world.draw_delay()
+                self._continue_effect(
+                    delay_ms, self._finish_effect, effect, self._compute_result(effect)
+                )
+
+    def _compute_result(self, effect):
+        result = None
+        match effect:
+            case effects.ReplaceDeviceId():
+                self._device_id = self.world.create_name()
+            case effects.ObtainVersion():
+                result = self._held_hash = self._version_hashes[effect.version]
+            case effects.ReportVerdict() | effects.ReportSettlement():
+                result = self._ledger_state.get_turn(effect.turn_id)
+            case effects.LoadResult():
+                saved = self._saved_result
+                result = saved if saved and saved.turn_id == effect.turn.turn_id else None
+            case effects.StartSession() | effects.RebaseSession():
+                if any(isinstance(item, effects.ObtainVersion) for item in self._effects):
+                    raise ViolationError("overwritten_version", f"{self._name} runs {effect}")
+                self.world.record_event("role", effect.turn.role, f"turn {effect.turn.turn_id}")
+                self._base_hash = self._held_hash
+                result = TurnBudget(
+                    interval_ms=self.world.genesis.parameters.interval_ms,
+                    max_step_count=self.world.random.choice([3, 40]),
+                    byte_count=100,
+                    step_ms=self._step_ms,
+                    encode_ms=10,
+                )
+            case effects.RunStep():
+                self._trained_hash = self._base_hash
+            case effects.EncodeResult():
+                result = self._create_result(effect.turn)
+        return result
+
+    def _create_result(self, turn):
+        """Validators recognize a cheater's submission by the first digit of its hash."""
+        name = self.world.create_name()
+        segments = tuple(f"{name}-{i}".encode() for i in range(self.world.random.randint(1, 2)))
+        weights_hash = "0" + compute_hash(name)[1:]
+        return EncodedTurn(turn.turn_id, self._trained_hash, segments, weights_hash, b"")
+
+    def _check_result(self, effect):
+        is_shrunk = self.world.random.random() < 0.1
+        self._saved_result = self._create_result(effect.turn) if is_shrunk else effect.result
+        self._finish_effect(effect, self._saved_result)
+
+    def _upload_result(self, effect):
+        self._attempt_call(effect, partial(self._put_segments, effect.result), self._upload_result)
+
+    def _put_segments(self, result, process):
+        for segment in result.references:
+            process.put_segment(self.key, UploadDeclaration(result.turn_id, segment))
+        return True
+
+    def _submit_result(self, effect):
+        turn, result = effect.turn, effect.result
+        if result is not self._saved_result or result.parent_hash != turn.parent_hash:
+            raise ViolationError("invalid_submission", f"{self._name} submits {result} for {turn}")
+        request = commands.SubmitTurn(turn.turn_id, result.references, result.weights_hash)
+        self._send_command(effect, request)
+
+    def _withdraw_turn(self, effect):
+        """Only the owner's own stop of an unfinished turn justifies a fee."""
+        turn_id, saved = effect.turn.turn_id, self._saved_result
+        self.world.record_event("withdrawal", effect.cause, f"turn {turn_id}")
+        if self.core.stop_mode is not None and (saved is None or saved.turn_id != turn_id):
+            self.world.checker.settlement.stopped_turn_ids.add(turn_id)
+        self._send_command(effect, commands.WithdrawTurn(turn_id, effect.cause))
+
+    def _send_command(self, effect, request):
+        def handle_outcome(code):
+            if isinstance(effect, effects.RequestTicket):
+                outcome = code is None
+            else:
+                outcome = code and RequestError(code, "Refused.")
+            self._continue_effect(0, self._finish_effect, effect, outcome)
+
+        self.send_request(request, handle_outcome, lambda: effect not in self._effects)
+
+    def _start_poll(self, effect):
+        """A poll that the leader would hold is sent at the end of that time instead."""
+        if self.core.create_presence(self._device_id, 0).seen_revision is None:
+            self._send_poll(effect)
+        else:
+            self._held_poll = effect
+            self._continue_effect(self.core.reply.poll_interval_ms, self._release_poll, effect)
 
     def _observe_event(self, event):
-        """Stand in for the long poll, and for reading the public ledger."""
-        world = self.world
-        is_assigned = isinstance(event, events.TurnAssigned) and event.account_id == self.key
-        if (
-            is_assigned
-            or (isinstance(event, events.RoleChanged) and event.turn_id == self._turn_id)
-            or (isinstance(event, events.TurnSubmitted) and self._is_registered)
-        ):
-            world.schedule_event(world.draw_delay(), self._poll_presence)
-        elif isinstance(event, events.VersionAccepted) and self._is_registered:
-            world.schedule_event(world.draw_delay(), self._poll_presence)
-            if not self.is_honest and event.turn_id and world.random.random() < 0.15:
-                window_ms = world.genesis.parameters.window_ms
-                delay_ms = world.random.choice([100, window_ms - 100, window_ms + 200])
-                request = commands.OpenChallenge(event.turn_id, max_bond=400)
-                world.schedule_event(delay_ms, self.send_request, request)
+        if self._held_poll is not None and isinstance(event, WAKING_EVENT_TYPES):
+            self._continue_effect(self.world.draw_delay(), self._release_poll, self._held_poll)
 
-    def _poll_presence(self):
-        world = self.world
-        if world.now_ms < self._offline_until_ms:
-            return
+    def _release_poll(self, effect):
+        if self._held_poll is effect:
+            self._held_poll = None
+            self._send_poll(effect)
+
+    def _send_poll(self, effect):
         self._sequence += 1
-        presence = Presence(self._device_id, self._sequence, self._weights_hash, self._turn_id)
-        reply = self.call_leader(lambda process: process.post_presence(self.key, presence))
-        if isinstance(reply, RequestError):
-            world.record_event("presence", reply.code, self._name)
-        elif reply is not None:
-            self._handle_reply(reply)
+        presence = self.core.create_presence(self._device_id, self._sequence)
+        self._attempt_call(effect, partial(self._post_presence, presence), self._send_poll)
 
-    def _handle_reply(self, reply: PresenceReply):
-        world = self.world
-        if reply.state is QueueState.IDLE and not self.pending_count:
-            self.send_request(commands.JoinQueue())
-        elif reply.state is QueueState.CALLED and reply.head_hash != self._weights_hash:
-            if self.is_honest or world.random.random() < 0.9:
-                self._load_weights(reply.head_hash, None)
-        elif reply.state is QueueState.PROVISIONAL:
-            (parent,) = (s for s in reply.streams if s.stream_id == reply.provisional_stream_id)
-            if parent.weights_hash != self._weights_hash:
-                self._load_weights(parent.weights_hash, world.now_ms)
-        elif reply.state is QueueState.ASSIGNED:
-            if reply.turn.turn_id != self._turn_id and reply.turn.state is TurnState.TRAINING:
-                self._start_turn(reply.turn)
-            if reply.turn.turn_id == self._turn_id:
-                self._work.follow_role(reply.turn.role)
-        elif not self.is_honest and world.random.random() < 0.02:
-            withdrawal = commands.WithdrawCredits(world.random.choice([50, 4700]), "payee")
-            self.send_request(world.random.choice([commands.LeaveQueue(), withdrawal]))
+    def _post_presence(self, presence, process):
+        if process.core.applied_index < self._ledger_index:
+            raise RequestError(ErrorCode.NOT_LEADER, "The replica is behind the client.")
+        reply = process.post_presence(self.key, presence)
+        self._ledger_state = process.core.get_applied_state().ledger_state
+        self._ledger_index = self._ledger_state.index
+        self._version_hashes[reply.head_version] = reply.head_hash
+        return reply
 
-    def _load_weights(self, weights_hash, provisional_ms):
-        if self._provisional_ms is not None:
-            self.world.record_event("provisional", "discarded", self._name)
-        self._weights_hash, self._provisional_ms = weights_hash, provisional_ms
-        self.world.schedule_event(self.world.draw_delay(), self._poll_presence)
-
-    def _start_turn(self, turn):
-        world, parameters = self.world, self.world.genesis.parameters
-        self._turn_id = turn_id = turn.turn_id
-        provisional_ms = self._provisional_ms if turn.parent_hash == self._weights_hash else None
-        self._provisional_ms = None
-        behavior = "train" if self.is_honest else world.random.choice(BEHAVIORS)
-        world.record_event("behavior", behavior, f"turn {turn_id}")
-        delay_ms = parameters.turn_duration_ms
-        if behavior == "train" and world.random.random() < 0.1:
-            delay_ms = parameters.lease_ms + 200  # She depends on her heartbeats.
-        elif behavior == "vanish":
-            # She returns at about the time of the expiry, and submits.
-            delay_ms = parameters.lease_ms + world.random.randrange(1500)
-            self._offline_until_ms = world.now_ms + delay_ms
-        elif behavior == "late":
-            delay_ms = parameters.turn_timeout_ms + world.random.randrange(-200, 800)
-        if provisional_ms is not None:
-            world.record_event("provisional", "continued", f"turn {turn_id}")
-            delay_ms = max(delay_ms - (world.now_ms - provisional_ms), 0)
-        self._work = TurnWork(self, turn_id, behavior, delay_ms)
+    def _attempt_call(self, effect, handler, retry_call):
+        if (outcome := self.call_leader(handler)) is None:
+            self._continue_effect(RETRY_DELAY_MS, retry_call, effect)
+        else:
+            self._finish_effect(effect, outcome)

@@ -24,6 +24,7 @@ from tests.deterministic.checkers.export import check_export
 from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.client import Client
 from tests.deterministic.contributor import Contributor
+from tests.deterministic.erratic_contributor import ErraticContributor
 from tests.deterministic.faults import FaultInjector, is_repaired
 from tests.deterministic.mutants import MUTANTS
 from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS, VALIDATOR_COUNT
@@ -64,15 +65,13 @@ class Simulation:
             world.start_machine(machine, is_override=True)
         self._operator = Client(world, OPERATOR_KEY)
         self._validators = [Validator(world, index) for index in range(VALIDATOR_COUNT)]
-        self._contributors = [
-            Contributor(world, "honest-0", is_honest=True),
-            Contributor(world, "honest-1", is_honest=True),
-            Contributor(world, "honest-2", is_honest=True),
-            Contributor(world, "erratic-0", is_honest=False),
+        honest_contributors = [Contributor(world, f"honest-{index}") for index in range(3)]
+        world.checker.settlement.honest_ids = {item.key for item in honest_contributors}
+        self._erratic_contributors = [
+            ErraticContributor(world, "erratic-0"),
             # In half of the runs, this is a second device of the same account.
-            Contributor(world, f"erratic-{world.random.randrange(2)}", is_honest=False),
+            ErraticContributor(world, f"erratic-{world.random.randrange(2)}"),
         ]
-        world.checker.settlement.honest_ids = {c.key for c in self._contributors if c.is_honest}
         self._operator.send_request(commands.FundPool(100_000))
 
     def run_phases(self):
@@ -89,7 +88,7 @@ class Simulation:
         injector.heal_faults()
         for validator in self._validators:
             validator.is_reliable = True
-        for contributor in self._contributors:
+        for contributor in self._erratic_contributors:
             contributor.is_honest = True
         self._require_progress()
         check_export(world.checker.chain.entries)
@@ -132,6 +131,7 @@ def skip_signature_checks():
 def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
     """`has_frequent_snapshots=False` gives the same faults and ledger in less CPU time."""
     changes = [skip_signature_checks(), cache_struct_fields(), disable_snapshot_warnings()]
+    changes.append(patch("mirelay.contributor.core._logger.disabled", True))
     if has_frequent_snapshots:
         changes += scale_snapshot_limits(seed)
     if mutant:

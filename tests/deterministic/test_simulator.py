@@ -45,6 +45,11 @@ def test_random_fault_schedules_keep_every_promise():
         *(f"moment.{moment}" for moment in MOMENTS),
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"role.{role}" for role in TurnRole),
+        *(
+            f"contributor_{kind}.{phase}"
+            for kind in ("crash", "stop")
+            for phase in ("training", "delivering")
+        ),
         *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
         *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
     ]

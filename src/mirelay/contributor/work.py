@@ -30,5 +30,5 @@ class TurnTerms:
 
 async def fetch_terms(client: NetworkClient, turn: Turn | None = None) -> TurnTerms:
     """Return the terms of `turn`, or by default those of a turn that is assigned now."""
-    parameters = await client.get_parameters(turn and turn.parameters_revision)
+    parameters = await client.get_parameters(turn.parameters_revision if turn else None)
     return TurnTerms(parameters, None, (await client.get_genesis()).task.calibration_json)

@@ -21,6 +21,7 @@ class SettlementChecker:
     def __init__(self, parameters):
         self.open_turns = {}
         self.honest_ids = set()  # Accounts that lose only the fee of an inconclusive gate.
+        self.stopped_turn_ids = set()  # Their owners stopped before the result was finished.
         self._parameters = parameters
         self._amounts = Counter()
         # What each account must hold, derived from outcomes and not from transfers.
@@ -105,7 +106,9 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
-        if event.forfeited and turn.account_id in self.honest_ids and not _is_inconclusive(event):
+        is_stopped = event.turn_id in self.stopped_turn_ids and event.reason_code == "withdrawn"
+        is_honest = turn.account_id in self.honest_ids and not is_stopped
+        if event.forfeited and is_honest and not _is_inconclusive(event):
             raise ViolationError("honest_loss", str(event))
         self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward
 
