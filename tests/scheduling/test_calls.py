@@ -2,9 +2,6 @@ import pytest
 
 from mirelay.protocol import commands
 from mirelay.protocol.api import DRAW_SIZE, QueueState
-from mirelay.protocol.commands import CommitResult
-from mirelay.protocol.network import StandbyPolicy
-from mirelay.protocol.records import TurnRole
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
@@ -18,11 +15,11 @@ def list_called_accounts(harness):
 
 
 def test_draw_is_random_among_the_senior_online_tickets():
-    harness = Harness(2 * DRAW_SIZE, call_count=100)
+    harness = Harness(2 * DRAW_SIZE, pipeline_depth=16)
     online_ids = harness.accounts[50:]
     harness.run_for(100, unready=online_ids)
     called_ids = list_called_accounts(harness)
-    assert len(called_ids) == 100
+    assert len(called_ids) == 33
     assert set(called_ids) <= set(online_ids[:DRAW_SIZE])
     assert set(called_ids) & set(online_ids[DRAW_SIZE - 50 : DRAW_SIZE])
 
@@ -47,10 +44,10 @@ def test_device_that_stopped_polling_is_not_assigned():
     assert not harness.issued_commands
 
 
-def test_second_missed_call_sends_the_ticket_to_the_back_for_free():
+def test_expired_call_sends_the_ticket_to_the_back_for_free():
     harness = Harness()
     account_id = harness.accounts[0]
-    harness.run_for(2000, unready=[account_id])
+    harness.run_for(harness.state.parameters.call_timeout_ms + 200, unready=[account_id])
     assert harness.state.tickets[account_id].number == 1
     harness.run_for(400, unready=[account_id])
     assert harness.state.tickets[account_id].number == 3
@@ -58,8 +55,8 @@ def test_second_missed_call_sends_the_ticket_to_the_back_for_free():
 
 
 def test_unavailable_device_gets_no_call_and_keeps_its_seniority():
-    harness = Harness()
-    account_id, other_id = harness.accounts
+    harness = Harness(4)
+    account_id, other_id, *_ = harness.accounts
     harness.run_for(100, unready=[account_id])
     assert list_called_accounts(harness) == [account_id]
     harness.presence_fields[account_id] = {"is_available": False}
@@ -71,17 +68,14 @@ def test_unavailable_device_gets_no_call_and_keeps_its_seniority():
     assert harness.assign_turn(account_id).ticket_number == 1
 
 
-def test_answered_call_clears_an_earlier_miss():
+def test_call_does_not_expire_while_there_is_no_vacancy():
     harness = Harness()
-    accounts = harness.accounts[:1]
-    harness.run_for(1500, unready=accounts, has_validator=False)
-    harness.run_for(100, accounts, has_validator=False)
-    harness.run_for(1500, unready=accounts, has_validator=False)
+    harness.run_for(30_000, unready=harness.accounts, has_validator=False)
     assert not harness.issued_commands
 
 
 def test_going_offline_is_not_a_missed_call():
-    harness = Harness(call_timeout_ms=3000)
+    harness = Harness()
     for _ in range(3):
         harness.run_for(100, unready=harness.accounts)
         harness.run_for(4000)
@@ -97,22 +91,34 @@ def test_earlier_call_gets_a_tenth_of_a_turn_to_follow_the_head(download_ms, exp
     harness.run_for(100, [slow])
     harness.run_for(100, [slow, fast])
     harness.accept_turn(turn)
+    harness.presence_fields[slow] = {"weights_hash": turn.parent_hash}
     harness.run_for(download_ms, [fast], [slow])
+    harness.presence_fields.clear()
     harness.run_for(100, [fast, slow])
     assert harness.state.turns[2].account_id == harness.accounts[expected_index]
 
 
-def test_superseded_standby_is_the_next_holder():
-    harness = Harness(3, standby_policy=StandbyPolicy.ALWAYS, standby_fee=0, turn_duration_ms=3000)
-    holder, standby, other = harness.accounts
-    turn = harness.assign_turn(holder)
-    assert harness.assign_turn(standby).role is TurnRole.STANDBY
-    harness.run_for(100, [other])
-    harness.accept_turn(turn)
-    harness.apply_request(standby, CommitResult(2, "0" * 64))
-    harness.run_for(100, [standby])
-    harness.run_for(200, [other, standby])
-    assert [turn.account_id for turn in harness.state.pending_turns] == [standby, other]
+def test_short_queue_is_called_in_the_reply_to_its_first_poll():
+    harness = Harness(3, pipeline_depth=4)
+    replies = [harness.poll_presence(account_id) for account_id in harness.accounts]
+    assert {(reply.state, reply.head) for reply in replies} == {
+        (QueueState.CALLED, harness.state.head)
+    }
+
+
+@pytest.mark.parametrize(("depth", "expected_count"), [(1, 1), (4, 5)])
+@pytest.mark.parametrize("cause", ["progress", "submission", "due"])
+def test_holder_who_has_finished_training_leaves_a_vacancy(depth, expected_count, cause):
+    harness = Harness(7, pipeline_depth=depth, turn_duration_ms=1000 * depth)
+    harness.run_for(700, harness.accounts)
+    turns = harness.state.pending_turns
+    assert [harness.poll_presence(turn.account_id).position for turn in turns] == [*range(depth)]
+    if cause == "progress":
+        harness.presence_fields[turns[0].account_id] = {"progress": 1.0}
+    elif cause == "submission":
+        harness.submit_turn(turns[0])
+    harness.run_for(600 if cause == "due" else 200, harness.accounts)
+    assert len(harness.state.pending_turns) == expected_count
 
 
 def test_priority_ticket_precedes_earlier_calls_of_a_new_leader():

@@ -7,7 +7,6 @@ from mirelay.scheduling.leases import get_partial_name
 from tests.deterministic.network_definition import create_blob
 from tests.scheduling.harness import Harness
 
-ABANDONED = ("abandoned", 100)
 VOIDED = ("voided", 0)
 
 
@@ -38,7 +37,7 @@ def test_lease_expires_one_lease_after_the_last_heartbeat(harness):
     harness.run_for(1600, [harness.other])
     assert harness.outcome is None
     harness.run_for(100, [harness.other])
-    assert harness.outcome == ("abandoned", 100 + 100 * (2100 - 1475) // 300)
+    assert harness.outcome == ("abandoned", 400)
 
 
 def test_heartbeats_do_not_extend_the_deadline(harness):
@@ -53,7 +52,7 @@ def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     for sequence in range(1000, 1005):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
         harness.run_for(400)
-    assert harness.outcome == ABANDONED
+    assert harness.outcome == ("abandoned", 33)
 
 
 def test_polls_renew_the_lease_until_the_holder_learns_of_her_turn(harness):
@@ -101,11 +100,15 @@ def test_disruption_voids_only_the_turn_that_it_overlaps(harness):
     assert harness.outcome == VOIDED
     next_turn = harness.state.turns[2]
     harness.run_for(2000, unready=[harness.holder])
-    assert (next_turn.account_id, harness.get_outcome(next_turn)) == (harness.other, ABANDONED)
+    assert (next_turn.account_id, harness.get_outcome(next_turn)) == (
+        harness.other,
+        ("abandoned", 66),
+    )
 
 
 @pytest.mark.parametrize(
-    ("silence_ms", "expected"), [(500, ABANDONED), (600, VOIDED), (1500, VOIDED), (2000, VOIDED)]
+    ("silence_ms", "expected"),
+    [(500, ("abandoned", 66)), (600, VOIDED), (1500, VOIDED), (2000, VOIDED)],
 )
 def test_leader_without_clients_voids_even_if_polls_resume_first(harness, silence_ms, expected):
     harness.run_for(silence_ms)

@@ -3,8 +3,9 @@
 import pytest
 
 from tests.scheduling.harness import STEP_MS
-from tests.scheduling.test_leases import ABANDONED, VOIDED, TurnHarness
+from tests.scheduling.test_leases import VOIDED, TurnHarness
 
+ABANDONED = ("abandoned", 100)
 ALL_FOLLOWERS, MAJORITY_SIDE = (1, 2, 3, 4), (1, 2)
 
 
@@ -42,4 +43,4 @@ def test_partition_shorter_than_the_lease_excuses_a_missed_deadline(harness):
 def test_dead_followers_excuse_neither_a_later_dropout_nor_a_stall(harness, polling_ms):
     harness.run_with(polling_ms, MAJORITY_SIDE, is_holder_polling=True)
     harness.run_with(2000, MAJORITY_SIDE, is_holder_polling=False)
-    assert harness.outcome == ("abandoned", 275 if polling_ms == 1700 else 400)
+    assert harness.outcome == ("abandoned", 400)

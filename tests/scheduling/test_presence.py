@@ -39,9 +39,11 @@ def test_second_device_takes_over_only_after_a_silent_lease():
 
 
 def test_reply_follows_the_account_through_the_queue():
-    harness = Harness()
-    account_id = harness.accounts[0]
+    harness = Harness(4)
+    account_id, *other_ids = harness.accounts
+    harness.run_for(100, unready=other_ids)
     assert harness.poll_presence(account_id).state is QueueState.WAITING
+    harness.apply_request(other_ids[0], commands.LeaveQueue())
     harness.run_for(100, unready=[account_id])
     assert harness.poll_presence(account_id).state is QueueState.CALLED
     turn = harness.assign_turn(account_id)
@@ -52,8 +54,8 @@ def test_reply_follows_the_account_through_the_queue():
 
 
 def test_position_counts_only_online_tickets():
-    harness = Harness(3)
-    first, _, last = harness.accounts
+    harness = Harness(4)
+    first, *_, last = harness.accounts
     harness.poll_presence(first)
     harness.advance_clock(1000)
     assert harness.poll_presence(last).position == 1
@@ -62,9 +64,7 @@ def test_position_counts_only_online_tickets():
 
 
 def test_distant_ticket_polls_less_often_and_stays_online():
-    harness = Harness(
-        DRAW_SIZE + 65, turn_duration_ms=4000, turn_timeout_ms=9000, call_timeout_ms=8000
-    )
+    harness = Harness(DRAW_SIZE + 65, turn_duration_ms=4000, turn_timeout_ms=9000)
     harness.run_for(100, unready=harness.accounts[1:4])  # Fills the calls.
     for account_id in harness.accounts:
         harness.poll_presence(account_id)
@@ -81,14 +81,13 @@ def test_distant_ticket_polls_less_often_and_stays_online():
 
 
 def test_ticket_polls_soon_while_a_call_is_vacant():
-    harness = Harness(
-        2, call_count=1, turn_duration_ms=8000, turn_timeout_ms=9000, call_timeout_ms=8000
-    )
-    first_id, second_id = harness.accounts
-    heartbeat_interval_ms = harness.state.parameters.heartbeat_interval_ms
-    assert harness.poll_presence(first_id).poll_interval_ms == heartbeat_interval_ms
-    harness.run_for(100, unready=[first_id])
-    assert harness.poll_presence(second_id).poll_interval_ms == 2000 > heartbeat_interval_ms
+    harness = Harness(4, turn_duration_ms=8000, turn_timeout_ms=9000)
+    account_id, *called_ids = harness.accounts
+    harness.run_for(100, unready=called_ids)
+    assert harness.poll_presence(account_id).poll_interval_ms == 2000
+    harness.apply_request(called_ids[0], commands.LeaveQueue())
+    harness.apply_planned_commands()
+    assert harness.poll_presence(account_id).poll_interval_ms == 400
 
 
 def test_ranking_equals_a_sort_of_the_online_tickets():

@@ -1,85 +1,65 @@
-"""Contributors who use streams, commitments or calls to delay the chain."""
+"""Contributors who use calls or turns to delay the chain."""
 
 import pytest
 
 from mirelay.protocol import commands
 from mirelay.protocol.api import DRAW_SIZE
-from mirelay.protocol.network import StandbyPolicy
-from mirelay.protocol.records import TurnRole
-from mirelay.scheduling import presence
+from mirelay.protocol.entries import Proposal
 from tests.scheduling.harness import Harness
+from tests.scheduling.relay_model import RelayModel, Workload
 
 
 def create_harness(account_count, **parameters):
-    """The grace period of a call is 300 ms, and a quarter of the slack is 500 ms."""
+    """The grace period of a call is 300 ms."""
     return Harness(account_count, turn_duration_ms=3000, **parameters)
 
 
-@pytest.mark.parametrize("is_stream_replaced", [False, True])
-def test_complete_stream_without_a_submission_only_delays_the_standby(is_stream_replaced):
-    harness = create_harness(2, standby_policy=StandbyPolicy.ALWAYS)
-    holder, successor = harness.accounts
-    turn = harness.assign_turn(holder)
-    harness.upload_segment(turn, "early", is_final=True)
-    for step_index in range(8):
-        assert step_index > 5 or harness.list_roles() == [TurnRole.HOLDER]
-        if is_stream_replaced:
-            harness.upload_segment(turn, f"early-{step_index}", is_final=True)
+def test_hundred_devices_that_never_download_only_delay_the_start():
+    model = RelayModel(Workload({"honest": 3, "idle": 100}), seed=0)
+    interval_ms = model.state.parameters.interval_ms
+    model.run_until(16 * interval_ms)
+    assert model.state.head.version >= 10
+
+
+def test_consecutive_stallers_cost_under_two_intervals_each_and_then_yield_to_a_proven_account():
+    harness = Harness(20, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
+    honest, *stallers = harness.accounts
+    harness.accept_turn(harness.assign_turn(honest))
+    harness.run_for(500, stallers)
+    harness.apply_request(honest, commands.JoinQueue())
+    while (turn := harness.state.find_pending_turn(honest)) is None:
         harness.run_for(100, harness.accounts)
-        # A provisional device reports the hash of the stream, and any other that of the head.
-        reply = harness.poll_presence(successor)
-        weights_hash = reply.provisional_stream_id and reply.streams[0].weights_hash
-        harness.presence_fields[successor] = {"weights_hash": weights_hash or reply.head_hash}
-    assert harness.list_roles() == [TurnRole.HOLDER, TurnRole.STANDBY]
+    assert turn.turn_id <= 6
+    for staller_turn in (harness.state.turns[2], harness.state.turns[3]):
+        assert staller_turn.deadline_ms - staller_turn.promoted_ms <= 4000
+        assert staller_turn.settlement.forfeited >= 75
+        assert harness.scheduler.presence.is_deferred(staller_turn.account_id)
 
 
-def test_promoted_commitment_without_a_submission_only_delays_the_standby():
-    harness = create_harness(3, standby_policy=StandbyPolicy.ALWAYS)
-    holder, standby, other = harness.accounts
-    harness.assign_turn(holder)
-    commitment = commands.CommitResult(harness.assign_turn(standby).turn_id, "0" * 64)
-    harness.apply_request(standby, commitment)
-    harness.run_for(3000, [holder, standby])
-    harness.apply_request(holder, commands.WithdrawTurn(1))
-    harness.run_for(700, [standby, other])
-    assert harness.list_roles() == [TurnRole.HOLDER, TurnRole.STANDBY]
-
-
-def test_reported_download_keeps_others_out_for_one_turn_at_most():
-    harness = create_harness(3, call_timeout_ms=4000)
-    *cheaters, honest = harness.accounts
-    harness.presence_fields = {account_id: {"ready_in_ms": 500} for account_id in cheaters}
-    harness.run_for(100, unready=cheaters)
-    harness.run_for(3200, [honest], cheaters)
+def test_devices_that_are_ready_only_between_vacancies_lose_their_calls_and_their_seniority():
+    harness = Harness(4)
+    honest, *cheaters = harness.accounts
+    turn = harness.assign_turn(honest)
+    harness.run_for(200, harness.accounts)
+    harness.accept_turn(turn)
+    harness.apply_request(honest, commands.JoinQueue())
+    harness.run_for(600, [honest], cheaters)
     assert harness.state.find_pending_turn(honest) is not None
-
-
-def test_device_that_is_ready_only_between_assignments_loses_its_call_and_its_seniority():
-    harness = create_harness(2, call_count=1, call_timeout_ms=4000, max_audit_backlog=10)
-    honest, cheater = harness.accounts
-    turn, ticket = harness.assign_turn(honest), harness.state.tickets[cheater]
-    for turn_index in range(6):
-        assert turn is not None
-        assert harness.state.tickets[cheater] == ticket
-        harness.run_for(200, harness.accounts)
-        harness.accept_turn(turn)
-        harness.apply_request(honest, commands.JoinQueue(nonce=str(turn_index)))
-        harness.run_for(600, [honest], [cheater])
-        turn = harness.state.find_pending_turn(honest)
-    assert harness.state.tickets[cheater].number > ticket.number
+    harness.run_for(200, harness.accounts)
+    harness.run_for(harness.state.parameters.call_timeout_ms, [honest], cheaters)
+    assert min(harness.state.tickets[item].number for item in cheaters) > 5
 
 
 @pytest.mark.parametrize(("later_turn_count", "has_priority"), [(16, True), (17, False)])
 def test_priority_cannot_be_saved_for_later(later_turn_count, has_priority):
-    harness = create_harness(2, standby_policy=StandbyPolicy.ALWAYS, max_audit_backlog=20)
-    honest, cheater = harness.accounts
-    turn, standby_turn = harness.assign_turn(honest), harness.assign_turn(cheater)
-    harness.accept_turn(turn)
-    harness.apply_request(cheater, commands.WithdrawTurn(standby_turn.turn_id))
+    harness = create_harness(4, max_audit_backlog=20)
+    honest, cheater, *_ = harness.accounts
+    command = commands.VoidTurn(harness.assign_turn(cheater).turn_id, ())
+    harness.ledger.apply_proposal(Proposal(harness.clock.time_ms, (command,)))
     harness.advance_clock(2100)  # She goes offline.
     for turn_index in range(later_turn_count):
-        harness.apply_request(honest, commands.JoinQueue(nonce=str(turn_index)))
         harness.accept_turn(harness.assign_turn(honest))
+        harness.apply_request(honest, commands.JoinQueue(nonce=str(turn_index)))
     harness.poll_presence(cheater)
     assert (cheater in harness.scheduler.calls) == has_priority
 
@@ -94,7 +74,7 @@ def abandon_calls(harness, group_ids, ready_ids=()):
 
 
 def test_group_that_goes_offline_when_called_cannot_fill_the_draw():
-    harness = create_harness(DRAW_SIZE + 129, call_count=64)
+    harness = create_harness(DRAW_SIZE + 129, pipeline_depth=16)
     *group_ids, honest = harness.accounts
     tickets = dict(harness.state.tickets.items())
     for _ in range(40):
@@ -107,31 +87,27 @@ def test_group_that_goes_offline_when_called_cannot_fill_the_draw():
         assert harness.state.balances.get_amount(account_id) == 10_000
 
 
-def test_deferral_starts_at_the_second_abandoned_call_and_doubles(monkeypatch):
-    monkeypatch.setattr(presence, "_DEFERRAL_TURN_COUNT", 2)
+@pytest.mark.parametrize(("failure_count", "expected_turn_count"), [(1, 0), (2, 3), (3, 15)])
+def test_deferral_starts_at_the_second_abandoned_call_and_grows(failure_count, expected_turn_count):
     harness = create_harness(2, max_audit_backlog=20)
     senior, junior = harness.accounts
-    for expected_turn_count in (0, 2, 4):
-        for _ in range(2):
-            abandon_calls(harness, [senior])
-        turn_count = 0
-        while harness.scheduler.presence.find_rank_number(senior) != 1:
-            harness.accept_turn(harness.assign_turn(junior))
-            harness.apply_request(junior, commands.JoinQueue(nonce=str(harness.state.index)))
-            harness.advance_clock(900)  # Her last poll is now too old for an assignment.
-            turn_count += 1
-        assert turn_count == expected_turn_count
-
-
-def test_deferred_ticket_is_called_in_a_short_queue_and_a_turn_ends_its_deferral():
-    harness = create_harness(2)
-    senior, junior = harness.accounts
-    for _ in range(4):
+    for _ in range(2 * failure_count):
         abandon_calls(harness, [senior])
-    harness.poll_presence(junior, has_head=False)
-    assert harness.poll_presence(senior).position == 1
+    while harness.scheduler.presence.find_rank_number(senior) != 1:
+        harness.accept_turn(harness.assign_turn(junior))
+        harness.apply_request(junior, commands.JoinQueue())
+    assert len(harness.state.turns) == expected_turn_count
+
+
+def test_deferred_ticket_is_called_for_an_idle_chain_and_an_accepted_turn_ends_its_deferral():
+    harness = create_harness(1)
+    (account_id,) = harness.accounts
+    for _ in range(4):
+        abandon_calls(harness, [account_id])
     harness.presence_fields.clear()
-    turn = harness.assign_turn(senior)
-    harness.run_for(2000)
-    assert harness.get_outcome(turn) == ("voided", 0)
-    assert harness.scheduler.presence.find_rank_number(senior) == 1
+    turn = harness.assign_turn(account_id)
+    harness.run_for(100, [account_id])
+    assert harness.scheduler.presence.is_deferred(account_id)
+    harness.accept_turn(turn)
+    harness.run_for(100)
+    assert not harness.scheduler.presence.is_deferred(account_id)

@@ -36,9 +36,9 @@ def test_range_covers_about_eight_of_ten_waits(position, ticket_count):
 
 
 def compute_wait(accepted_count=4, idle_ms=0, is_validator_online=True, **status_fields):
-    ledger = create_ledger_overview(Harness(call_count=CALL_COUNT).state, LineageIndex())
+    ledger = create_ledger_overview(Harness().state, LineageIndex())
     turns = tuple(
-        Turn(index, "", 0, "", 400, 0, index, 0, 0, accepted_ms=index * INTERVAL_MS)
+        Turn(index, "", 0, "", 400, 0, index, 0, accepted_ms=index * INTERVAL_MS)
         for index in range(accepted_count, 0, -1)
     )
     ledger = replace(ledger, recent_turns=turns, status=replace(ledger.status, **status_fields))

@@ -20,6 +20,8 @@ _MAX_VOIDED_COUNT = 2
 _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
+# After this many failed holders in a row, accounts whose last turn was accepted come first.
+_MAX_CONSECUTIVE_FAILURE_COUNT = 2
 
 
 @dataclass(slots=True)
@@ -36,6 +38,7 @@ class CallList:
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
         self._skipped_count = 0  # As of the last update, as is `_pending_ids`.
         self._pending_ids: list[int] = []
+        self._consecutive_failure_count = 0
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -53,9 +56,12 @@ class CallList:
         """With a priority ticket or a short queue, the reply to this poll already has the call."""
         if account_id in self._calls or account_id not in self._state.tickets:
             return
-        if self._has_priority(account_id):
+        if self._has_priority(account_id) or (
+            self._is_preferred(account_id)
+            and sum(map(self._is_preferred, self._calls)) < self._state.parameters.pipeline_depth
+        ):
             self._calls[account_id] = _Call(time_ms)
-        elif self._presence.online_count <= self._state.parameters.call_count:
+        elif len(self._state.tickets) <= self._state.parameters.call_count:
             self._draw_calls(time_ms)
 
     def update_calls(self, time_ms: int) -> list[RequeueTicket]:
@@ -116,17 +122,25 @@ class CallList:
         """`turn` has left the pipeline. Only a holder's failure has delayed the chain."""
         account_id = turn.account_id
         if turn.version is not None:
+            self._consecutive_failure_count = 0
             self._presence.record_success(account_id)
         elif _is_voided(turn):
             # The vacancy must not go to another account before she polls.
             if self._presence.find_online_device(account_id, time_ms):
                 self.record_poll(account_id, time_ms)
         elif turn.deadline_ms is not None and turn.due_ms is not None:
+            self._consecutive_failure_count += 1
             is_stall = turn.submission is None and 2 * time_ms > turn.due_ms + turn.deadline_ms
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
     def _compute_precedence(self, account_id: str) -> tuple[bool, bool]:
-        return not self._has_priority(account_id), self._presence.is_deferred(account_id)
+        is_first = self._has_priority(account_id) or self._is_preferred(account_id)
+        return not is_first, self._presence.is_deferred(account_id)
+
+    def _is_preferred(self, account_id: str) -> bool:
+        return self._consecutive_failure_count >= _MAX_CONSECUTIVE_FAILURE_COUNT and any(
+            turn.version is not None for turn in self._state.list_recent_turns(account_id, 1)
+        )
 
     def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
         """Without a grace period after each version, the fastest link would get every vacancy."""
