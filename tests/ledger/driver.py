@@ -197,8 +197,11 @@ class LedgerDriver:
         report = commands.ReportEvaluation(turn_id, self.hash_turn(turn_id), evaluation)
         return self.send(VALIDATORS[1], report)
 
-    def change_recipe(self, recipe_json="{}"):
-        revision, record = self.state.recipe_revision + 1, RecipeRecord(recipe_json, "{}")
+    def change_recipe(self, recipe_json="{}", calibration_json="{}"):
+        revision, record = (
+            self.state.recipe_revision + 1,
+            RecipeRecord(recipe_json, calibration_json),
+        )
         return self.send(OPERATOR, commands.ChangeRecipe(revision, record, ""))
 
     def change_parameters(self, **changes):

@@ -112,7 +112,7 @@ def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
     driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
     driver.report_audit(driver.complete_turn(), FULL_SCORE)
     driver.advance_time(WINDOW_MS)
-    assert list(driver.state.recent_scores_micros) == [FULL_SCORE]
+    assert driver.state.get_recent_scores(driver.state.turns[2]) == (FULL_SCORE,)
 
 
 def test_audit_uses_the_scores_of_paid_turns(driver):

@@ -10,6 +10,7 @@ from mirelay.contributor.terms import (
     describe_missing_deposit,
     describe_outdated_client,
 )
+from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
@@ -91,6 +92,8 @@ def format_status(status: AccountStatus) -> str:
         lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
+    if status.evaluation is not None:
+        lines.append(f"Model:   {describe_evaluation(status.evaluation)}")
     if status.parameters.min_client_version > CLIENT_VERSION:
         lines.append(describe_outdated_client(status.parameters.min_client_version))
     has_open_turn = not all(receipt.is_final for receipt in status.receipts)

@@ -47,6 +47,7 @@ from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)

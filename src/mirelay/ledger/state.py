@@ -65,7 +65,8 @@ class LedgerState(Struct, kw_only=True):
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
     # Of paid turns only, so that a turn that is overturned never moves anyone's pay.
-    recent_scores_micros: list[int] = field(default_factory=list)
+    # A calibration defines the unit of scores, so the key is the revision that introduced it.
+    _recent_scores_micros: dict[int, tuple[int, ...]] = field(default_factory=dict)
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
@@ -136,6 +137,17 @@ class LedgerState(Struct, kw_only=True):
     def get_terms(self, turn: Turn) -> Parameters:
         """Return the parameters under which `turn` was assigned."""
         return self.parameter_history[turn.parameters_revision]
+
+    def get_recent_scores(self, turn: Turn) -> tuple[int, ...]:
+        """Return the scores of the latest paid turns that had the calibration of `turn`."""
+        return self._recent_scores_micros.get(self._find_calibration_revision(turn), ())
+
+    def _find_calibration_revision(self, turn: Turn) -> int:
+        history, revision = self.recipe_history, turn.recipe_revision
+        calibration_json = history[revision].calibration_json
+        while revision and history[revision - 1].calibration_json == calibration_json:
+            revision -= 1
+        return revision
 
     def get_open_turn(self, turn_id: int, expected_state: TurnState) -> Turn:
         """Return the turn, or refuse the command. This check fences a late holder."""
@@ -378,5 +390,5 @@ class LedgerState(Struct, kw_only=True):
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
         if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
-            self.recent_scores_micros.append(turn.audit.score_micros)
-            del self.recent_scores_micros[:-PAY_HISTORY_LENGTH]
+            scores = (*self.get_recent_scores(turn), turn.audit.score_micros)[-PAY_HISTORY_LENGTH:]
+            self._recent_scores_micros[self._find_calibration_revision(turn)] = scores

@@ -19,6 +19,7 @@ from mirelay.protocol.records import Evaluation, Submission, Turn
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import T, to_micros
 from mirelay.tasks.quality import measure_quality
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
 from mirelay.validation.cached.calibration import Calibration, adapt_calibration
 from mirelay.validation.cached.evidence import evaluate_evidence
@@ -74,7 +75,7 @@ class JobRunner:
                     turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
                 )
             case JobKind.EVALUATION:
-                evaluation = await self._evaluate_export(turn, recipe.export_version_count)
+                evaluation = await self._evaluate_export(turn, recipe)
                 return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
             case _:
                 assert_never(job.kind)
@@ -126,9 +127,9 @@ class JobRunner:
             return False, convert_error("invalid_evidence", error)
         return rates.is_upheld, convert_attack_rates(rates)
 
-    async def _evaluate_export(self, turn: Turn, version_count: int) -> Evaluation:
+    async def _evaluate_export(self, turn: Turn, recipe: RecipeSettings) -> Evaluation:
         worker, version = self.worker, _require_field(turn.version, "version")
-        lineage = await self._reader.list_lineage(version, version_count)
+        lineage = await self._reader.list_lineage(version, recipe.count_export_versions(version))
         mean = RunningMean()
         for record in lineage:
             item = await self._reader.get_weights(record.version, record.weights_hash)

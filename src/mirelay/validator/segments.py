@@ -32,10 +32,11 @@ class SegmentPrefetcher:
 
     async def take_segments(self, segments: Sequence[BlobReference]) -> list[bytes]:
         """Return the verified contents, and download those that were not prefetched."""
-        return [
-            await (self._downloads.pop(segment, None) or self._download_segment(segment))
-            for segment in segments
-        ]
+        contents = []
+        for segment in segments:
+            task = self._downloads.pop(segment, None)
+            contents.append(await (task or self._download_segment(segment)))
+        return contents
 
     async def discard_segments(self, kept_segments: Collection[BlobReference] = ()) -> None:
         tasks = [self._downloads.pop(item) for item in self._downloads.keys() - kept_segments]

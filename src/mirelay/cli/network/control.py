@@ -9,6 +9,8 @@ from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
     directory_option,
     explanation_option,
+    format_change,
+    parse_assignments,
     print_receipt,
 )
 from mirelay.cli.restore_text import print_restore
@@ -51,19 +53,9 @@ def change_parameters(
     assignments: tuple[str, ...], explanation: str, directory: Path, as_json: bool
 ) -> None:
     """Change parameters for later turns. Open turns keep their terms."""
-    values: dict[str, str] = {}
-    for assignment in assignments:
-        key, separator, value = map(str.strip, assignment.partition("="))
-        if not separator or key in values:
-            raise click.UsageError(f"Expected KEY=VALUE, once for each key, got {assignment!r}.")
-        values[key] = value
+    values = parse_assignments(assignments)
     change = run_command(Operator.load(directory).change_parameters(values, explanation))
-    lines = [f"{key}: {old} -> {new}" for key, (old, new) in change.differences.items()]
-    if change.receipt is None:
-        lines.append(f"Revision {change.revision} already has these values.")
-    else:
-        index = change.receipt.ledger_index
-        lines.append(f"Recorded revision {change.revision} at ledger index {index}.")
+    lines = format_change(change.previous, change.current, change.revision, change.receipt)
     if change.current.deposit > change.previous.deposit:
         lines.append("A queued contributor gets no turn until she agrees to the higher deposit.")
     print_result(change, as_json, "\n".join(lines))

@@ -3,8 +3,10 @@
 from pathlib import Path
 
 import click
+from msgspec import Struct
 
 from mirelay.cli.common import print_result
+from mirelay.operator.administration import find_differences
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.types import MAX_INTEGER
 
@@ -28,3 +30,25 @@ explanation_option = click.option(
 def print_receipt(action: str, receipt: Receipt, as_json: bool, *lines: str) -> None:
     text = "\n".join([f"{action} at ledger index {receipt.ledger_index}.", *lines])
     print_result(receipt, as_json, text)
+
+
+def parse_assignments(assignments: tuple[str, ...]) -> dict[str, str]:
+    values: dict[str, str] = {}
+    for assignment in assignments:
+        key, separator, value = map(str.strip, assignment.partition("="))
+        if not separator or key in values:
+            raise click.UsageError(f"Expected KEY=VALUE, once for each key, got {assignment!r}.")
+        values[key] = value
+    return values
+
+
+def format_change(
+    previous: Struct, current: Struct, revision: int, receipt: Receipt | None
+) -> list[str]:
+    if receipt is None:
+        return [f"Revision {revision} already has these values."]
+    differences = find_differences(previous, current)
+    return [
+        *(f"{key}: {old} -> {new}" for key, (old, new) in differences.items()),
+        f"Recorded revision {revision} at ledger index {receipt.ledger_index}.",
+    ]

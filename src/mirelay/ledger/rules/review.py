@@ -21,7 +21,9 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    reward = compute_reward(state.get_terms(turn), state.recent_scores_micros, report.score_micros)
+    reward = compute_reward(
+        state.get_terms(turn), state.get_recent_scores(turn), report.score_micros
+    )
     audit = Audit(validator_index, reward, report.score_micros)
     return [events.TurnAudited(turn.turn_id, audit)]
 

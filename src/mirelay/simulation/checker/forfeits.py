@@ -22,12 +22,12 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
         turn_id, outcome = closed["turn_id"], closed["outcome"]
         reports = ledger.get_turn_events("confirmation_reported", turn_id)
         confirmations = [event for event in reports if event["finding"] is not None]
+        is_exact = outcome == "rejected" and closed["reason_code"] in _EXACT_REASON_CODES
         if outcome not in ("rejected", "overturned"):
             if confirmations:
                 yield f"turn {turn_id} is {outcome}, although its harm was confirmed"
-        elif outcome == "overturned" or closed["reason_code"] not in _EXACT_REASON_CODES:
-            if not any(_is_independent(ledger, event) for event in confirmations):
-                yield f"turn {turn_id} is {outcome} without an independent confirmation"
+        elif not is_exact and not any(_is_independent(ledger, item) for item in confirmations):
+            yield f"turn {turn_id} is {outcome} without an independent confirmation"
     for refused in ledger.get_events("turn_refused"):
         if ledger.get_turn_events("version_accepted", refused["turn_id"]):
             yield f"turn {refused['turn_id']} was both refused and accepted"

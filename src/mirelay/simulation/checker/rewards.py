@@ -112,7 +112,9 @@ def _find_payment_problems(ledger: LedgerView, closed: Event) -> Iterator[str]:
     verdicts = {
         e["challenge_id"]: e["is_upheld"] for e in select_earlier_events("challenge_closed")
     }
+    for confirmation in select_earlier_events("confirmation_reported"):
+        verdicts[confirmation["challenge_id"]] = confirmation["finding"] is not None
     for opened in ledger.get_turn_events("challenge_opened", closed["turn_id"]):
         challenge_id = opened["challenge"]["challenge_id"]
-        if verdicts.get(challenge_id, True):
+        if verdicts.get(challenge_id) is not False:
             yield f"challenge {challenge_id} had not been dismissed"

@@ -1,0 +1,137 @@
+"""Changes the recipe and the calibration of a running network."""
+
+import asyncio
+import tempfile
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import asdict
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.operator.administration import Operator, find_differences
+from mirelay.protocol.config_files import ConfigError, check_keys
+from mirelay.protocol.network import RecipeRecord
+from mirelay.protocol.records import Receipt
+from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.recipe import RecipeSettings, encode_recipe
+from mirelay.tasks.task import Task
+from mirelay.validation.cached.calibration import encode_calibration
+from mirelay.validation.turn_settings import load_turn_settings
+
+# `adapt_calibration` follows the first two, and the third does not affect training.
+_UNCALIBRATED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
+
+
+class RecipeChange(msgspec.Struct, frozen=True):
+    revision: int
+    previous: RecipeSettings
+    current: RecipeSettings
+    receipt: Receipt | None  # None if nothing differs.
+    warnings: tuple[str, ...] = ()
+
+
+class _Revision(NamedTuple):
+    number: int
+    task: Task
+    recipe: RecipeSettings
+    calibration_json: str
+
+
+async def fetch_recipe(operator: Operator) -> RecipeSettings:
+    async with operator.connect() as client:
+        return (await _fetch_revision(operator, client)).recipe
+
+
+async def change_recipe(
+    operator: Operator, values: Mapping[str, object], explanation: str
+) -> RecipeChange:
+    """Change settings that need no new calibration. A value may be text."""
+    async with operator.connect() as client:
+        previous = await _fetch_revision(operator, client)
+    recipe = _replace_settings(previous.recipe, values)
+    if recipe == previous.recipe:
+        return RecipeChange(previous.number, recipe, recipe, None)
+    for key, (old, new) in find_differences(previous.recipe, recipe).items():
+        if key not in _UNCALIBRATED_KEYS or None in (old, new):
+            raise ConfigError(
+                f"The gate's limits were measured with {key}={old}, so honest turns could fail "
+                f"with {new}. Run `mirelay network recalibrate {key}={new}` instead."
+            )
+    return await _record_revision(
+        operator, previous, recipe, previous.calibration_json, explanation
+    )
+
+
+async def recalibrate_network(
+    operator: Operator,
+    values: Mapping[str, object],
+    explanation: str,
+    *,
+    training_data: Path,
+    secret_data: Path,
+    step_count: int | None = None,
+    on_progress: Callable[[float], None] | None = None,
+) -> RecipeChange:
+    """Measure new limits with trial turns on the head, whose weights are then discarded."""
+    # Imported here, because they load torch.
+    from mirelay.tasks.runner import ModelRunner
+    from mirelay.validation.cached.calibrator import calibrate
+
+    async with operator.connect() as client:
+        previous, status = await _fetch_revision(operator, client), await client.get_status()
+        recipe, task = _replace_settings(previous.recipe, values), previous.task
+        secret_examples = await asyncio.to_thread(task.load_dataset, secret_data)
+        if (fingerprint := secret_examples.compute_fingerprint()) != status.secret_data_hash:
+            raise ConfigError(
+                f"secret_data {secret_data} has hash {fingerprint}, but the ledger commits to "
+                f"{status.secret_data_hash}."
+            )
+        training_examples = await asyncio.to_thread(task.load_dataset, training_data)
+        with tempfile.TemporaryDirectory(dir=operator.directory) as name:
+            head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
+    parameters = status.parameters
+    result = calibrate(
+        ModelRunner(task),
+        recipe,
+        training_data=training_examples,
+        secret_data=secret_examples,
+        turn_seconds=parameters.turn_duration_ms / 1000,
+        bits_per_parameter=parameters.bits_per_parameter,
+        seed=previous.number,
+        pipeline_depth=parameters.pipeline_depth,
+        step_count=step_count,
+        initial_weights=head,
+        initial_version=status.version,
+        on_progress=on_progress,
+    )
+    calibration_json = encode_calibration(result.calibration)
+    change = await _record_revision(operator, previous, recipe, calibration_json, explanation)
+    return msgspec.structs.replace(change, warnings=result.warnings)
+
+
+async def _fetch_revision(operator: Operator, client: NetworkClient) -> _Revision:
+    number = (await client.get_status()).recipe_revision
+    specification, record = (await client.get_genesis()).task, await client.get_recipe(number)
+    task = await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
+    recipe, _ = load_turn_settings(task, record)
+    return _Revision(number, task, recipe, record.calibration_json)
+
+
+def _replace_settings(recipe: RecipeSettings, values: Mapping[str, object]) -> RecipeSettings:
+    check_keys(dict(values), RecipeSettings)
+    return msgspec.convert({**asdict(recipe), **values}, RecipeSettings, strict=False)
+
+
+async def _record_revision(
+    operator: Operator,
+    previous: _Revision,
+    recipe: RecipeSettings,
+    calibration_json: str,
+    explanation: str,
+) -> RecipeChange:
+    record = RecipeRecord(encode_recipe(recipe), calibration_json)
+    receipt = await operator.change_recipe(previous.number + 1, record, explanation)
+    return RecipeChange(previous.number + 1, previous.recipe, recipe, receipt)
