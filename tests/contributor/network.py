@@ -13,9 +13,7 @@ import pytest
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network
-from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import WorkOptions
 from mirelay.operator.administration import Operator
 from mirelay.operator.initial_model import calibrate_model
 from mirelay.operator.initialization import write_network
@@ -29,8 +27,8 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
+from tests.contributor.scripted import STEP_COUNT, ScriptedContributor, ScriptedOptions
 
-STEP_COUNT = 24
 EXAMPLES_PER_TURN = STEP_COUNT * 128
 BALANCE = 1000
 TIMEOUT_S = 120
@@ -40,12 +38,6 @@ def write_dataset(path, seed, example_count, **options):
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
     task.write_synthetic_dataset(path, seed=seed, example_count=example_count, **options)
     return path
-
-
-def create_harmful_weights(inputs):
-    weights = inputs.recent_versions[-1].copy()
-    weights.parameters *= -3
-    return weights
 
 
 def create_specification(directory, replicas):
@@ -60,7 +52,7 @@ def create_specification(directory, replicas):
         step_count=STEP_COUNT,
         replicas=replicas,
         pool_funding=10_000,
-        parameters={"lease_ms": 4000, "window_ms": 500},
+        parameters={"lease_ms": 4000, "turn_timeout_ms": 120_000, "window_ms": 500},
     )
 
 
@@ -119,12 +111,18 @@ class Network:
         await join_network(state, self.operator.invite, self.operator.issue_voucher(balance))
         return state
 
-    def create_options(self, turn_count=4, **options):
-        path = write_dataset(self.directory / "private.json", 4, turn_count * EXAMPLES_PER_TURN)
-        return WorkOptions(data_path=path, **options)
+    def create_options(self, turn_count=4, seed=0, **options):
+        path = self.directory / f"private-{seed}.json"
+        write_dataset(path, 4 + seed, turn_count * EXAMPLES_PER_TURN)
+        return ScriptedOptions(data_path=path, **options)
 
     async def contribute(
-        self, state, options=None, contributor_type=Contributor, turn_count=1, max_deposit=None
+        self,
+        state,
+        options=None,
+        contributor_type=ScriptedContributor,
+        turn_count=1,
+        max_deposit=None,
     ):
         """Run one contributor process from start to exit, and return its receipts."""
         receipts = []

@@ -4,17 +4,16 @@ import os
 import signal
 
 from mirelay.cli.main import main
-from mirelay.tasks.runner import ModelRunner
+from mirelay.contributor.host import Contributor
 
-_train_turn = ModelRunner.train_turn
+_start_session = Contributor.start_session
 
 
-def sleep_and_train_turn(runner, *arguments, **options):
-    if "on_step" in options:  # The warm-up has none.
-        os.kill(os.getpid(), signal.SIGSTOP)
-    return _train_turn(runner, *arguments, **options)
+async def sleep_and_start_session(contributor, turn):
+    os.kill(os.getpid(), signal.SIGSTOP)
+    return await _start_session(contributor, turn)
 
 
 if __name__ == "__main__":
-    ModelRunner.train_turn = sleep_and_train_turn
+    Contributor.start_session = sleep_and_start_session
     main()

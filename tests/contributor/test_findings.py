@@ -7,8 +7,8 @@ from mirelay.contributor.check.practice import PracticeResult
 from mirelay.contributor.requirements import Limits, Requirements
 from tests.deterministic.network_definition import PARAMETERS, create_genesis
 
-TERMS = replace(PARAMETERS, turn_duration_ms=180_000, turn_timeout_ms=290_000)
-RESULT = PracticeResult(True, "", 0, 1000, 100, 300, 300, 150.0, 20.0)
+TERMS = replace(PARAMETERS, pipeline_depth=1, turn_duration_ms=180_000, turn_timeout_ms=290_000)
+RESULT = PracticeResult(True, "", 0, 1000, 100, 300, 300, 150.0, 20.0, "cpu in float32")
 MBIT_S = 125_000
 
 
@@ -25,7 +25,7 @@ def requirements():
         ({}, Verdict.OK),
         ({"step_count": 150}, Verdict.WARNING),
         ({"checking_s": 60.0}, Verdict.WARNING),
-        ({"step_count": 99}, Verdict.FAILED),
+        ({"step_count": 7}, Verdict.FAILED),
         ({"checking_s": 111.0}, Verdict.FAILED),
     ],
 )

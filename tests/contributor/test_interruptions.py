@@ -1,48 +1,34 @@
 """Sleep, address changes, crashes, copies and outages charge a turn at most once."""
 
 import asyncio
-import dataclasses
-import math
 import shutil
 import signal
 import sys
-import threading
 
 import msgspec
 import psutil
 import pytest
 
 from mirelay.client.transfers import describe_blob
-from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.submission import EncodedTurn, save_encoded_turn
-from mirelay.contributor.work import train_weights
 from mirelay.protocol.api import UploadDeclaration
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.signing import Purpose
 from mirelay.simulation.cluster.processes import ProcessGroup
-from tests.contributor.network import BALANCE, TIMEOUT_S, run_in_background, run_network
+from tests.contributor.network import BALANCE, run_in_background, run_network
 from tests.contributor.roaming_link import RoamingLink
+from tests.contributor.scripted import (
+    HeldTraining,
+    ScriptedContributor,
+    wait_for_condition,
+)
 from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
 
 class CrashError(Exception):
     pass
-
-
-class HeldTraining:
-    """A `create_weights` function that trains a full turn once the test releases it."""
-
-    def __init__(self):
-        self._loop = asyncio.get_running_loop()
-        self.is_started = asyncio.Event()
-        self.is_released = threading.Event()
-
-    def __call__(self, inputs):
-        self._loop.call_soon_threadsafe(self.is_started.set)
-        self.is_released.wait(TIMEOUT_S)
-        return train_weights(dataclasses.replace(inputs, time_limit_s=math.inf))
 
 
 async def check_single_payment(network, state):
@@ -63,7 +49,12 @@ async def wait_for_ledger_time(network, duration_ms):
 async def test_process_sleeps_shorter_and_longer_than_its_lease(tmp_path):
     async with run_network(tmp_path, lease_ms=6000) as network:
         state = await network.create_account()
-        arguments = ["contribute", network.create_options().data_path, "--directory", state.path]
+        arguments = [
+            "contribute",
+            network.create_options(turn_count=32).data_path,
+            "--directory",
+            state.path,
+        ]
         arguments.append("--allow-battery")
         command = [sys.executable, "-m", "tests.contributor.sleeping_process", *arguments]
         with ProcessGroup() as group:
@@ -100,7 +91,7 @@ async def test_turn_survives_address_changes_that_silence_or_reset_its_connectio
     invite = state.load_invite()
     async with RoamingLink(int(invite.urls[0].rpartition(":")[2])) as link:
         state.initialize(msgspec.structs.replace(invite, urls=(link.url,)))
-        options = network.create_options(create_weights=training)
+        options = network.create_options(before_step=training)
         async with run_in_background(network.contribute(state, options)) as task:
             await training.is_started.wait()
             link.change_address(is_reset=False)
@@ -112,20 +103,21 @@ async def test_turn_survives_address_changes_that_silence_or_reset_its_connectio
 
 
 async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(tmp_path):
-    class CrashingContributor(Contributor):
+    class CrashingContributor(ScriptedContributor):
         async def sign_off(self):
             pass
 
     class UploadCrash(CrashingContributor):
-        async def upload_segments(self, encoded):
+        async def upload_result(self, encoded):
+            await wait_for_condition(self.device.directory.submission_path.exists)
             declaration = UploadDeclaration(encoded.turn_id, describe_blob(encoded.segments[0]))
             message = self.key.sign(self.client.network_id, Purpose.UPLOAD, declaration)
             await self.client.upload_chunk(message, 0, encoded.segments[0][:100])
             raise CrashError
 
     class SubmissionCrash(CrashingContributor):
-        async def submit_turn(self, encoded):
-            await super().submit_turn(encoded)
+        async def submit_result(self, turn, encoded):
+            await super().submit_result(turn, encoded)
             raise CrashError
 
     async with run_network(tmp_path, has_validator=False, lease_ms=8000) as network:
@@ -133,12 +125,12 @@ async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(
         async with network.run_validator():
             with pytest.raises(CrashError):
                 await network.contribute(state, None, UploadCrash)
-        options = network.create_options(create_weights=lambda _: pytest.fail("It trained again."))
+        options = network.create_options(before_step=lambda: pytest.fail("It trained again."))
         with pytest.raises(CrashError):
             await network.contribute(state, options, SubmissionCrash)
         is_resumed = asyncio.Event()
 
-        class ResumedContributor(Contributor):
+        class ResumedContributor(ScriptedContributor):
             async def send_poll(self):
                 reply = await super().send_poll()
                 is_resumed.set()
@@ -155,7 +147,7 @@ async def test_turn_survives_crashes_within_its_upload_and_after_its_submission(
 
 async def test_submission_saved_before_a_ledger_restore_is_not_reused(network):
     state = await network.create_account()
-    encoded = EncodedTurn(1, (b"for another parent",), "0" * 64, bytes(8))
+    encoded = EncodedTurn(1, "1" * 64, (b"for another parent",), "0" * 64, bytes(8))
     save_encoded_turn(state.submission_path, encoded)
     await network.contribute(state)
     await check_single_payment(network, state)
@@ -163,7 +155,7 @@ async def test_submission_saved_before_a_ledger_restore_is_not_reused(network):
 
 async def test_copy_of_a_running_directory_and_its_original_submit_one_version(network):
     state, trainings = await network.create_account(), (HeldTraining(), HeldTraining())
-    options = [network.create_options(create_weights=training) for training in trainings]
+    options = [network.create_options(before_step=training) for training in trainings]
     async with run_in_background(network.contribute(state, options[0])):
         await trainings[0].is_started.wait()
         copy = StateDirectory(shutil.copytree(state.path, network.directory / "copy"))
@@ -180,7 +172,7 @@ async def test_outage_of_the_majority_beyond_lease_and_deadline_costs_nothing(tm
     parameters = {"turn_duration_ms": 1000, "turn_timeout_ms": 7000}
     async with run_network(tmp_path, replica_count=3, **parameters) as network:
         state, training = await network.create_account(), HeldTraining()
-        options = network.create_options(create_weights=training)
+        options = network.create_options(before_step=training)
         async with run_in_background(network.contribute(state, options)) as task:
             await training.is_started.wait()
             leader_id = (await network.client.get_replica_status(0)).leader_id

@@ -3,7 +3,6 @@
 import asyncio
 import signal
 import sys
-import time
 from types import SimpleNamespace
 
 import psutil
@@ -12,20 +11,19 @@ import pytest
 from mirelay.cli.activities import ContributorActivity
 from mirelay.cli.check_text import format_report
 from mirelay.cli.sessions import Session
-from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.transfers import PARTIAL_SUFFIX
 from mirelay.contributor import battery
 from mirelay.contributor.account import join_network
 from mirelay.contributor.check.findings import Verdict
-from mirelay.contributor.loop import Contributor
 from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import train_weights
-from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, QueueState
 from mirelay.protocol.errors import RequestError
 from mirelay.simulation.cluster.processes import ProcessGroup
 from tests.contributor.network import run_in_background, run_network, write_dataset
+from tests.contributor.scripted import (
+    ScriptedContributor,
+    wait_for_condition,
+)
 from tests.support.waiting import wait_until
 
 
@@ -34,28 +32,28 @@ async def run_check(state, data_path, limits):
         session = Session(device, data_path, None, limits)
         await session.verify_check()
         report = await session.run_check()
-        return report, {item.topic: item for item in report.findings}, device.find_uplink_rate()
+        return report, {item.topic: item for item in report.findings}
 
 
 async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, monkeypatch):
     state = StateDirectory(tmp_path / "newcomer")
     await join_network(state, network.operator.invite, None)
     data_path = network.create_options().data_path
-    report, findings, uplink_rate = await run_check(state, data_path, Limits())
+    report, findings = await run_check(state, data_path, Limits())
     assert (report.has_passed, findings["Credits"].verdict) == (True, Verdict.WARNING)
     assert findings["Data"].verdict is findings["Upload"].verdict is Verdict.OK
-    assert uplink_rate > 0
-    assert "standby" in format_report(report)
+    assert report.practice.backend in findings["Speed"].detail
+    assert "locks a deposit" in format_report(report)
     status = await network.client.get_status()
     assert (status.account_count, status.ticket_count) == (0, 0)
 
-    small_path = write_dataset(tmp_path / "small.json", 5, 100)
-    report, findings, _ = await run_check(state, small_path, Limits())
+    small_path = write_dataset(tmp_path / "small.json", 5, 99)
+    report, findings = await run_check(state, small_path, Limits())
     assert (report.has_passed, findings["Data"].verdict) == (False, Verdict.FAILED)
 
     monkeypatch.setattr(psutil, "virtual_memory", lambda: SimpleNamespace(available=0))
     monkeypatch.setattr(psutil.Process, "memory_info", lambda process: SimpleNamespace(rss=1))
-    report, findings, _ = await run_check(state, data_path, Limits())
+    report, findings = await run_check(state, data_path, Limits())
     assert (report.practice, findings["Memory"].verdict) == (None, Verdict.FAILED)
     assert "Remedy: Close other programs" in format_report(report)
 
@@ -68,18 +66,16 @@ async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, m
             await run_check(state, data_path, limits)
 
 
-async def test_download_of_the_public_data_reports_its_missing_bytes(network, monkeypatch):
-    async def interrupt_download(client, blob, path):
-        path.with_name(path.name + PARTIAL_SUFFIX).write_bytes(bytes(10))
-        assert worker.count_missing_bytes() == blob.size_bytes - 10
-        raise NetworkUnavailableError
-
-    monkeypatch.setattr("mirelay.contributor.worker.download_blob", interrupt_download)
-    with (await network.create_account()).lock_device() as device:
-        worker = Worker(network.client, device, network.create_options())
-        assert worker.count_missing_bytes() == 0
-        with pytest.raises(NetworkUnavailableError):
-            await worker.load_trainer()
+@pytest.mark.parametrize("topic", ["memory", "disk"])
+async def test_insufficient_resource_locks_no_deposit(network, monkeypatch, topic):
+    name = f"mirelay.contributor.check.resources.measure_available_{topic}_bytes"
+    monkeypatch.setattr(name, lambda *arguments: 1000)
+    state, pattern = await network.create_account(), f"(?i){topic}: .* 1.0 kB available"
+    with state.lock_device() as device, pytest.raises(LimitError, match=pattern):
+        await Session(device, state.path, None, Limits()).verify_contribution(None)
+    with pytest.raises(LimitError, match=pattern):  # Also when the call comes, days later.
+        await network.contribute(state)
+    assert (await network.get_account(state)).turn_ids == ()
 
 
 async def test_upload_probe_is_bounded_and_rate_limited(tmp_path):
@@ -112,25 +108,23 @@ async def test_no_turn_starts_on_battery_and_a_begun_turn_finishes(network, monk
     monkeypatch.setattr(battery, "_has_only_peripheral_batteries", lambda: False)
     monkeypatch.setattr(battery, "CHECK_INTERVAL_S", 0.02)
 
-    class LaptopContributor(Contributor):
+    class LaptopContributor(ScriptedContributor):
         async def run(self, *arguments):
             contributors.append(self)
-            async with run_in_background(battery.watch_battery(self.presence)):
+            async with run_in_background(battery.watch_battery(self.set_availability)):
                 await super().run(*arguments)
 
-    def unplug_and_train(inputs):
+    async def unplug_machine():
         power.power_plugged = False
-        while contributors[0].presence.is_available:
-            time.sleep(0.01)
-        return train_weights(inputs)
+        await wait_for_condition(lambda: not contributors[0].core.is_available)
 
     async def get_queue_state():
-        reply = contributors and contributors[0].presence.reply
+        reply = contributors and contributors[0].core.reply
         return reply and reply.state
 
     state, options = (
         await network.create_account(),
-        network.create_options(create_weights=unplug_and_train),
+        network.create_options(before_step=unplug_machine),
     )
     async with run_in_background(network.contribute(state, options, LaptopContributor)) as task:
         await wait_until(get_queue_state, lambda value: value is QueueState.WAITING)
@@ -144,7 +138,7 @@ async def test_no_turn_starts_on_battery_and_a_begun_turn_finishes(network, monk
 async def test_exit_is_not_reported_as_battery_power(network):
     headlines = []
 
-    class ObservedContributor(Contributor):
+    class ObservedContributor(ScriptedContributor):
         async def sign_off(self):
             await super().sign_off()
             headlines.append(ContributorActivity(self).get_activity().headline)
@@ -177,10 +171,10 @@ async def test_signals_lose_neither_the_ticket_nor_a_partial_download(tmp_path):
         assert sizes == sorted(sizes)
         assert not {"Traceback", "\x1b"} & {*log_path.read_text().split(), *log_path.read_text()}
 
-        class CountingContributor(Contributor):
-            async def hold_turn(self, turn):
+        class CountingContributor(ScriptedContributor):
+            async def start_session(self, turn):
                 assert self.client.link.downlink.total_bytes == size_bytes - sizes[-1]
-                return await super().hold_turn(turn)
+                return await super().start_session(turn)
 
         (turn,) = await network.contribute(state, options, CountingContributor)
         assert (turn.turn_id, turn.ticket_number, turn.version) == (1, 1, 1)

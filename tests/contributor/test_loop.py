@@ -5,60 +5,46 @@ import threading
 import msgspec
 import pytest
 
-from mirelay.client.transfers import describe_blob
 from mirelay.contributor.examples import ExampleOrder
-from mirelay.contributor.loop import Contributor
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import InsufficientDataError, train_weights
+from mirelay.contributor.work import InsufficientDataError
 from mirelay.contributor.worker import Worker
 from mirelay.protocol.records import Outcome
 from mirelay.tasks.task import TaskError
-from tests.contributor.network import BALANCE, run_in_background, run_network
+from tests.contributor.network import BALANCE, run_in_background, run_network, write_dataset
+from tests.contributor.scripted import (
+    HeldTraining,
+    ScriptedContributor,
+    ScriptedOptions,
+    get_parent_weights,
+)
 
 
 class CrashError(Exception):
     pass
 
 
-class CrashingContributor(Contributor):
+class CrashingContributor(ScriptedContributor):
     """Ends without signing off, like a killed process."""
 
-    async def upload_segments(self, encoded):
-        await super().upload_segments(encoded)
+    async def submit_result(self, turn, result):
         raise CrashError
 
     async def sign_off(self):
         pass
 
 
-def raise_crash(inputs):
+async def raise_crash():
     raise CrashError
-
-
-class EndlessTraining:
-    """A `create_weights` function that takes steps until `on_step` raises."""
-
-    def __init__(self):
-        self._loop = asyncio.get_running_loop()
-        self.is_started = asyncio.Event()
-        self.is_stopped = threading.Event()
-
-    def __call__(self, inputs):
-        self._loop.call_soon_threadsafe(self.is_started.set)
-        try:
-            while not self.is_stopped.wait(0.01):
-                inputs.on_step(0.5)
-        finally:
-            self.is_stopped.set()
 
 
 async def test_turns_use_new_examples_until_none_remain(network):
     state = await network.create_account(balance=400)  # The second turn waits for the refund.
     indices = []
 
-    def record_indices(inputs):
-        indices.extend(inputs.indices)
-        return train_weights(inputs)
+    def record_indices(trainer):
+        indices.extend(trainer.indices[: trainer.session.used_example_count])
+        return trainer.finish_session()
 
     options = network.create_options(turn_count=2, create_weights=record_indices)
     receipts = await network.contribute(state, options, turn_count=2)
@@ -72,6 +58,16 @@ async def test_turns_use_new_examples_until_none_remain(network):
     assert (await network.get_account(state)).turn_ids == (1, 2)
 
 
+async def test_100_examples_suffice_for_a_turn_and_99_lock_no_deposit(network, tmp_path):
+    state, options = await network.create_account(), ScriptedOptions(data_path=tmp_path / "a.json")
+    write_dataset(options.data_path, 5, 99)
+    with pytest.raises(InsufficientDataError, match="has 99 unused examples"):
+        await network.contribute(state, options)
+    write_dataset(options.data_path, 5, 100)
+    (turn,) = await network.contribute(state, options)
+    assert (turn.turn_id, turn.version) == (1, 1)
+
+
 async def test_examples_are_selected_off_the_event_loop(network, monkeypatch):
     """With millions of examples, the selection outlasted a lease."""
     threads, list_unused_indices = [], ExampleOrder.list_unused_indices
@@ -82,12 +78,12 @@ async def test_examples_are_selected_off_the_event_loop(network, monkeypatch):
 
     monkeypatch.setattr(ExampleOrder, "list_unused_indices", record_thread)
     await network.contribute(await network.create_account())
-    assert len(threads) == 2  # When the trainer is loaded, and for the turn.
+    assert len(threads) == 1
     assert threading.current_thread() not in threads
 
 
 async def test_failed_self_check_withdraws_instead_of_submitting(network):
-    options = network.create_options(create_weights=lambda inputs: inputs.recent_versions[-1])
+    options = network.create_options(create_weights=get_parent_weights)
     (turn,) = await network.contribute(await network.create_account(), options)
     assert (turn.settlement.reason_code, turn.submission) == ("withdrawn", None)
 
@@ -95,7 +91,7 @@ async def test_failed_self_check_withdraws_instead_of_submitting(network):
 async def test_one_turn_survives_restarts_during_training_and_after_upload(tmp_path):
     async with run_network(tmp_path, lease_ms=8000) as network:
         state = await network.create_account()
-        without_training = network.create_options(create_weights=raise_crash)
+        without_training = network.create_options(before_step=raise_crash)
         for options in (without_training, network.create_options()):
             with pytest.raises(CrashError):
                 await network.contribute(state, options, CrashingContributor)
@@ -108,40 +104,40 @@ async def test_one_turn_survives_restarts_during_training_and_after_upload(tmp_p
 
 
 async def test_turn_is_withdrawn_if_too_little_time_remains(network):
-    class LateContributor(Contributor):
+    class LateContributor(ScriptedContributor):
         async def send_poll(self):
             reply = await super().send_poll()
             if reply.turn is None:
                 return reply
-            return msgspec.structs.replace(reply, time_ms=reply.turn.deadline_ms - 30_000)
+            return msgspec.structs.replace(reply, time_ms=reply.turn.deadline_ms - 29_999)
 
-    options = network.create_options(create_weights=raise_crash)
+    options = network.create_options(before_step=raise_crash)
     (turn,) = await network.contribute(await network.create_account(), options, LateContributor)
     assert turn.settlement.reason_code == "withdrawn"
 
 
 async def test_training_stops_when_the_lease_expired_during_sleep(network):
-    training = EndlessTraining()
+    training = HeldTraining()
 
-    class SleepingContributor(Contributor):
+    class SleepingContributor(ScriptedContributor):
         async def send_poll(self):
-            if self.presence.turn_id is not None:
-                await network.wait_for_turn(self.presence.turn_id)
+            if self.core.turn is not None:
+                await network.wait_for_turn(self.core.turn.turn_id)
             return await super().send_poll()
 
-    state, options = await network.create_account(), network.create_options(create_weights=training)
+    state, options = await network.create_account(), network.create_options(before_step=training)
     (turn,) = await network.contribute(state, options, SleepingContributor)
-    assert await asyncio.to_thread(training.is_stopped.wait, 60)
+    assert training.is_started.is_set()
     assert turn.settlement.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
     assert (await network.get_account(state)).balance == BALANCE - turn.settlement.forfeited
 
 
 async def test_copied_directory_neither_trains_nor_withdraws_and_stopping_withdraws(network):
-    state, training = await network.create_account(), EndlessTraining()
+    state, training = await network.create_account(), HeldTraining()
     copy = StateDirectory(shutil.copytree(state.path, network.directory / "copy"))
     is_refused_twice = asyncio.Event()
 
-    class SecondContributor(Contributor):
+    class SecondContributor(ScriptedContributor):
         poll_count = 0
 
         async def send_poll(self):
@@ -151,7 +147,7 @@ async def test_copied_directory_neither_trains_nor_withdraws_and_stopping_withdr
             await super().send_poll()
             pytest.fail("The leader accepted the poll of a second device.")
 
-    options = network.create_options(create_weights=training)
+    options = network.create_options(before_step=training)
     async with run_in_background(network.contribute(state, options)):
         await training.is_started.wait()
         async with run_in_background(network.contribute(copy, options, SecondContributor)):
@@ -163,7 +159,7 @@ async def test_copied_directory_neither_trains_nor_withdraws_and_stopping_withdr
 
 async def test_directory_restored_from_a_backup_takes_a_new_device_id(network):
     state = await network.create_account()
-    options = network.create_options(create_weights=lambda inputs: inputs.recent_versions[-1])
+    options = network.create_options(create_weights=get_parent_weights)
     with state.lock_device() as device:
         device.allocate_sequence()
     backup = (state.path / "device.json").read_bytes()
@@ -178,14 +174,13 @@ async def test_directory_restored_from_a_backup_takes_a_new_device_id(network):
 
 
 async def test_segments_are_uploaded_again_after_segment_missing(network):
-    class ForgetfulContributor(Contributor):
+    class ForgetfulContributor(ScriptedContributor):
         upload_count = 0
 
-        async def upload_segments(self, encoded):
+        async def upload_result(self, result):
             self.upload_count += 1
-            if self.upload_count <= 2:  # Before the self-check, and before the first request.
-                return tuple(map(describe_blob, encoded.segments))
-            return await super().upload_segments(encoded)
+            if self.upload_count > 1:
+                await super().upload_result(result)
 
     (turn,) = await network.contribute(await network.create_account(), None, ForgetfulContributor)
     assert turn.version == 1

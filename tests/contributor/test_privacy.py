@@ -23,7 +23,7 @@ from tests.tasks.photo_files import create_image
 IMAGE_SIZE = 16
 STEP_COUNT = 24
 TASK_OPTIONS = {"preset": "test", "batch_size": 16, "epoch_count": 4}
-PHOTO_COUNT = STEP_COUNT * 16 // 4  # Exactly one turn, so that the turn reads every photo.
+PHOTO_COUNT = 100  # One turn reads every photo.
 MARKERS = {
     name: f"MARK{name}7f3a9c1e".encode()
     for name in ("directory", "album", "file", "exif", "xmp", "comment", "text", "skipped", "pixel")

@@ -12,11 +12,11 @@ import pytest
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 ENDLESS_TRAINING_PROGRAM = """
-import fcntl, termios
+import asyncio, fcntl, termios
 from mirelay.cli.main import main
-from mirelay.contributor.training import Training
+from mirelay.contributor.host import Contributor
 fcntl.ioctl(0, termios.TIOCSCTTY, 0)
-Training.record_start = lambda training: training.stop_event.wait()
+Contributor.run_step = lambda contributor: asyncio.Event().wait()
 main()
 """
 

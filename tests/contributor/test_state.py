@@ -1,7 +1,7 @@
 import pytest
 
 from mirelay.client.checkpoint_file import CheckpointFileError
-from mirelay.contributor.state import MAX_UPLINK_AGE_S, StateDirectory, StateError
+from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.contributor.submission import (
     EncodedTurn,
     load_encoded_turn,
@@ -76,23 +76,16 @@ def test_sequence_and_device_id_survive_restarts(state):
 
 def test_saved_turn_is_ignored_if_damaged_or_from_another_turn(tmp_path):
     path = tmp_path / "submission"
-    encoded = EncodedTurn(3, (b"segment",), "hash", bytes(80))
-    assert load_encoded_turn(path, 3) is None
+    encoded = EncodedTurn(3, "parent", (b"segment",), "hash", bytes(80))
+    assert load_encoded_turn(path, 3, "parent") is None
     save_encoded_turn(path, encoded)
-    assert (load_encoded_turn(path, 3), load_encoded_turn(path, 4)) == (encoded, None)
+    assert (load_encoded_turn(path, 3, "parent"), load_encoded_turn(path, 4, "parent")) == (
+        encoded,
+        None,
+    )
+    assert load_encoded_turn(path, 3, "other parent") is None
     content = path.read_bytes()
     for index, byte in enumerate(content):
         for mask in (1, 128):
             path.write_bytes(content[:index] + bytes([byte ^ mask]) + content[index + 1 :])
-            assert load_encoded_turn(path, 3) is None
-
-
-@pytest.mark.parametrize(("age_s", "expected"), [(60, 500), (MAX_UPLINK_AGE_S, None), (-60, None)])
-def test_uplink_rate_survives_a_restart_until_it_is_outdated(state, monkeypatch, age_s, expected):
-    monkeypatch.setattr("time.time", lambda: 10**9)
-    with state.lock_device() as device:
-        assert device.find_uplink_rate() is None
-        device.save_uplink_rate(499.5)
-    monkeypatch.setattr("time.time", lambda: 10**9 + age_s)
-    with state.lock_device() as device:
-        assert device.find_uplink_rate() == expected
+            assert load_encoded_turn(path, 3, "parent") is None

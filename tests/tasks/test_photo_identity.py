@@ -94,20 +94,19 @@ def test_lossless_copy_and_pack_are_the_same_photo(tmp_path):
 
 async def test_photos_recorded_by_thumbnail_hash_stay_used(tmp_path, monkeypatch):
     root, state = write_photos(tmp_path / "photos", range(5)), StateDirectory(tmp_path)
-    write_photos(state.public_data_path, [9])
-    runner = SimpleNamespace(task=MaskedPhotoTask(OPTIONS), count_required_examples=lambda _: 1)
     for name, replacement in {
-        "trainer.load_network_task": lambda *_: (runner, SimpleNamespace(step_count=1)),
-        "trainer.Trainer.warm_up": lambda _: None,
-        "worker.download_blob": AsyncMock(),
+        "trainer.load_pinned_task": lambda *_: MaskedPhotoTask(OPTIONS),
+        "trainer.ModelRunner": lambda task: SimpleNamespace(task=task),
+        "trainer.MIN_EXAMPLE_COUNT": 1,
+        "trainer.Trainer.warm_up": lambda *_: None,
         "worker.find_trusted_task_file": lambda *_: None,
     }.items():
         monkeypatch.setattr(f"mirelay.contributor.{name}", replacement)
 
     async def count_unused_photos():
         worker = Worker(AsyncMock(), SimpleNamespace(directory=state), WorkOptions(data_path=root))
-        trainer = await worker.load_trainer()
-        return len(trainer.list_unused_indices(worker.used_examples.ids))
+        await worker.load_trainer()
+        return len(worker.trainer.indices)
 
     # The ids and the index of version 0.1.0.
     images = load_photos(root, OPTIONS).read_images(np.arange(3))

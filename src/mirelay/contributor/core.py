@@ -65,7 +65,7 @@ class ContributorCore:
     @property
     def needs_heartbeats(self) -> bool:
         """Whether the device has a turn, or has announced weights and can get one at any time."""
-        return self.turn is not None or (self._is_called and self._get_ready_hash() is not None)
+        return self.turn is not None or self._get_ready_hash() is not None
 
     @property
     def has_undelivered_result(self) -> bool:
@@ -78,8 +78,9 @@ class ContributorCore:
             return False
         if self.reply is None or self._refusal_count:  # Any turn belongs to another device.
             return True
-        machine = self.turn_machine
-        return self._is_stop_announced and (machine is None or machine.phase is Phase.ENDED)
+        if not self._is_stop_announced or self._is_called:  # An assignment may be uncommitted.
+            return False
+        return self.turn_machine is None or self.turn_machine.phase is Phase.ENDED
 
     @property
     def _is_called(self) -> bool:
@@ -94,7 +95,7 @@ class ContributorCore:
         return Presence(
             device_id,
             sequence,
-            weights_hash=self._get_ready_hash() if turn is None else self._held_hash,
+            weights_hash=self._get_ready_hash(),
             turn_id=None if turn is None else turn.turn_id,
             progress=float(turn is not None) if machine is None else machine.progress,
             seen_revision=self._seen_revision,
@@ -249,11 +250,12 @@ class ContributorCore:
 
     def _get_ready_hash(self) -> str | None:
         """A device announces weights only if it can complete a turn, since that locks a deposit."""
-        return self._held_hash if self._is_prepared and self.accepts_calls else None
+        is_ready = self._is_called and self._is_prepared and self.accepts_calls
+        return self._held_hash if is_ready else None
 
     def _get_announcement(self) -> _Announcement:
         return _Announcement(
-            ready_hash=self._get_ready_hash() if self._is_called else None,
+            ready_hash=self._get_ready_hash(),
             has_result=self.turn_machine is not None and self.turn_machine.progress == 1,
             is_available=self.is_available,
             is_stopping=self.stop_mode is not None,

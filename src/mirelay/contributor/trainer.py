@@ -17,14 +17,15 @@ from mirelay.tasks.backend_selection import list_devices, select_training_backen
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.cached.calibration import Calibration, adapt_calibration, decode_calibration
+from mirelay.validation.cached.calibration import Calibration, adapt_calibration
 from mirelay.validation.cached.self_check import run_self_check, shrink_delta
+from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_turn_byte_budget
 
@@ -83,12 +84,8 @@ class Trainer:
 
     def start_session(self, head: HeldVersion, terms: TurnTerms) -> TurnBudget:
         self.discard_turn()
-        self.base, self.calibration = head, decode_calibration(terms.calibration_json)
-        self.recipe = (
-            create_recipe(self.runner.task, {"optimizer": "task", "learning_rate": None})
-            if terms.recipe_json is None
-            else decode_recipe(terms.recipe_json)
-        )
+        self.base = head
+        self.recipe, self.calibration = load_turn_settings(self.runner.task, terms.recipe)
         self._bits_per_parameter = terms.parameters.bits_per_parameter
         step_count = min(
             self.calibration.max_step_count, self.recipe.count_max_steps(len(self.indices))

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.network import Parameters
+from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
 
 MIN_EXAMPLE_COUNT = 100
@@ -24,11 +24,10 @@ class WorkOptions:
 @dataclass(frozen=True)
 class TurnTerms:
     parameters: Parameters
-    recipe_json: str | None
-    calibration_json: str
+    recipe: RecipeRecord
 
 
 async def fetch_terms(client: NetworkClient, turn: Turn | None = None) -> TurnTerms:
     """Return the terms of `turn`, or by default those of a turn that is assigned now."""
     parameters = await client.get_parameters(turn.parameters_revision if turn else None)
-    return TurnTerms(parameters, None, (await client.get_genesis()).task.calibration_json)
+    return TurnTerms(parameters, await client.get_recipe(turn.recipe_revision if turn else None))

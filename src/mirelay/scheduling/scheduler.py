@@ -47,12 +47,13 @@ class Scheduler:
         self.jobs = JobTable(state)
         self.calls = CallList(state, self.presence, random)
         self._upload_count = 0
+        self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
         self._vacancy_start_ms: int | None = None
 
     @property
     def fingerprint(self) -> object:
         """Differs whenever soft state has changed that a held poll waits for."""
-        return self._upload_count, self.calls.account_ids
+        return self._upload_count, self.calls.account_ids, self._assigning_id
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
@@ -75,6 +76,8 @@ class Scheduler:
             queue_state = QueueState.ASSIGNED
             interval_ms = state.get_terms(turn).heartbeat_interval_ms
             position = state.pending_turns.index(turn)
+        elif account_id == self._assigning_id:  # A device that stops must wait for the outcome.
+            queue_state = QueueState.CALLED
         elif rank_number is None:
             queue_state = QueueState.IDLE
         elif account_id in self.calls:
@@ -106,7 +109,7 @@ class Scheduler:
 
     def plan_commands(self) -> list[LeaderCommand]:
         """Return the commands that are due. Call it only when every proposal has been applied."""
-        time_ms = self.clock.time_ms
+        time_ms, self._assigning_id = self.clock.time_ms, None
         commands: list[LeaderCommand] = [
             *self.leases.find_expired_turns(),
             *self.calls.update_calls(time_ms),
@@ -118,6 +121,7 @@ class Scheduler:
             self._vacancy_start_ms = time_ms
         if (account_id := self.calls.select_account(time_ms, self._vacancy_start_ms)) is None:
             return []
+        self._assigning_id = account_id
         return [AssignTurn(account_id, self._state.head.version)]
 
     def _has_vacancy(self) -> bool:
