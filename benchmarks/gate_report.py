@@ -8,7 +8,6 @@ from statistics import mean
 import msgspec
 from gate_plan import WITHDRAW, Arm, Record, read_records
 
-from mirelay.ledger.rules.fees import compute_regular_fee
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Parameters
@@ -48,21 +47,14 @@ def create_parameters(directory):
     return Parameters(**required | {"turn_timeout_ms": 2, "reference_effect_micros": reference})
 
 
-def settle_record(parameters, record, earlier_records, earlier_probes):
+def settle_record(parameters, record, earlier_records):
     if record.is_forfeited:
         return Settlement(record, -parameters.deposit)
     if record.is_in_lineage:
         effects = [to_micros(item.effect) for item in earlier_records if item.is_in_lineage]
         reward = compute_reward(parameters, effects[-PAY_HISTORY_LENGTH:], to_micros(record.effect))
         return Settlement(record, reward)
-    # Each honest group and each strategy is one account. No first turn gets the ledger's quota of
-    # discounts, which overstates an account's fees by at most one turn's.
-    own_records = [
-        item for item in earlier_records + earlier_probes if item.submitter == record.submitter
-    ]
-    has_discount = bool(own_records) and own_records[-1].is_in_lineage
-    fee = compute_regular_fee(parameters, parameters.turn_duration_ms, has_discount=has_discount)
-    return Settlement(record, -fee)
+    return Settlement(record, -parameters.compute_fee(parameters.interval_ms))
 
 
 def load_results(variant_directory):
@@ -70,7 +62,7 @@ def load_results(variant_directory):
     for path in sorted(variant_directory.glob("*/*/records.jsonl")):
         parameters, records = create_parameters(path.parent), read_records(path)
         chains[Arm(path.parent.name)][path.parent.parent.name] = [
-            settle_record(parameters, record, records[: record.index], []) for record in records
+            settle_record(parameters, record, records[: record.index]) for record in records
         ]
         probe_records = sorted(
             (
@@ -81,8 +73,7 @@ def load_results(variant_directory):
             key=lambda record: record.index,
         )
         probes += [
-            settle_record(parameters, record, records[: record.index], probe_records[:offset])
-            for offset, record in enumerate(probe_records)
+            settle_record(parameters, record, records[: record.index]) for record in probe_records
         ]
     return Results(chains, probes, parameters)
 

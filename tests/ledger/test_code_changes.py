@@ -16,7 +16,7 @@ from tests.deterministic.checkers.snapshots import convert_state
 from tests.ledger.driver import (
     HOLDER,
     OPERATOR,
-    STANDBY,
+    SUCCESSOR,
     WINDOW_MS,
     LedgerDriver,
     create_key,
@@ -56,7 +56,7 @@ def test_reworded_texts_change_receipts_and_no_hash(monkeypatch):
 def test_change_to_the_fields_of_parameters_keeps_the_network_id(driver, is_field_new):
     genesis = msgspec.to_builtins(driver.state.genesis)
     if is_field_new:
-        del genesis["parameters"]["call_count"]
+        del genesis["parameters"]["max_audit_backlog"]
     else:
         genesis["parameters"]["deleted_fee"] = 5
     entry = forge_entry(
@@ -103,7 +103,7 @@ def test_turn_keeps_its_rules_and_a_release_without_them_still_opens_the_ledger(
     for version in (MAX_RULES_VERSION, NEXT_VERSION):
         entry = driver.send(OPERATOR, commands.ActivateRules(version))
         assert get_refusal_code(entry) == "state_conflict"
-    new_turn_id = driver.complete_turn(STANDBY)
+    new_turn_id = driver.complete_turn(SUCCESSOR)
     versions = [turn.rules_version for turn in driver.state.open_turns]
     assert versions == [MAX_RULES_VERSION, NEXT_VERSION]
     driver.report_audit(old_turn_id)
@@ -123,7 +123,7 @@ def test_uncommitted_entry_leaves_the_state_unchanged(monkeypatch):
     monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
     driver = LedgerDriver.create_funded()
     driver.report_audit(driver.complete_turn())
-    driver.start_turn(STANDBY)
+    driver.start_turn(SUCCESSOR)
     messages = [
         driver.sign(key, request)
         for key in map(create_key, "abcdefgh")

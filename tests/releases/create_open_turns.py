@@ -11,12 +11,11 @@ from pathlib import Path
 
 import msgspec
 
-from mirelay.protocol.commands import CommitResult
 from mirelay.protocol.network import Role
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network, run_replicas
 
 _PARAMETERS = {
-    "standby_policy": "always",
+    "pipeline_depth": 4,
     "turn_duration_ms": 1000,
     "turn_timeout_ms": 120_000,
     "lease_ms": 60_000,
@@ -25,26 +24,16 @@ _PARAMETERS = {
 }
 
 
-async def _start_pair(network):
-    """Return a holder who has submitted, and a standby who has committed."""
-    holder, standby = await network.add_contributor(), await network.add_contributor()
-    holder_turn, standby_turn = await holder.start_turn(), await standby.start_turn()
-    await asyncio.sleep(1)  # The standby earns her fee.
-    _, weights_hash = await standby.encode_delta(standby_turn)
-    await standby.send_request(CommitResult(standby_turn.turn_id, weights_hash))
-    await holder.submit_turn(holder_turn)
-    return [holder, standby]
-
-
 async def _store_network(directory):
-    """Turn 1 awaits its audit, 2 left an owed fee, 3 awaits the gate and 4 is its standby."""
+    """Turn 1 awaits its audit, 2 awaits the gate, and 3 and 4 are successors."""
     with run_replicas(directory, 3, _PARAMETERS) as cluster:
         async with connect_network(cluster, directory) as network:
-            contributors = await _start_pair(network)
+            contributors = [await network.add_contributor() for _ in range(4)]
+            for contributor in contributors:
+                await contributor.start_turn()
+            await contributors[0].submit_turn(await network.client.get_turn(1))
             await network.validator.report_gate(1)
-            assert (await network.wait_for_settlement(2)).owed_fee  # Unless a spot check is drawn.
-            await contributors[1].go_offline()
-            contributors += await _start_pair(network)
+            await contributors[1].submit_turn(await network.client.get_turn(2))
             await network.audit_ledger()
             client = network.client
             expected = {

@@ -33,7 +33,7 @@ def directory(tmp_path):
 
 
 async def finish_turns(network, creditor_seed, directory):
-    """Settle the stored turns 1 and 3, and a new turn 5 of the account that is owed a fee."""
+    """Settle the stored turns 1 and 3, and a new turn 5 of the account that was owed a fee."""
     validator = ScriptedValidator(NetworkLayout(directory / "network"), directory / "validator")
     creditor = ScriptedContributor(network.client, directory / "creditor")
     creditor.key = SigningKey(bytes.fromhex(creditor_seed))
@@ -55,15 +55,22 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
     export_path = directory / "upgraded.jsonl"
     async with start_stored_network(directory) as network:
         client, invite = network.client, network.operator.invite
+        standby_settlement = (await network.wait_for_turn(4)).settlement
+        assert (standby_settlement.outcome, standby_settlement.refunded) == ("voided", 400)
+        assert [item.pop("owed_fee") for item in expected["accounts"]] == [0, 20, 0, 0]
+        expected["accounts"][1]["balance"] += 20
+        expected["accounts"][3]["balance"] += 400
+        expected["accounts"][3]["ticket"] = {"number": 4, "has_priority": True}
         for stored in expected["accounts"]:
             account = await client.get_account(stored["account_id"])
             assert stored.items() <= json.loads(msgspec.json.encode(account)).items()
-        for stored in expected["turns"]:
+        for stored in expected["turns"][::2]:
             del stored["is_disrupted"]  # The restart is a disruption.
+            for name in ("role_changed_ms", "committed_hash", "standby_fee", "carried_fee"):
+                assert not stored.pop(name)
             turn = await client.get_turn(stored["turn_id"])
             assert stored.items() <= json.loads(msgspec.json.encode(turn)).items()
-        assert expected["accounts"][1]["owed_fee"] == 20
-        assert await finish_turns(network, expected["seeds"][1], directory) == [100, 100, 120]
+        assert await finish_turns(network, expected["seeds"][1], directory) == [100, 100, 100]
 
         await network.stop_replica(2)
         shutil.rmtree(directory / "network/replica-2/data")
