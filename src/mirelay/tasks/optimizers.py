@@ -1,13 +1,14 @@
 """Creates the optimizer that a `RecipeSettings` names."""
 
 import math
-from collections import defaultdict
 from typing import Any
 
 import torch
 from torch import Tensor, nn
+from torch.nn import functional
 from torch.optim import AdamW, Optimizer
 
+from mirelay.tasks.backend import Backend
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import Task
 
@@ -15,10 +16,14 @@ _MOMENTUM = 0.8
 _ADAMW_OPTIONS: dict[str, Any] = {"betas": (_MOMENTUM, 0.95), "weight_decay": 0.0, "fused": True}
 _ADAMW_RATE_SHARE = 0.4  # For the tensors that Muon does not update.
 _MUON_UPDATE_RMS = 0.2
-_NEWTON_SCHULZ_COEFFICIENTS = [(3.4445, -4.7750, 2.0315)] * 5
+_NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.7750, 2.0315)
+_NEWTON_SCHULZ_ITERATION_COUNT = 3
+_MIN_NORM = 1e-30
 
 
-def create_optimizer(task: Task, recipe: RecipeSettings, model: nn.Module) -> Optimizer:
+def create_optimizer(
+    task: Task, recipe: RecipeSettings, backend: Backend, model: nn.Module
+) -> Optimizer:
     parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
     optimizer: Optimizer
     if recipe.optimizer == "task":
@@ -26,7 +31,7 @@ def create_optimizer(task: Task, recipe: RecipeSettings, model: nn.Module) -> Op
     elif recipe.optimizer == "adamw":
         optimizer = AdamW(parameters, **_ADAMW_OPTIONS)
     else:
-        optimizer = Muon(parameters, _list_hidden_matrices(model))
+        optimizer = Muon(parameters, _list_hidden_matrices(model), backend)
     if recipe.learning_rate is not None:
         max_rate = max(group["lr"] for group in optimizer.param_groups)
         for group in optimizer.param_groups:
@@ -41,7 +46,10 @@ class Muon(Optimizer):
     that emulates it.
     """
 
-    def __init__(self, parameters: list[nn.Parameter], matrices: set[Tensor]) -> None:
+    def __init__(
+        self, parameters: list[nn.Parameter], matrices: set[Tensor], backend: Backend
+    ) -> None:
+        self._backend = backend
         matrix_group = {"params": [item for item in parameters if item in matrices], "lr": 1.0}
         other_parameters = [item for item in parameters if item not in matrices]
         self._adamw = AdamW([{"params": other_parameters}], _ADAMW_RATE_SHARE, **_ADAMW_OPTIONS)
@@ -51,35 +59,44 @@ class Muon(Optimizer):
     def step(self, closure: None = None) -> None:  # type: ignore[override]
         self._adamw.step()
         group = self.param_groups[0]
-        matrices_by_shape = defaultdict(list)
         for matrix in group["params"]:
             if matrix.grad is not None:
-                matrices_by_shape[matrix.shape].append(matrix)
-        for matrices in matrices_by_shape.values():
-            updates = _orthogonalize(torch.stack([self._add_momentum(item) for item in matrices]))
-            rate = group["lr"] * _MUON_UPDATE_RMS * math.sqrt(max(updates.shape[1:]))
-            for matrix, update in zip(matrices, updates, strict=True):
-                matrix.sub_(update.reshape(matrix.shape), alpha=rate)
+                self._update_matrix(matrix, matrix.grad, group["lr"])
 
-    def _add_momentum(self, matrix: Any) -> Tensor:
+    def _update_matrix(self, matrix: Tensor, gradient: Tensor, rate: float) -> None:
         state = self.state[matrix]
         if not state:
             state["momentum"] = torch.zeros_like(matrix)
-        momentum = state["momentum"].lerp_(matrix.grad, 1 - _MOMENTUM)
-        update: Tensor = matrix.grad.lerp(momentum, _MOMENTUM)
-        return update.flatten(1).bfloat16()
+        momentum = state["momentum"].lerp_(gradient, 1 - _MOMENTUM)
+        update = gradient.lerp_(momentum, _MOMENTUM).to(getattr(torch, self._backend.precision))
+        with self._backend.use_kernels():
+            update = _orthogonalize(update.flatten(1))
+        update = gradient.copy_(update.view_as(gradient))
+        norm = torch.linalg.vector_norm(update).clamp(min=_MIN_NORM)
+        matrix.addcdiv_(update, norm, value=-rate * _MUON_UPDATE_RMS * math.sqrt(matrix.numel()))
 
 
-def _orthogonalize(matrices: Tensor) -> Tensor:
-    """Move the singular values of each matrix in a batch close to 1."""
-    if matrices.shape[1] > matrices.shape[2]:
-        return _orthogonalize(matrices.mT).mT
-    matrices = matrices / matrices.norm(dim=(1, 2), keepdim=True).clamp(min=1e-20)
-    for linear, cubic, quintic in _NEWTON_SCHULZ_COEFFICIENTS:
-        gram = matrices @ matrices.mT
-        polynomial = gram.baddbmm(gram, gram, beta=cubic, alpha=quintic)
-        matrices = matrices.baddbmm(polynomial, matrices, beta=linear)
-    return matrices
+def _orthogonalize(matrix: Tensor) -> Tensor:
+    """Move the larger singular values close to 1, and amplify the others."""
+    is_tall = matrix.shape[0] > matrix.shape[1]
+    linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS
+    for index in range(_NEWTON_SCHULZ_ITERATION_COUNT):
+        gram = _multiply(matrix.T, matrix) if is_tall else _multiply(matrix, matrix.T)
+        if index == 0:
+            # This bounds the squared spectral norm more tightly than the norm of `matrix` does.
+            bound = torch.linalg.vector_norm(gram.double()).clamp(min=_MIN_NORM)
+            gram /= bound
+        polynomial = _multiply(gram, gram.T).mul_(quintic).add_(gram, alpha=cubic)
+        polynomial.diagonal().add_(linear)
+        if index == 0:
+            polynomial /= bound.sqrt()
+        matrix = _multiply(matrix, polynomial.T) if is_tall else _multiply(polynomial, matrix)
+    return matrix
+
+
+def _multiply(left: Tensor, right: Tensor) -> Tensor:
+    """In float32, a backend has a faster kernel only for `linear`."""
+    return left @ right if left.dtype is torch.bfloat16 else functional.linear(left, right.T)
 
 
 def _list_hidden_matrices(model: nn.Module) -> set[Tensor]:

@@ -7,7 +7,9 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from mirelay.tasks.task import RecipeDefaultsTask, Task, TaskError
+from mirelay.tasks.task import RecipeDefaultsTask, Task, TaskError, create_default_optimizer
+
+_UNFITTED_LEARNING_RATE = 1e-3  # `fit_recipe` replaces it.
 
 _Count = Annotated[int, Meta(ge=1, le=1 << 20)]
 
@@ -28,6 +30,8 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """The share of a member's unpublished delta that remains at each new version."""
     export_version_count: Annotated[int, Meta(ge=1, le=256)] = 8
     """The exported model is the mean of this many versions."""
+    label_counts: tuple[Annotated[int, Meta(ge=0, le=1 << 40)], ...] = ()
+    """Of each class in unskewed data. If set, a plain cross-entropy is corrected for skew."""
 
     def __post_init__(self) -> None:
         if self.learning_rate is None and self.optimizer != "task":
@@ -37,25 +41,40 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
         """Return the number of steps that `epoch_limit` allows."""
         return max(1, example_count * self.epoch_limit // self.batch_size)
 
+    def count_export_versions(self, head_version: int) -> int:
+        """Return how many of the latest versions the exported model averages."""
+        return self.export_version_count
+
     def compute_rate_factor(self, step_index: int, version: int) -> float:
         """Return the share of `learning_rate` for a session's step, on top of `version`."""
         warmup_factor = min(1.0, (step_index + 1) / self.warmup_step_count)
         return warmup_factor / math.sqrt(1 + version / self.decay_version_count)
 
 
+def get_recommended_settings(task: Task, is_pretrained: bool) -> dict[str, Any]:
+    """Return the fields of `RecipeSettings` that the task specifies."""
+    fields: dict[str, Any] = {"batch_size": task.recipe.batch_size}
+    if task.recipe.create_optimizer is not create_default_optimizer:
+        fields["optimizer"] = "task"
+    if "optimizer" in fields or task.recipe.epoch_count > 1:
+        fields["epoch_limit"] = task.recipe.epoch_count
+    if isinstance(task, RecipeDefaultsTask):
+        fields |= task.get_recipe_defaults(is_pretrained)
+    return fields
+
+
 def create_recipe(
     task: Task, overrides: Mapping[str, Any] | None = None, *, is_pretrained: bool = False
 ) -> RecipeSettings:
     """Return the defaults for `task` with an operator's `overrides`."""
-    fields: dict[str, Any] = {
-        "optimizer": "task",
-        "batch_size": task.recipe.batch_size,
-        "epoch_limit": task.recipe.epoch_count,
-    }
-    if isinstance(task, RecipeDefaultsTask):
-        fields |= task.get_recipe_defaults(is_pretrained)
+    recommended, overrides = get_recommended_settings(task, is_pretrained), dict(overrides or {})
+    fields = {"optimizer": "muon"} | recommended | overrides
+    if fields["optimizer"] != "task":
+        fields.setdefault("learning_rate", _UNFITTED_LEARNING_RATE)
+    elif recommended.get("optimizer") != "task":
+        fields["learning_rate"] = overrides.get("learning_rate")
     try:
-        return msgspec.convert(fields | dict(overrides or {}), RecipeSettings)
+        return msgspec.convert(fields, RecipeSettings)
     except msgspec.ValidationError as error:
         raise TaskError(
             f"invalid recipe: {error}; the settings are "

@@ -2,11 +2,19 @@
 
 import functools
 
+from mirelay.tasks.label_shift import correct_label_shift
 from mirelay.tasks.optimizers import create_optimizer
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import Dataset, Indices, LossFunction, Task, TrainingLossTask
+from mirelay.tasks.task import (
+    AugmentingTask,
+    Dataset,
+    Indices,
+    LossFunction,
+    Task,
+    TrainingLossTask,
+)
 from mirelay.weights.model_weights import Weights
 
 
@@ -14,9 +22,16 @@ def create_recipe_loss(
     task: Task, recipe: RecipeSettings, dataset: Dataset, indices: Indices
 ) -> LossFunction:
     """Return the per-example loss of an honest turn on the examples at `indices`."""
+    compute_losses: LossFunction = task.compute_losses
     if isinstance(task, TrainingLossTask):
-        return task.create_training_loss(dataset, indices)
-    return task.compute_losses
+        compute_losses = task.create_training_loss(dataset, indices)
+    elif recipe.label_counts:
+        compute_losses = correct_label_shift(compute_losses, recipe.label_counts)
+    if not isinstance(task, AugmentingTask):
+        return compute_losses
+    return lambda model, batch, generator: compute_losses(
+        model, task.augment_batch(batch, generator), generator
+    )
 
 
 def start_recipe_session(
@@ -30,15 +45,16 @@ def start_recipe_session(
     compute_losses: LossFunction | None = None,
 ) -> TrainingSession:
     """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss."""
-    factory = functools.partial(create_optimizer, runner.task, recipe)
+    task = runner.task
     return runner.start_session(
         parent,
         dataset,
         indices,
         seed=seed,
         batch_size=recipe.batch_size,
-        compute_losses=compute_losses or create_recipe_loss(runner.task, recipe, dataset, indices),
-        create_optimizer=None if recipe.learning_rate is None else factory,
+        compute_losses=compute_losses or create_recipe_loss(task, recipe, dataset, indices),
+        create_optimizer=functools.partial(create_optimizer, task, recipe, runner.training_backend),
+        is_optimizer_per_tensor=recipe.optimizer != "task" or task.recipe.is_optimizer_per_tensor,
     )
 
 

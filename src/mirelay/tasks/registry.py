@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from mirelay.tasks.source import TaskSource, read_file_source, read_module_source
-from mirelay.tasks.task import Task, TaskError
+from mirelay.tasks.task import Task, TaskError, TrainingRecipe
 
 BUILT_IN_TASKS = {
     "synthetic-images": "mirelay.tasks.synthetic.images:create_task",
@@ -58,6 +58,8 @@ def create_task(name: str, options: Mapping[str, Any], source: TaskSource | None
     except TypeError as error:
         raise TaskError(f"cannot create task {name!r} from its options: {error}") from error
     task = factory(**options)
+    if not hasattr(task, "recipe") and isinstance(getattr(task, "__dict__", None), dict):
+        vars(task)["recipe"] = TrainingRecipe()
     if not isinstance(task, Task):
         raise TaskError(
             f"task {name!r} is a {type(task).__name__}; expected an object with recipe, "

@@ -48,16 +48,22 @@ def parse_options(
         ) from error
 
 
+def create_default_optimizer(parameters: list[nn.Parameter]) -> Optimizer:
+    from torch.optim import AdamW
+
+    return AdamW(parameters)
+
+
 @dataclass(frozen=True)
 class TrainingRecipe:
-    """How every contributor trains a turn.
+    """A task's own optimizer, batch size and epoch limit, which `RecipeSettings` starts from.
 
-    The learning rates that `create_optimizer` sets are the peak of a schedule that rises
-    linearly during `warmup_fraction` of the turn, and then falls linearly to zero.
+    Only the ideal relay of a simulation uses `warmup_fraction`: its learning rate rises linearly
+    during that share of a turn, and then falls linearly to zero.
     """
 
-    create_optimizer: Callable[[list[nn.Parameter]], Optimizer]
-    batch_size: int
+    create_optimizer: Callable[[list[nn.Parameter]], Optimizer] = create_default_optimizer
+    batch_size: int = 32
     epoch_count: int = 1
     warmup_fraction: float = 0.1
     is_optimizer_per_tensor: bool = False
@@ -93,7 +99,8 @@ class Task(Protocol):
     """A model, its data format, its loss and its training recipe."""
 
     @property
-    def recipe(self) -> TrainingRecipe: ...
+    def recipe(self) -> TrainingRecipe:
+        """`create_task` adds the default to a task that has none."""
 
     def create_model(self) -> nn.Module:
         """Return a float32 model. Parameters with `requires_grad=False` are frozen."""
@@ -216,6 +223,14 @@ class TrainingLossTask(Protocol):
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         """Return the per-example loss for a turn on the examples at `indices`."""
+
+
+@runtime_checkable
+class AugmentingTask(Protocol):
+    """A task whose examples can be varied at random, so that a turn memorizes less of them."""
+
+    def augment_batch(self, batch: Batch, generator: Generator) -> Batch:
+        """Return a new batch for one training step."""
 
 
 class Evidence(Protocol):

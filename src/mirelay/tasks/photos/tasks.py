@@ -14,9 +14,10 @@ from mirelay.tasks.classification import (
     compute_scaled_cross_entropy,
     create_robust_loss,
 )
+from mirelay.tasks.photos.augmentation import augment_photos
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
-from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
+from mirelay.tasks.photos.options import PRESETS, PhotoClassOptions, PhotoOptions
 from mirelay.tasks.photos.positions import resample_positions
 from mirelay.tasks.task import (
     Batch,
@@ -60,9 +61,10 @@ class _PhotoTask:
         )
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
+        rate = self._options.learning_rate_share * PRESETS[self._options.preset].learning_rate
         if is_pretrained:
-            return {"optimizer": "adamw", "learning_rate": self._preset.learning_rate}
-        return {"optimizer": "muon", "learning_rate": 5 * self._preset.learning_rate}
+            return {"optimizer": "adamw", "learning_rate": rate / 2, "epoch_limit": 4}
+        return {"optimizer": "muon", "learning_rate": 2 * rate, "epoch_limit": 4}
 
     def load_dataset(self, path: Path) -> Dataset:
         return load_photos(path, self._options)
@@ -124,6 +126,9 @@ class PhotoClassTask(_PhotoTask):
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         compute_loss = create_robust_loss(dataset, indices, len(self._options.get_class_names()))
         return lambda model, batch, _: compute_loss(model(_convert_images(batch)), batch["labels"])
+
+    def augment_batch(self, batch: Batch, generator: Generator) -> Batch:
+        return {**batch, "images": augment_photos(batch["images"], generator)}
 
     def flip_labels(self, dataset: Dataset) -> Dataset:
         if not isinstance(dataset, LabelledPhotoDataset):

@@ -75,6 +75,9 @@ class NextByteTask:
             is_optimizer_per_tensor=True,
         )
 
+    def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
+        return {"optimizer": "muon", "learning_rate": 0.01, "batch_size": 16, "epoch_limit": 3}
+
     def create_model(self) -> nn.Module:
         return ByteTransformer(self._options)
 

@@ -1,0 +1,259 @@
+"""Runs the relay of a real-data scenario offline, on a simulated clock (journal/recipe.md).
+
+The sessions, the codec and the split are the product's. There is no gate. Times are in turns, and
+one turn lasts `step_count` measured steps of the ideal relay. Each run prints one JSON line.
+
+python benchmarks/overlapped_chain.py SCENARIO --data DATA --mode ideal >> runs.jsonl
+python benchmarks/overlapped_chain.py SCENARIO --data DATA --recipe rebase_alpha=1 >> runs.jsonl
+python benchmarks/overlapped_report.py runs.jsonl
+"""
+
+import argparse
+import bisect
+import collections
+import json
+import math
+import statistics
+import time
+import tomllib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from offline import BITS_PER_PARAMETER
+
+from mirelay.simulation.data.settings import DatasetSettings
+from mirelay.simulation.data.split import split_dataset
+from mirelay.simulation.data.subsets import create_subset
+from mirelay.simulation.observers.scoring import score_weights
+from mirelay.tasks.backend import Backend
+from mirelay.tasks.checkpoint import load_checkpoint
+from mirelay.tasks.recipe import create_recipe
+from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.weights.model_weights import average_weights
+from mirelay.weights.segment import encode_turn
+
+WARMUP_TURN_COUNT = 9
+IDEAL_EXPORT_VERSION_COUNT = 8
+TIMED_STEP_COUNT = 16
+MAX_MEMBER_COUNT = 128  # Examples of one turn in the membership test.
+
+
+class Turn(NamedTuple):
+    indices: np.ndarray
+    step_versions: list[int]  # The newest version that the member has at each step.
+    end_time: float
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("scenario", type=Path)
+    add("--data", type=Path, required=True)
+    add("--checkpoint", type=Path)
+    add("--seed", type=int, default=0)
+    add("--mode", choices=("relay", "ideal", "pooled"), default="relay")
+    add("--recipe", nargs="*", default=[], help="overrides in TOML, such as epoch_limit=3")
+    add("--precision", choices=("bfloat16", "float32"), default="bfloat16")
+    add("--depth", type=int, default=4)
+    add("--turn-duration", type=float, default=1.0)
+    add("--delay", type=float, default=0.125, help="until successors have a finished version")
+    add("--head-duration", type=float, default=0.0, help="the minimum time trained on the head")
+    add("--dropout", type=float, default=0.15, help="the share of turns that give no version")
+    add("--bits", type=float, default=BITS_PER_PARAMETER)
+    add("--collection-count", type=int, help="use only the first collections")
+    add("--max-example-count", type=int, help="truncate each collection")
+    arguments = parser.parse_args()
+    changes = {
+        name: value for name, value in vars(arguments).items() if value != parser.get_default(name)
+    }
+    return arguments, changes
+
+
+class Experiment:
+    def __init__(self, arguments):
+        self.arguments = arguments
+        scenario = tomllib.loads(arguments.scenario.read_text("utf-8"))
+        name, options = scenario["task"]["name"], scenario["task"]["options"]
+        task = load_task(name, options)
+        self.runner = ModelRunner(task)
+        self.runner.evaluation_backend = Backend()
+        ideal_options = options | scenario.get("reference", {}).get("task_options", {})
+        self.ideal_runner = ModelRunner(load_task(name, ideal_options))
+        self.step_count = scenario["step_count"]
+        self.dataset = task.load_dataset(arguments.data)
+        settings = msgspec.convert(scenario["dataset"], DatasetSettings)
+        self.split = split_dataset(self.dataset, settings, arguments.seed)
+        generator, count = np.random.default_rng(arguments.seed), len(self.split.collections)
+        self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)
+        self.is_dropped = generator.random(count) < arguments.dropout
+        self.collections = self.split.collections[: arguments.collection_count]
+        fields, is_pretrained = scenario.get("recipe", {}), arguments.checkpoint is not None
+        overrides = tomllib.loads("\n".join(arguments.recipe))
+        self.recipe = create_recipe(task, fields | overrides, is_pretrained=is_pretrained)
+        self.runner.training_backend = Backend(precision="bfloat16")
+        self.initial_weights = self.warm_up(
+            create_recipe(task, fields, is_pretrained=is_pretrained)
+        )
+        self.runner.training_backend = Backend(precision=arguments.precision)
+
+    def start_session(self, recipe, parent, indices):
+        return start_recipe_session(
+            self.runner, recipe, parent, self.dataset, indices, seed=int(indices[0])
+        )
+
+    def warm_up(self, recipe):
+        """Return version 0, which depends only on the scenario and the seed."""
+        runner, path, seed = self.runner, self.arguments.checkpoint, self.arguments.seed
+        weights = (
+            load_checkpoint(runner, path, seed) if path else runner.create_initial_weights(seed)
+        )
+        for indices in np.array_split(self.split.training, WARMUP_TURN_COUNT):
+            with self.start_session(recipe, weights, indices) as session:
+                for _ in range(min(self.step_count, recipe.count_max_steps(len(indices)))):
+                    run_recipe_step(session, recipe, 0)
+                weights = session.take_snapshot()
+        return weights
+
+    def measure_step_duration(self):
+        """Alternate both kinds of step, so that a change in load affects them equally."""
+        weights, indices, ratios = self.initial_weights, self.split.training, []
+        with (
+            self.start_session(self.recipe, weights, indices) as session,
+            self.ideal_runner.start_session(weights, self.dataset, indices, seed=0) as ideal,
+        ):
+            for _ in range(TIMED_STEP_COUNT):
+                start_s = time.perf_counter()
+                session.run_step()
+                middle_s = time.perf_counter()
+                ideal.run_step()
+                ratios.append((middle_s - start_s) / (time.perf_counter() - middle_s))
+        return statistics.median(ratios) / self.step_count
+
+    def plan_turns(self, step_duration):
+        """A member whose steps do not fill her turn runs them last, or ends early at depth 1."""
+        arguments, turns, arrival_times, start_time = self.arguments, [], [0.0], 0.0
+        duration, depth = arguments.turn_duration, arguments.depth
+        end_times = collections.deque([0.0] * depth, depth)
+        for index, indices in enumerate(self.collections):
+            member_step_duration = step_duration / self.cpu_speeds[index]
+            step_count = min(
+                math.ceil(duration / member_step_duration),
+                self.recipe.count_max_steps(len(indices)),
+            )
+            if depth == 1:
+                end_time = max(end_times[0], arrival_times[-1]) + step_count * member_step_duration
+            else:
+                start_time = max(start_time, end_times[0])
+                head_duration = max(arguments.head_duration, member_step_duration)
+                end_time = max(start_time + duration, arrival_times[-1] + head_duration)
+                start_time += duration / depth
+            end_times.append(end_time)
+            if not self.is_dropped[index]:
+                times = end_time - member_step_duration * np.arange(step_count, 0, -1) + 1e-9
+                versions = [max(0, bisect.bisect(arrival_times, item) - 1) for item in times]
+                turns.append(Turn(indices, versions, end_time))
+                arrival_times.append(end_time + arguments.delay)
+        return turns
+
+    def run_relay(self, step_duration):
+        """Yield the time, weights and examples of each version."""
+        recipe, versions = self.recipe, {0: self.initial_weights}
+        turns = self.plan_turns(step_duration)
+        for head, turn in enumerate(turns):
+            oldest_version = min(later_turn.step_versions[0] for later_turn in turns[head:])
+            versions = {key: item for key, item in versions.items() if key >= oldest_version}
+            version = turn.step_versions[0]
+            with self.start_session(recipe, versions[version], turn.indices) as session:
+                for step_version in turn.step_versions:
+                    for old in range(version, step_version):
+                        session.rebase(versions[old], versions[old + 1], recipe.rebase_alpha)
+                    version = step_version
+                    run_recipe_step(session, recipe, version)
+                weights, parent = session.take_snapshot(), versions[head]
+            _, child = encode_turn(parent, parent.compute_hash(), 1, weights, self.arguments.bits)
+            versions[head + 1] = child
+            indices = turn.indices[: session.used_example_count]
+            yield turn.end_time + self.arguments.delay, child, indices
+
+    def run_ideal_relay(self):
+        runner, weights, turn_count = self.ideal_runner, self.initial_weights, 0
+        example_count = runner.count_required_examples(self.step_count)
+        for index, collection in enumerate(self.collections):
+            if len(collection) >= example_count:
+                result = runner.train_turn(
+                    weights,
+                    self.dataset,
+                    collection[:example_count],
+                    step_count=math.ceil(self.step_count * self.cpu_speeds[index]),
+                    time_limit_s=math.inf,
+                    seed=index,
+                )
+                weights, turn_count = result.weights, turn_count + 1
+                yield turn_count, weights, collection[: result.used_example_count]
+
+    def run_pooled(self):
+        """Train with the recipe and a linear decay on the examples that reach the relay."""
+        parts = [item for index, item in enumerate(self.collections) if not self.is_dropped[index]]
+        indices, generator = np.concatenate([self.split.training, *parts]), np.random.default_rng(0)
+        epochs = [generator.permutation(indices) for _ in range(self.recipe.epoch_limit)]
+        step_count = self.recipe.count_max_steps(len(indices))
+        order = np.concatenate(epochs)
+        with self.start_session(self.recipe, self.initial_weights, order) as session:
+            for progress in (np.arange(step_count) + 0.5) / step_count:
+                session.run_step(min(progress / 0.1, (1 - progress) / 0.9))
+            return {"curve": [self.score_version(1, 0.0, session.take_snapshot())]}
+
+    def score_version(self, version, elapsed, weights):
+        score = score_weights(self.runner, create_subset(self.dataset, self.split.test), weights)
+        return {"version": version, "elapsed_s": elapsed, **score._asdict()}
+
+    def compute_membership_auc(self, parent, child, members):
+        """Rank examples by their loss decrease, and compare only examples of the same source."""
+        members = members[:MAX_MEMBER_COUNT]
+        indices = np.concatenate([members, self.split.secret[: 2 * MAX_MEMBER_COUNT]])
+        before, after = (
+            self.runner.compute_losses(weights, self.dataset, indices)
+            for weights in (parent, child)
+        )
+        member_gains, other_gains = np.split(before - after, [len(members)])
+        member_sources, other_sources = np.split(self.dataset.get_sources(indices), [len(members)])
+        is_ranked_higher = member_gains[:, None] > other_gains
+        return float(is_ranked_higher[member_sources[:, None] == other_sources].mean())
+
+    def score_chain(self, chain, count_export_versions):
+        versions, memberships = [self.initial_weights], []
+        curve = [self.score_version(0, 0.0, self.initial_weights)]
+        for version, (elapsed, weights, members) in enumerate(chain, 1):
+            if version % 4 == 0:
+                auc = self.compute_membership_auc(versions[-1], weights, members)
+                memberships.append({"example_count": len(members), "auc": auc})
+            versions = [*versions, weights][-count_export_versions(version) :]
+            if version >= 1.15 * curve[-1]["version"] + 1:
+                curve.append(self.score_version(version, elapsed, average_weights(versions)))
+        if curve[-1]["version"] != version:
+            curve.append(self.score_version(version, elapsed, average_weights(versions)))
+        return {"curve": curve, "memberships": memberships}
+
+
+def main():
+    arguments, changes = parse_arguments()
+    experiment = Experiment(arguments)
+    if arguments.mode == "pooled":
+        result = experiment.run_pooled()
+    elif arguments.mode == "ideal":
+        chain = experiment.run_ideal_relay()
+        result = experiment.score_chain(chain, lambda _: IDEAL_EXPORT_VERSION_COUNT)
+    else:
+        step_duration = experiment.measure_step_duration()
+        chain = experiment.run_relay(step_duration)
+        result = experiment.score_chain(chain, experiment.recipe.count_export_versions)
+        result["steps_per_turn"] = 1 / step_duration
+    print(json.dumps({"arguments": changes, **result}, default=str))
+
+
+if __name__ == "__main__":
+    main()
