@@ -8,7 +8,6 @@ import tempfile
 from pathlib import Path
 
 import msgspec
-from mirelay.contributor.loop import Contributor
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network

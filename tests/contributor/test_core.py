@@ -1,0 +1,170 @@
+"""The decisions of `ContributorCore` in virtual time. tests/deterministic adds faults."""
+
+import pytest
+from msgspec.structs import replace
+
+from mirelay.contributor import effects
+from mirelay.contributor.core import ContributorCore
+from mirelay.contributor.pacing import MIN_BYTE_SHARE, MIN_STEP_COUNT, TurnBudget
+from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.turn_machine import StopMode
+from mirelay.protocol.api import PresenceReply, QueueState
+from mirelay.protocol.commands import WithdrawalCause
+from mirelay.protocol.records import Turn, TurnRole
+
+INTERVAL_MS = 40_000
+BYTE_COUNT = 50_000_000
+SUCCESSOR = Turn(1, "account", 0, "hash 0", 400, 0, 1, 0, role=TurnRole.SUCCESSOR)
+RESULT = EncodedTurn(1, "hash 0", (b"segment",), "child", b"")
+
+
+class Device:
+    """Only steps take time. An effect without an entry in `results` does not finish."""
+
+    def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6):
+        self.core, self.now_ms, self._step_ms = ContributorCore(), 0, step_ms
+        self.step_versions, self._held_version, self._base_version = [], None, None
+        self.results = {
+            effects.UpdateUsedExamples: None,
+            effects.PrepareTraining: None,
+            effects.LoadResult: None,
+            effects.ObtainVersion: "hash",
+            effects.StartSession: TurnBudget(
+                interval_ms=INTERVAL_MS,
+                max_step_count=max_step_count,
+                byte_count=BYTE_COUNT,
+                step_ms=step_ms,
+                encode_ms=0,
+            ),
+            effects.MeasureUplink: uplink_bytes_per_s,
+            effects.RebaseSession: None,
+            effects.RunStep: None,
+        }
+
+    def find_effect(self, effect_type):
+        planned = self.core.plan_effects(self.now_ms)
+        planned.sort(key=lambda effect: isinstance(effect, effects.RunStep))
+        return next((effect for effect in planned if isinstance(effect, effect_type)), None)
+
+    def finish_effect(self, effect_type, result=None):
+        self.core.handle_result(self.now_ms, self.find_effect(effect_type), result)
+
+    def run_effects(self, duration_ms=INTERVAL_MS):
+        end_ms = self.now_ms + duration_ms
+        while self.now_ms < end_ms and (effect := self.find_effect(tuple(self.results))):
+            match effect:
+                case effects.ObtainVersion():
+                    self._held_version = effect.version
+                case effects.StartSession() | effects.RebaseSession():
+                    self._base_version = self._held_version
+                case effects.RunStep():
+                    self.now_ms += self._step_ms
+                    self.step_versions.append(self._base_version)
+            self.core.handle_result(self.now_ms, effect, self.results[type(effect)])
+
+    def receive_reply(self, state, version=0, **fields):
+        reply = PresenceReply(state, 1000, self.now_ms, version, f"hash {version}", revision="a")
+        self.finish_effect(effects.SendPoll, replace(reply, **fields))
+
+    def follow_version(self, version, position):
+        self.receive_reply(QueueState.ASSIGNED, version, turn=SUCCESSOR, position=position)
+        self.run_effects()
+
+    def become_holder(self, version=0, due_in_ms=30_000):
+        due_ms = self.now_ms + due_in_ms
+        turn = replace(SUCCESSOR, role=TurnRole.HOLDER, parent_version=version)
+        turn = replace(turn, due_ms=due_ms, deadline_ms=due_ms + INTERVAL_MS)
+        self.receive_reply(QueueState.ASSIGNED, version, turn=turn, position=0)
+
+    def create_presence(self):
+        return self.core.create_presence("device", 0)
+
+
+@pytest.mark.parametrize(
+    ("step_ms", "max_step_count", "expected"),
+    [
+        (1000, 1000, [41, 40, 40, 19]),
+        (250, 1000, [161, 160, 160, 79]),
+        (1000, 18, [0, 0, 8, 10]),
+        (1000, 60, [0, 10, 40, 10]),
+    ],
+)
+def test_steps_fill_the_time_and_scarce_steps_run_last(step_ms, max_step_count, expected):
+    """A step that is running when a version arrives still counts for the previous one."""
+    device = Device(step_ms, max_step_count)
+    for version in range(3):
+        device.follow_version(version, position=3 - version)
+    device.become_holder(3)
+    device.run_effects()
+    assert [device.step_versions.count(version) for version in range(4)] == expected
+    assert device.find_effect(effects.EncodeResult).byte_share == 1
+
+
+@pytest.mark.parametrize(("bytes_per_s", "expected"), [(1e6, 0.44), (1e4, MIN_BYTE_SHARE)])
+def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
+    device = Device(uplink_bytes_per_s=bytes_per_s)
+    device.become_holder()
+    device.run_effects()
+    assert len(device.step_versions) == MIN_STEP_COUNT
+    assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
+
+
+def test_slow_downlink_skips_versions_and_trains_on_the_head_even_when_late():
+    device = Device()
+    device.follow_version(0, position=3)
+    del device.results[effects.ObtainVersion]
+    for version in (1, 2):
+        device.follow_version(version, position=3 - version)
+    device.become_holder(3, due_in_ms=-1000)
+    device.results[effects.ObtainVersion] = "hash"
+    device.run_effects()
+    assert device.step_versions == [0] * 121 + [1, 3]
+    assert device.find_effect(effects.EncodeResult)
+
+
+def test_only_ledger_time_causes_a_withdrawal():
+    device = Device()
+    del device.results[effects.ObtainVersion]
+    device.become_holder()
+    device.run_effects()
+    device.now_ms += 10 * INTERVAL_MS
+    assert device.find_effect(effects.Withdraw) is None
+    device.receive_reply(QueueState.ASSIGNED, turn=device.core.turn, time_ms=50_001)
+    assert device.find_effect(effects.Withdraw).cause is WithdrawalCause.OUT_OF_TIME
+
+
+def test_orderly_stop_ends_a_holders_training_and_submits_after_the_check():
+    device = Device()
+    device.become_holder()
+    device.run_effects(1000 * MIN_STEP_COUNT)
+    device.core.request_stop(StopMode.ORDERLY)
+    device.receive_reply(QueueState.ASSIGNED, turn=device.core.turn)
+    device.run_effects()
+    assert len(device.step_versions) == MIN_STEP_COUNT + 1
+    assert device.create_presence().progress < 1
+    device.finish_effect(effects.EncodeResult, RESULT)
+    assert device.create_presence().progress == 1
+    device.finish_effect(effects.UploadResult)
+    assert device.find_effect(effects.SubmitResult) is None
+    device.finish_effect(effects.CheckResult, RESULT)
+    assert not device.core.is_finished
+    device.finish_effect(effects.SubmitResult)
+    assert device.core.is_finished
+
+
+def test_stop_waits_for_the_end_of_a_call_and_withdraws_from_its_assignment():
+    device = Device()
+    device.receive_reply(QueueState.CALLED)
+    device.run_effects()
+    assert device.create_presence().weights_hash == "hash"
+    device.core.request_stop(StopMode.IMMEDIATE)
+    device.receive_reply(QueueState.CALLED)
+    assert (device.create_presence().weights_hash, device.core.is_finished) == (None, False)
+    device.receive_reply(QueueState.ASSIGNED, turn=SUCCESSOR)
+    assert device.find_effect(effects.Withdraw).cause is WithdrawalCause.STOPPED
+
+
+def test_member_announces_no_weights_that_could_assign_her_next_turn():
+    device = Device()
+    device.follow_version(0, position=1)
+    assert device.create_presence().weights_hash is None
