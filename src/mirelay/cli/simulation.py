@@ -14,13 +14,14 @@ from rich.console import Console
 
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.protocol.config_files import ConfigError, load_config
+from mirelay.protocol.network import MAX_PIPELINE_DEPTH
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
 from mirelay.simulation.machines.merging import merge_results
 from mirelay.simulation.machines.runner import run_machine
 from mirelay.simulation.scenario import Scenario
 from mirelay.storage.files import write_file_atomically
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.tasks.backend_environment import CHOICES, PRECISION_VARIABLE
 
 _DEFAULTS = Scenario()
 _MAX_PRINTED_VIOLATION_COUNT = 20
@@ -59,7 +60,7 @@ class _RunPaths(NamedTuple):
 @click.option(
     "--vanish-fraction",
     default=_DEFAULTS.population.vanish_fraction,
-    help="Share of all turns whose holder is killed.",
+    help="Share of all turns whose contributor is killed.",
 )
 @click.option("--seed", default=_DEFAULTS.seed, help="Selects the data and the schedule.")
 @_report_option
@@ -78,7 +79,7 @@ def demo(
         scenario = msgspec.convert({**settings, "population": population}, Scenario)
     except msgspec.ValidationError as error:
         raise click.UsageError(f"An option is invalid: {error}") from error
-    _run_and_report(scenario, _RunPaths(directory, report_path), as_json)
+    _run_and_report(scenario, _RunPaths(directory, report_path), as_json, shows_losses=True)
 
 
 @click.command()
@@ -100,6 +101,16 @@ def demo(
     help="Start from this safetensors file instead of random weights.",
 )
 @click.option("--seed", type=click.IntRange(0, MAX_INTEGER), help="Override the scenario's seed.")
+@click.option(
+    "--pipeline-depth",
+    type=click.IntRange(1, MAX_PIPELINE_DEPTH),
+    help="Override the number of contributors who train at once.",
+)
+@click.option(
+    "--precision",
+    type=click.Choice(CHOICES[PRECISION_VARIABLE]),
+    help="Override the contributors' precision.",
+)
 @click.option(
     "--baselines",
     "baseline_directory",
@@ -144,6 +155,8 @@ def simulate(
     data_path: Path | None,
     checkpoint_path: Path | None,
     seed: int | None,
+    pipeline_depth: int | None,
+    precision: str | None,
     baseline_directory: Path | None,
     is_baselines_only: bool,
     model_directory: Path | None,
@@ -157,19 +170,24 @@ def simulate(
     if sum(mode is not None for mode in modes) != 1:
         raise click.UsageError("Give one of SCENARIO, --check, --machine and --merge.")
     if scenario_path is not None:
-        scenario = _load_scenario(scenario_path, data_path, checkpoint_path, seed)
+        scenario = _load_scenario(
+            scenario_path, data_path, checkpoint_path, seed, pipeline_depth, precision
+        )
         run = _report_on_baselines if is_baselines_only else _run_and_report
         run(
             scenario,
             _RunPaths(directory, report_path, model_directory, baseline_directory),
             as_json,
         )
-    elif seed is not None or any(
-        (directory, model_directory, checkpoint_path, baseline_directory, is_baselines_only)
+    elif (
+        seed is not None
+        or pipeline_depth
+        or precision
+        or any((directory, model_directory, checkpoint_path, baseline_directory, is_baselines_only))
     ):
         raise click.UsageError(
-            "--directory, --initial-model, --checkpoint, --seed, --baselines and --baselines-only "
-            "need SCENARIO."
+            "--directory, --initial-model, --checkpoint, --seed, --pipeline-depth, --precision, "
+            "--baselines and --baselines-only need SCENARIO."
         )
     elif (report_path and not merged_directory) or (data_path and not machine_directory):
         raise click.UsageError(
@@ -188,7 +206,12 @@ def simulate(
 
 
 def _load_scenario(
-    path: Path, data_path: Path | None, checkpoint_path: Path | None, seed: int | None
+    path: Path,
+    data_path: Path | None,
+    checkpoint_path: Path | None,
+    seed: int | None,
+    pipeline_depth: int | None,
+    precision: str | None,
 ) -> Scenario:
     """Apply the options, and make the scenario's paths absolute."""
 
@@ -203,6 +226,9 @@ def _load_scenario(
         fields["dataset"] = dataset | {"path": resolve_path(data_path, dataset.get("path"))}
     if seed is not None:
         fields["seed"] = seed
+    if pipeline_depth is not None:
+        fields["parameters"]["pipeline_depth"] = pipeline_depth
+    fields["precision"] = precision or fields["precision"]
     try:
         return msgspec.convert(fields, Scenario)
     except msgspec.ValidationError as error:
@@ -216,7 +242,7 @@ def _open_run(scenario: Scenario, paths: _RunPaths, console: Console) -> Iterato
     if paths.report_path is not None:
         paths.report_path.parent.mkdir(parents=True, exist_ok=True)
     # Calibration and the ideal relay must run at the speed of a contributor.
-    os.environ.update(create_thread_environment(scenario.thread_count))
+    os.environ.update(scenario.create_training_environment())
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
     yield run_directory
     if paths.directory is None:
@@ -224,7 +250,9 @@ def _open_run(scenario: Scenario, paths: _RunPaths, console: Console) -> Iterato
         console.print("The temporary files are deleted. Use --directory to keep them.")
 
 
-def _run_and_report(scenario: Scenario, paths: _RunPaths, as_json: bool) -> None:
+def _run_and_report(
+    scenario: Scenario, paths: _RunPaths, as_json: bool, *, shows_losses: bool = False
+) -> None:
     if scenario.machines and (paths.directory is None or paths.report_path is not None):
         raise click.UsageError("A scenario with machines needs --directory, and no --report.")
     console = Console(stderr=as_json)
@@ -232,7 +260,8 @@ def _run_and_report(scenario: Scenario, paths: _RunPaths, as_json: bool) -> None
         from mirelay.simulation.engine import run_scenario
         from mirelay.simulation.observers.narration import Narrator
 
-        narrator, caches = Narrator(console), (paths.model_directory, paths.baseline_directory)
+        narrator = Narrator(console, shows_losses=shows_losses)
+        caches = paths.model_directory, paths.baseline_directory
         run_command(run_scenario(scenario, directory, narrator, *caches))
         if scenario.machines:
             narrator.print_line(

@@ -37,6 +37,7 @@ class Parameters(Message, frozen=True, kw_only=True):
     max_audit_backlog: Positive = 5
     # Contributors who train at the same time. 1 is the strict relay.
     pipeline_depth: Annotated[int, Meta(ge=1, le=MAX_PIPELINE_DEPTH)] = DEFAULT_PIPELINE_DEPTH
+    max_version: Positive | None = None  # No turn starts that could become a later version.
 
     def __post_init__(self) -> None:
         for name in ("withdrawal_fee", "expiry_fee"):

@@ -100,6 +100,8 @@ def _check_assignment(status: NetworkStatus, scheduler: SchedulerStatus) -> Iter
         yield Stall("closed", scope, f"The network is closed. {status.close_reason}".strip())
     if is_open and status.pause_reason is not None:
         yield Stall("paused", scope, f"Paused. {status.pause_reason}")
+    if is_open and parameters.max_version is not None and status.version >= parameters.max_version:
+        yield Stall("max_version", scope, f"The chain has max_version={parameters.max_version}.")
     if is_open and pool < parameters.max_reward:
         cause = f"The reward pool has {pool:,} credits, and a turn needs {parameters.max_reward:,}."
         yield Stall("pool_empty", scope, cause)

@@ -1,11 +1,16 @@
-"""The part of the report on the honest contributors: their data, and their fees."""
+"""The part of the report on the honest contributors: their data, pay and fees."""
 
+import math
+import statistics
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
 
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.history import CollectionServed, DeltaScaled, History, VersionScored
+from mirelay.simulation.performance.steps import KeptTurn
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import HONEST
 
@@ -33,7 +38,18 @@ class PenalizedTurn(msgspec.Struct, frozen=True):
     outcome: str
     reason_code: str
     fee: int
-    delta_scale: float
+    is_refused: bool
+    is_scaled: bool
+
+
+class PayBucket(msgspec.Struct, frozen=True):
+    """Means over the turns whose collection has from `min_size` to twice that many examples."""
+
+    min_size: int
+    turn_count: int
+    collection_size: float
+    step_count: float  # That reached the lineage.
+    net_credits: float
 
 
 def summarize_collections(
@@ -62,8 +78,8 @@ def compute_quality_gap(pooled: BaselineSummary, final: VersionScored) -> Qualit
 
 
 def list_penalized_turns(progress: RunProgress, history: History) -> list[PenalizedTurn]:
-    """List the honest turns that lost credits, or whose delta the self-check scaled down."""
-    scales = {record.turn_id: record.scale for record in history.select_records(DeltaScaled)}
+    """List the honest turns that lost credits, were refused, or were scaled down."""
+    scaled_ids = {record.turn_id for record in history.select_records(DeltaScaled)}
     return [
         PenalizedTurn(
             turn_id=turn_id,
@@ -72,10 +88,28 @@ def list_penalized_turns(progress: RunProgress, history: History) -> list[Penali
             outcome=turn.settlement.outcome.value,
             reason_code=turn.settlement.reason_code,
             fee=turn.settlement.forfeited,
-            delta_scale=scales.get(turn_id, 1.0),
+            is_refused=turn.is_refused,
+            is_scaled=turn_id in scaled_ids,
         )
         for turn_id, turn in progress.turns.items()
         if turn.behavior == HONEST
         and turn.settlement
-        and (turn.settlement.forfeited or turn_id in scales)
+        and (turn.settlement.forfeited or turn.is_refused or turn_id in scaled_ids)
+    ]
+
+
+def summarize_pay(
+    sizes: Sequence[int], progress: RunProgress, kept_turns: Sequence[KeptTurn]
+) -> list[PayBucket]:
+    account_sizes = dict(zip(progress.behaviors, sizes, strict=False))  # Honest accounts are first.
+    step_counts = {turn.progress.assignment.turn_id: turn.step_count for turn in kept_turns}
+    buckets = defaultdict(list)
+    for turn_id, turn in progress.turns.items():
+        if (size := account_sizes.get(turn.assignment.account_id)) and turn.settlement:
+            min_size = MIN_EXAMPLE_COUNT << int(math.log2(size / MIN_EXAMPLE_COUNT))
+            net_credits = turn.settlement.reward - turn.settlement.forfeited
+            buckets[min_size].append((size, step_counts.get(turn_id, 0), net_credits))
+    return [
+        PayBucket(min_size, len(rows), *map(statistics.fmean, zip(*rows, strict=True)))
+        for min_size, rows in sorted(buckets.items())
     ]

@@ -15,8 +15,9 @@ class RunDescription(Message, frozen=True):
     scenario: Scenario
     parameter_count: int
     step_count: int  # Of a full turn.
+    interval_s: float  # The planned time between two versions.
     collection_sizes: tuple[int, ...] = ()  # Of a real dataset.
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
 
     @classmethod
     def load(cls, directory: Path) -> Self:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+import os
 from collections.abc import Coroutine, Iterator
 from pathlib import Path
 from typing import Any
@@ -46,7 +47,7 @@ from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
-from mirelay.simulation.observers.scoring import AnchorScorer, score_weights
+from mirelay.simulation.observers.scoring import ScoringSet, VersionScorer
 from mirelay.simulation.performance.resources import NamedProcesses, ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.preparation import (
@@ -86,6 +87,7 @@ async def run_scenario(
             scenario,
             runner.manifest.parameter_count,
             step_count,
+            network.interval_s,
             network.contributor_data.collection_sizes,
         )
         description.save(directory)
@@ -113,8 +115,8 @@ async def run_baselines(
     )
     cache = BaselineCache(scenario, inputs.baseline_inputs, baseline_directory or directory)
     history = History(await _obtain_baselines(scenario, cache, narrator, scenario.run_reference))
-    test_data = inputs.runner.task.load_dataset(inputs.test_data_path)
-    start = LossPoint(0, 0.0, *score_weights(inputs.runner, test_data, inputs.model.weights))
+    test_set = ScoringSet(inputs.runner.task, inputs.test_data_path)
+    start = LossPoint(0, 0.0, *test_set.score_weights(inputs.model.weights))
     return {
         "reference": summarize_baseline(history.select_records(ReferenceTurn), start),
         "pooled": summarize_baseline(history.select_records(PooledInterval), start),
@@ -189,44 +191,55 @@ class _Run:
         )
         self._light.start_processes(derive_key_seed(self._operator))
         await self._light.wait_until_ready()
+        invite, recorder = self._cluster.invite, ExchangeRecorder(self._history, HARNESS_NAME)
+        async with NetworkClient(
+            invite, ssl_context=get_observer_context(invite), timeout_s=math.inf, observer=recorder
+        ) as client:
+            await self._relay_and_score(client)
+        self._narrator.print_line("Checking the ledger and every replica.")
+        await self._collect_evidence()
+
+    async def _relay_and_score(self, client: NetworkClient) -> None:
+        """Scoring would take cores from local processes, so by default it follows the run."""
+        scenario, network, narrator = self._scenario, self._network, self._narrator
+        plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
+        test_set = await asyncio.to_thread(ScoringSet, network.runner.task, network.test_data_path)
+        is_live = narrator.shows_losses or not plans
+        thread_count = 1 if narrator.shows_losses else os.cpu_count() or 1
+        directory = self._directory / "scorer"
+        scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
         async with contextlib.aclosing(self._links):
-            await self._population.start_actors(
-                [item for item in self._accounts.plans if not scenario.find_machine(item.share)]
-            )
-            await self._relay_model()
+            await self._population.start_actors(plans)
+            await self._relay_model(client, scorer if is_live else None)
             self._population.stop_actors()
         # No client may see an entry that follows the export.
         self._light.stop_processes()
         self._cluster.kill_validators()
-        self._narrator.print_line("Every turn is settled. Checking the ledger and every replica.")
-        await self._collect_evidence()
+        narrator.print_line("Every turn is settled.")
+        if not is_live:
+            narrator.print_line("Scoring each version on the test set.")
+            for version in range(self._progress.head_version + 1):
+                await scorer.score_version(version)
 
-    async def _relay_model(self) -> None:
-        recorder, runner = ExchangeRecorder(self._history, HARNESS_NAME), self._network.runner
-        test_data = runner.task.load_dataset(self._network.test_data_path)
-        invite, directory = self._cluster.invite, self._directory / "scorer"
-        async with NetworkClient(
-            invite, ssl_context=get_observer_context(invite), timeout_s=math.inf, observer=recorder
-        ) as client:
-            relay = Relay(
-                self._scenario,
-                client,
-                self._operator.key,
-                self._population,
-                PoolObserver(client.network_id, self._accounts.plans),
-                self._network.contributor_data.expected_turn_count,
-                self._narrator,
-                self._progress,
-                self._injector,
-                self._history,
-            )
-            with AnchorScorer(client, directory, runner, test_data, self._history) as scorer:
-                await run_until_first_exit(
-                    relay.run(),
-                    relay.watch_for_stall(self._check_processes),
-                    self._narrator.print_events(relay.progress, scorer),
-                    *self._create_background_work(),
-                )
+    async def _relay_model(self, client: NetworkClient, scorer: VersionScorer | None) -> None:
+        relay = Relay(
+            self._scenario,
+            client,
+            self._operator.key,
+            self._population,
+            PoolObserver(client.network_id, self._accounts.plans),
+            self._network.contributor_data.expected_turn_count,
+            self._narrator,
+            self._progress,
+            self._injector,
+            self._history,
+        )
+        await run_until_first_exit(
+            relay.run(),
+            relay.watch_for_stall(self._check_processes),
+            self._narrator.print_events(relay.progress, scorer),
+            *self._create_background_work(),
+        )
 
     async def _wait_for_remote_cluster(self) -> None:
         directory, network = self._directory, self._network

@@ -28,7 +28,7 @@ class Record(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class _Header(Record, frozen=True, tag="header"):
-    format_version: Literal[1]
+    format_version: Literal[2]
 
 
 class Exchange(Record, frozen=True, tag="exchange"):
@@ -108,22 +108,22 @@ class AccountCreated(Record, frozen=True, tag="account_created"):
 
 
 class TurnTrained(Record, frozen=True, tag="turn_trained"):
-    """The interval from the start of the first training step to the end of the last."""
+    """Consecutive honest steps on one version, from the start of the first to the last's end."""
 
-    turn_id: int | None  # None: provisional training that was discarded.
+    turn_id: int
     start_s: float
     end_s: float
     step_count: int
-    is_provisional: bool = False  # It started before its turn was assigned.
-    is_finished: bool = True  # False if it was interrupted, and has no result.
-    example_count: int = 0  # The distinct examples that it read.
+    version: int = 0
+    session_start_s: float = 0.0  # A restarted contributor trains her turn in a new session.
+    cpu_duration_s: float = 0.0  # Of the calling thread, without the throttle's delays.
+    example_count: int = 0  # The distinct examples that the session has read so far.
 
 
 class DeltaScaled(Record, frozen=True, tag="delta_scaled"):
-    """The self-check of an honest turn multiplied its delta by `scale`."""
+    """The self-check of an honest turn scaled its delta down."""
 
     turn_id: int
-    scale: float
 
 
 class CollectionServed(Record, frozen=True, tag="collection_served"):
@@ -138,15 +138,8 @@ class TurnSent(Record, frozen=True, tag="turn_sent"):
 
     turn_id: int
     upload_bytes: int
-
-
-class MilestoneReached(Record, frozen=True, tag="milestone_reached"):
-    """An honest contributor passed a `contributor.work.Milestone` with these weights."""
-
-    account_id: str
-    milestone: str
-    weights_hash: str
-    time_s: float
+    encoded_s: float
+    uploaded_s: float
 
 
 class ReadsTimed(Record, frozen=True, tag="reads_timed"):
@@ -206,7 +199,7 @@ class BaselineInterval(Record, frozen=True):
 
 
 class ReferenceTurn(BaselineInterval, frozen=True, tag="reference_turn"):
-    """One turn of the ideal relay, scored at its anchor."""
+    """One turn of the ideal relay, scored at the mean of its last versions."""
 
 
 class PooledInterval(BaselineInterval, frozen=True, tag="pooled_interval"):
@@ -237,7 +230,6 @@ _DECODER = msgspec.json.Decoder(
     | AccountCreated
     | TurnTrained
     | TurnSent
-    | MilestoneReached
     | ReadsTimed
     | PollsCounted
     | SurgeEnded
@@ -266,7 +258,7 @@ class HistoryWriter:
                 subprocess.Popen(["cat"], stdin=read_descriptor, stdout=self._file)
             os.close(read_descriptor)
             self._file = os.fdopen(write_descriptor, "wb")
-        self.write_record(_Header(format_version=1))
+        self.write_record(_Header(format_version=2))
 
     def write_record(self, record: Record) -> None:
         self._file.write(msgspec.json.encode(record) + b"\n")

@@ -58,6 +58,7 @@ class PreparedInputs:
 class PreparedNetwork(PreparedInputs):
     layout: NetworkLayout
     deposit: int
+    interval_s: float
 
 
 async def run_cancellable(function: Callable[[Callable[..., None]], T]) -> T:
@@ -87,8 +88,13 @@ async def prepare_network(
         specification = replace(inputs.specification, replicas=replicas)
         layout = write_network(specification, inputs.model, directory / NETWORK_DIRECTORY_NAME)
         _certify_loopback(layout, replicas)
-        deposit = specification.create_uncalibrated_parameters().deposit
-        return PreparedNetwork(**vars(inputs), layout=layout, deposit=deposit)
+        parameters = specification.create_uncalibrated_parameters()
+        return PreparedNetwork(
+            **vars(inputs),
+            layout=layout,
+            deposit=parameters.deposit,
+            interval_s=parameters.interval_ms / 1000,
+        )
 
     return await run_cancellable(create_network)
 
@@ -100,7 +106,7 @@ def prepare_inputs(
     on_progress: Callable[[float], None] | None = None,
 ) -> PreparedInputs:
     """Write the datasets, and train or load version 0."""
-    for behavior in scenario.population.cheater_mix.keys() - PROTOCOL_BEHAVIORS:
+    for behavior in set(scenario.population.list_behaviors()).difference(PROTOCOL_BEHAVIORS):
         load_strategy(behavior)  # A misspelled name fails before the calibration.
     runner = ModelRunner(load_scenario_task(scenario, {}))
     _check_baseline_options(scenario, runner)

@@ -11,7 +11,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Challenge, Outcome, TurnRole
+from mirelay.protocol.records import Challenge, Outcome
 from mirelay.simulation.history import AccountCreated, EventsObserved, History
 
 LedgerFeed = AsyncGenerator[tuple[list[LedgerEntry], float], None]
@@ -25,25 +25,16 @@ class TurnProgress:
     behavior: str
     assigned_s: float
     submitted_s: float | None = None
-    decided_s: float | None = None  # Accepted, superseded, or closed without acceptance.
+    decided_s: float | None = None  # Accepted, refused, or closed without acceptance.
     audited_s: float | None = None
     acceptance: events.VersionAccepted | None = None
     settlement: events.TurnClosed | None = None
-    is_promoted: bool = False
+    holder_number: int | None = None  # Counts the promotions of the run, from 1.
+    is_refused: bool = False
 
     @property
     def was_holder(self) -> bool:
-        return self.is_promoted or not self.assignment.is_standby
-
-    @property
-    def has_standby_fee(self) -> bool:
-        return bool(self.settlement and self.settlement.owed_fee > self.assignment.carried_fee)
-
-    @property
-    def standby_net_credits(self) -> int:
-        if self.was_holder or self.settlement is None:
-            return 0
-        return self.settlement.owed_fee - self.assignment.carried_fee - self.settlement.forfeited
+        return self.holder_number is not None
 
     @property
     def outcome(self) -> Outcome | None:
@@ -68,12 +59,13 @@ class RunProgress:
     lineage: list[int] = field(default_factory=lambda: [0])  # Surviving versions, oldest first.
     head_version: int = 0
     accepted_count: int = 0
+    holder_count: int = 0
     max_audit_backlog: int = 0
     max_challenge_backlog: int = 0
     is_paused: bool = False
     queued_ids: set[str] = field(default_factory=set)  # Accounts that ever had a ticket.
     open_ids: set[int] = field(default_factory=set)
-    pending_ids: set[int] = field(default_factory=set)  # Turns that await the gate's verdict.
+    pending_ids: set[int] = field(default_factory=set)  # The members of the pipeline.
     _unaudited_ids: set[int] = field(default_factory=set)
     _ticket_ids: set[str] = field(default_factory=set)
 
@@ -97,7 +89,12 @@ class RunProgress:
                 self.open_ids.add(event.turn_id)
                 self.pending_ids.add(event.turn_id)
             case events.RoleChanged():
-                self._change_role(event, now_s)
+                self.holder_count += 1
+                self.turns[event.turn_id].holder_number = self.holder_count
+            case events.TurnRefused():
+                turn = self.turns[event.turn_id]
+                turn.is_refused, turn.decided_s = True, now_s
+                self.pending_ids.discard(event.turn_id)
             case events.TurnSubmitted():
                 self.turns[event.turn_id].submitted_s = now_s
             case events.VersionAccepted():
@@ -118,13 +115,6 @@ class RunProgress:
         for behavior, count in counts.items():
             self.expected_turn_counts[behavior] += count / counts.total()
         self._ticket_ids.discard(account_id)
-
-    def _change_role(self, event: events.RoleChanged, now_s: float) -> None:
-        if event.role is TurnRole.HOLDER:
-            self.turns[event.turn_id].is_promoted = True
-        elif event.role is TurnRole.SUPERSEDED:
-            self.turns[event.turn_id].decided_s = now_s
-            self.pending_ids.discard(event.turn_id)
 
     def _open_challenge(self, challenge: Challenge) -> None:
         behavior = self.behaviors[challenge.account_id]

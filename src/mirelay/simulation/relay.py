@@ -53,6 +53,7 @@ class Relay:
         self._narrator = narrator
         self._history = history
         self._is_funded = False
+        self._max_version: int | None = None
 
     async def run(self) -> None:
         injector = self._injector
@@ -72,13 +73,15 @@ class Relay:
                 progress.apply_event(event, now_s)
                 self._narrator.add_event(event)
             self._pool.apply_entries(entries)
-            is_over = progress.accepted_count >= turn_count or self._must_end_early()
-            is_complete = is_over and progress.is_paused
-            if is_complete and not progress.open_ids and not self._is_last_turn_held():
+            is_over = progress.accepted_count >= turn_count or (
+                self._must_end_early() and progress.is_paused
+            )
+            if is_over and not progress.open_ids and not self._is_injecting():
                 break
+            await self._limit_versions()
             await self._fund_pool_when_ready()
             self._population.release_vanishing_holders(progress.head_version)
-            await self._limit_assignments()
+            await self._update_pause()
 
     async def watch_for_stall(self, check_processes: Callable[[], None]) -> None:
         timeout_s = self._scenario.get_stall_timeout_s()
@@ -91,7 +94,7 @@ class Relay:
                 progress.accepted_count,
                 len(progress.queued_ids),  # A pool advances even if no turn is accepted.
                 len(progress.open_ids - progress.pending_ids),
-                self._injector.fired_count if self._injector and self._is_last_turn_held() else 0,
+                self._injector.fired_count if self._injector and self._is_at_limit() else 0,
             )
             if counts != last_counts:
                 last_counts, last_progress_s = counts, time.monotonic()
@@ -107,23 +110,27 @@ class Relay:
         """An empty pool blocks assignment, which keeps process start-up out of the measurements."""
         if not self._is_funded and self._pool.is_ready(self.progress.queued_ids):
             parameters = (await self._client.get_genesis()).parameters
-            # Each turn may carry a standby fee, and each standby reserves a reward too.
-            turn_cost = 2 * parameters.max_reward + parameters.standby_fee
-            amount = turn_cost * self._scenario.turn_count
+            amount = parameters.max_reward * self._scenario.turn_count
             await self._client.submit_request(self._operator_key, FundPool(amount))
             self._is_funded = True
 
-    async def _limit_assignments(self) -> None:
-        """Pause while the turn in progress may be the last, so that the count ends up exact."""
-        progress = self.progress
-        should_pause = (
-            self._count_possible_turns() >= self._scenario.turn_count
-            or self._must_end_early()
-            or self._is_last_turn_held()
-            or self._is_schedule_late()
-        )
+    async def _limit_versions(self) -> None:
+        """The last turn follows the faults, so that it shows progress after healing."""
+        progress, turn_count = self.progress, self._scenario.turn_count
+        if self._is_injecting():
+            turn_count = max(self._expected_turn_count - 1, 1)
+        restore_count = progress.head_version - progress.accepted_count
+        if (max_version := turn_count + restore_count) != self._max_version:
+            status = await self._client.get_status()
+            parameters = replace(status.parameters, max_version=max_version)
+            request = ChangeParameters(status.parameters_revision + 1, parameters, "End of the run")
+            await self._client.submit_request(self._operator_key, request)
+            self._max_version = max_version
+
+    async def _update_pause(self) -> None:
+        should_pause = self._must_end_early() or self._is_schedule_late()
         # The next page of the ledger includes the request, because reads are monotonic.
-        if should_pause != progress.is_paused:
+        if should_pause != self.progress.is_paused:
             await self._client.submit_request(self._operator_key, SetPaused(should_pause))
 
     def _must_end_early(self) -> bool:
@@ -134,14 +141,11 @@ class Relay:
         first_turn = next(iter(self.progress.turns.values()), None)
         return bool(limit_s and first_turn and time.monotonic() > first_turn.assigned_s + limit_s)
 
-    def _count_possible_turns(self) -> int:
-        return self.progress.accepted_count + bool(self.progress.pending_ids)
+    def _is_injecting(self) -> bool:
+        return self._injector is not None and not self._injector.is_finished
 
-    def _is_last_turn_held(self) -> bool:
-        """The last turn follows the faults, so that it shows progress after healing."""
-        is_injecting = self._injector is not None and not self._injector.is_finished
-        is_last = self._count_possible_turns() >= self._expected_turn_count - 1
-        return is_injecting and is_last and bool(self.progress.turns)
+    def _is_at_limit(self) -> bool:
+        return self.progress.head_version == self._max_version or self._must_end_early()
 
     def _is_schedule_late(self) -> bool:
         """With very short turns, the run could end while a scripted account is still starting."""

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -60,20 +60,19 @@ from mirelay.simulation.scenario import (
 )
 from mirelay.simulation.strategies.registry import load_strategy
 
-REPORT_FORMAT_VERSION = 2
+REPORT_FORMAT_VERSION = 3
 
 
 class BehaviorSummary(msgspec.Struct, frozen=True):
     turn_count: int
-    holder_turn_count: int  # A promoted standby's turn counts in both roles.
-    standby_turn_count: int
+    holder_turn_count: int
     expected_turn_count: float  # If each turn went to a ticket drawn uniformly.
     submission_count: int
+    refusal_count: int
     outcomes: dict[str, int]
     reason_codes: dict[str, int]
     challenge_outcomes: dict[str, int]
     net_credits: int  # Rewards and awards, minus forfeited credits and bonds.
-    standby_net_credits: int  # Of unpromoted standby turns: earned fees, minus forfeited credits.
     has_real_training: bool
 
 
@@ -90,6 +89,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     surviving_step_share: float | None
     consumed_example_count: int
     collections: CollectionSummary | None
+    pay_by_collection_size: list[PayBucket]
+    interval_s: float
+    version_gap_mean_intervals: float | None
+    version_gap_p95_intervals: float | None
+    version_gap_max_intervals: float | None
     handoff_gap_count: int
     handoff_gap_p50_s: float | None
     handoff_gap_p95_s: float | None
@@ -102,6 +106,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     honest_submission_count: int
     honest_forfeiture_count: int
     honest_withdrawal_count: int
+    honest_refusal_count: int
     honest_fee_turn_count: int
     honest_scaled_turn_count: int
     honest_penalized_turns: list[PenalizedTurn]
@@ -112,8 +117,11 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     max_audit_backlog: int
     max_challenge_backlog: int
     gate_latency_p50_s: float | None
+    gate_latency_p95_s: float | None
     audit_latency_p50_s: float | None
     validator_cpu_s: float
+    validator_cpu_share: float | None
+    kept_training_cpu_s: float
     honest_training_s: float
     step_count: int
     promise_violation_count: int
@@ -160,21 +168,30 @@ def create_report(
     start_s = turns[0].assigned_s
     elapsed_s = max(turn.decided_s or start_s for turn in turns) - start_s
     records = history.select_records(TurnTrained)
-    trainings = {record.turn_id: record for record in records}
-    accepted = {t.acceptance.version: t for t in turns if t.acceptance and t.behavior == HONEST}
-    intervals = {version: trainings[t.assignment.turn_id] for version, t in accepted.items()}
-    gaps_s = [b.start_s - a.end_s for a, b in itertools.pairwise(intervals.values())]
-    surviving = [intervals[version] for version in progress.lineage if version in intervals]
-    step_duration_s = _compute_step_duration_s(surviving) if scenario.reference_step_count else None
+    kept_turns = list_kept_turns(progress, history)
+    gaps_s = [handoff.end_s - handoff.start_s for handoff in list_handoffs(kept_turns)]
+    surviving = [record for turn in kept_turns for record in turn.records]
+    # Every thread of a step is busy or spins for as long as the calling one.
+    kept_cpu_s = scenario.thread_count * sum(record.cpu_duration_s for record in surviving)
+    validator_cpu_s = compute_cpu_duration_s(history, Role.VALIDATOR, start_s)
+    gate_delays_s = _list_delays((turn.submitted_s, turn.decided_s) for turn in turns)
     curve, final_score = _create_loss_curve(turns, scores), scores[progress.head_version]
-    reference = summarize_baseline(history.select_records(ReferenceTurn), curve[0], step_duration_s)
+    version_gaps = [
+        (point.elapsed_s - previous.elapsed_s) / description.interval_s
+        for previous, point in itertools.pairwise(curve)
+    ]
+    reference = summarize_baseline(history.select_records(ReferenceTurn), curve[0])
     pooled = summarize_baseline(history.select_records(PooledInterval), curve[0])
     targets = compare_progress(reference.loss_curve, curve) if reference else []
     collections = summarize_collections(description.collection_sizes, progress, history)
     is_exhausted = collections is not None and collections.is_exhausted
     penalized_turns = list_penalized_turns(progress, history)
     performance = summarize_performance(scenario, progress, history, start_s, elapsed_s)
-    paid_count = sum(bool(turn.settlement and turn.settlement.reward) for turn in accepted.values())
+    paid_count = sum(
+        bool(turn.settlement and turn.settlement.reward)
+        for turn in turns
+        if turn.behavior == HONEST
+    )
     behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
     cheaters = [
@@ -182,7 +199,7 @@ def create_report(
     ]
     return Report(
         elapsed_s=elapsed_s,
-        utilization=compute_union_s(surviving) / elapsed_s,
+        utilization=compute_busy_share(surviving, start_s, start_s + elapsed_s),
         progress_efficiency=get_headline_target(targets).efficiency if targets else None,
         progress_targets=targets,
         quality_gap=compute_quality_gap(pooled, final_score) if pooled and is_exhausted else None,
@@ -192,6 +209,11 @@ def create_report(
         else None,
         consumed_example_count=sum(interval.example_count for interval in surviving),
         collections=collections,
+        pay_by_collection_size=summarize_pay(description.collection_sizes, progress, kept_turns),
+        interval_s=description.interval_s,
+        version_gap_mean_intervals=float(np.mean(version_gaps)) if version_gaps else None,
+        version_gap_p95_intervals=_compute_percentile(version_gaps, 95),
+        version_gap_max_intervals=max(version_gaps, default=None),
         handoff_gap_count=len(gaps_s),
         handoff_gap_p50_s=_compute_percentile(gaps_s, 50),
         handoff_gap_p95_s=_compute_percentile(gaps_s, 95),
@@ -206,8 +228,9 @@ def create_report(
             honest.outcomes.get(outcome, 0) for outcome in Outcome if outcome.is_forfeiture
         ),
         honest_withdrawal_count=honest.reason_codes.get("withdrawn", 0),
+        honest_refusal_count=honest.refusal_count,
         honest_fee_turn_count=sum(turn.fee > 0 for turn in penalized_turns),
-        honest_scaled_turn_count=sum(turn.delta_scale < 1 for turn in penalized_turns),
+        honest_scaled_turn_count=sum(turn.is_scaled for turn in penalized_turns),
         honest_penalized_turns=penalized_turns,
         cheater_attempt_count=sum(summary.turn_count for summary in cheaters),
         cheater_net_credits=sum(s.net_credits for s in cheaters if not s.has_real_training),
@@ -215,11 +238,14 @@ def create_report(
         late_submission_errors=[r.error_code for r in history.select_records(LateSubmission)],
         max_audit_backlog=progress.max_audit_backlog,
         max_challenge_backlog=progress.max_challenge_backlog,
-        gate_latency_p50_s=_compute_median_delay(
-            [(t.submitted_s, t.decided_s) for t in turns if t.was_holder]
+        gate_latency_p50_s=_compute_percentile(gate_delays_s, 50),
+        gate_latency_p95_s=_compute_percentile(gate_delays_s, 95),
+        audit_latency_p50_s=_compute_percentile(
+            _list_delays((turn.decided_s, turn.audited_s) for turn in turns), 50
         ),
-        audit_latency_p50_s=_compute_median_delay([(t.decided_s, t.audited_s) for t in turns]),
-        validator_cpu_s=resources.cpu_s.get(Role.VALIDATOR, 0.0),
+        validator_cpu_s=validator_cpu_s,
+        validator_cpu_share=validator_cpu_s / kept_cpu_s if kept_cpu_s else None,
+        kept_training_cpu_s=kept_cpu_s,
         honest_training_s=sum(record.end_s - record.start_s for record in records),
         step_count=description.step_count,
         promise_violation_count=len(violations),
@@ -237,26 +263,14 @@ def create_report(
     )
 
 
-def compute_union_s(intervals: Sequence[TurnTrained]) -> float:
-    total_s, covered_s = 0.0, -np.inf
-    for interval in sorted(intervals, key=lambda interval: interval.start_s):
-        total_s += max(0.0, interval.end_s - max(interval.start_s, covered_s))
-        covered_s = max(covered_s, interval.end_s)
-    return total_s
-
-
-def _compute_step_duration_s(intervals: Sequence[TurnTrained]) -> float | None:
-    step_count = sum(interval.step_count for interval in intervals)
-    return compute_union_s(intervals) / step_count if step_count else None
-
-
 def _list_missed_behaviors(progress: RunProgress) -> list[str]:
-    """List the scripted accounts that were never the holder, which flatters the utilization."""
-    holder_ids = {turn.assignment.account_id for turn in progress.turns.values() if turn.was_holder}
+    """List the scripted accounts that never had a turn, which flatters the results."""
+    member_ids = {turn.assignment.account_id for turn in progress.turns.values()}
     return [
         behavior
         for account_id, behavior in progress.behaviors.items()
-        if account_id not in holder_ids and behavior not in (HONEST, *CHALLENGER_BEHAVIORS)
+        if account_id not in member_ids
+        and behavior not in (HONEST, NEVER_DOWNLOAD, *CHALLENGER_BEHAVIORS)
     ]
 
 
@@ -271,15 +285,14 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
         summaries[behavior] = BehaviorSummary(
             turn_count=len(selected),
             holder_turn_count=sum(turn.was_holder for turn in selected),
-            standby_turn_count=sum(turn.assignment.is_standby for turn in selected),
             expected_turn_count=progress.expected_turn_counts.get(behavior, 0.0),
             submission_count=sum(turn.submitted_s is not None for turn in selected),
+            refusal_count=sum(turn.is_refused for turn in selected),
             outcomes=dict(Counter(item.outcome.value for item in settlements)),
             reason_codes=dict(Counter(item.reason_code for item in settlements)),
             challenge_outcomes=dict(Counter(item.outcome for item in challenges)),
             net_credits=sum(item.reward - item.forfeited for item in settlements)
             + sum(item.net_credits for item in challenges),
-            standby_net_credits=sum(turn.standby_net_credits for turn in selected),
             has_real_training=behavior in TRAINING_BEHAVIORS
             or (behavior not in PROTOCOL_BEHAVIORS and load_strategy(behavior).has_real_training),
         )
@@ -303,6 +316,5 @@ def _compute_percentile(values: Sequence[float], percent: int) -> float | None:
     return float(np.percentile(values, percent)) if values else None
 
 
-def _compute_median_delay(pairs: Sequence[tuple[float | None, float | None]]) -> float | None:
-    delays_s = [end_s - start_s for start_s, end_s in pairs if start_s and end_s]
-    return _compute_percentile(delays_s, 50)
+def _list_delays(pairs: Iterable[tuple[float | None, float | None]]) -> list[float]:
+    return [end_s - start_s for start_s, end_s in pairs if start_s and end_s]

@@ -12,6 +12,8 @@ from mirelay.simulation.baselines.settings import PooledSettings, ReferenceSetti
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.faults.settings import FaultSettings, NodeRole, get_affected_roles
 from mirelay.simulation.performance.settings import LightClientSettings, LinkSettings, Spread
+from mirelay.tasks.backend_environment import AUTOMATIC, PRECISION_VARIABLE
+from mirelay.tasks.thread_environment import create_thread_environment
 
 # Behaviors of an account. Every other behavior is the name of a weight strategy.
 HONEST = "honest"
@@ -22,8 +24,10 @@ STALL_AND_WITHDRAW = "stall-and-withdraw"
 REPEATED_WITHDRAWAL = "repeated-withdrawal"
 COPY_IN_FLIGHT = "copy-in-flight"
 COPY_ACCEPTED = "copy-accepted"
-IDLE_STANDBY = "idle-standby"
-COPY_STANDBY = "copy-standby"
+SKIP_SELF_CHECK = "skip-self-check"
+NEVER_DOWNLOAD = "never-download"
+FALSE_HEAD = "false-head"
+SLOW_LINK = "slow-link"
 ACCOUNT_GROUP = "account-group"
 COLLUDING_PAIR = "colluding-pair"
 SELF_CHALLENGE = "self-challenge"
@@ -38,8 +42,7 @@ TRAINING_BEHAVIORS = (
     ACCOUNT_GROUP,
     COLLUDING_PAIR,
     SELF_CHALLENGE,
-    IDLE_STANDBY,
-    COPY_STANDBY,
+    SLOW_LINK,
 )
 PROTOCOL_BEHAVIORS = (
     *TRAINING_BEHAVIORS,
@@ -50,6 +53,9 @@ PROTOCOL_BEHAVIORS = (
     REPEATED_WITHDRAWAL,
     COPY_IN_FLIGHT,
     COPY_ACCEPTED,
+    SKIP_SELF_CHECK,
+    NEVER_DOWNLOAD,
+    FALSE_HEAD,
 )
 
 # What `machines` can list besides numbered replicas, validators and honest contributors.
@@ -57,7 +63,13 @@ SCRIPTED_SHARE = "scripted"
 REFERENCE_SHARE = "reference"
 LIGHT_SHARE = "light"  # The machines that list it divide the light clients evenly.
 
-_DEFAULT_CHEATER_MIX = ("noise", "flipped-labels", "checkpoint-averaging", "no-op", LATE_SUBMISSION)
+_DEFAULT_CHEATER_MIX = (
+    "noise",
+    "flipped-labels",
+    "checkpoint-averaging",
+    SKIP_SELF_CHECK,
+    LATE_SUBMISSION,
+)
 _MAX_SCRIPTED_FRACTION = 0.9
 _SUBSET_TASK_NAME = "mirelay.simulation.data.subset_task:create_task"
 
@@ -87,11 +99,15 @@ class DataSettings(Message, frozen=True, kw_only=True):
 class PopulationSettings(Message, frozen=True, kw_only=True):
     """Fractions are of all turns. `cheater_mix` maps each behavior to its relative weight."""
 
-    honest_count: Annotated[int, Meta(ge=1, le=256)] = 3
+    honest_count: Annotated[int, Meta(ge=1, le=256)] = 4
     cheater_fraction: _Fraction = 0.2
     vanish_fraction: _Fraction = 0.1
     cheater_mix: dict[str, Annotated[float, Meta(gt=0, le=1e6)]] = msgspec.field(
         default_factory=lambda: dict.fromkeys(_DEFAULT_CHEATER_MIX, 1.0)
+    )
+    # By behavior: the number of accounts that queue first, and again after each of their turns.
+    hostile_tickets: dict[str, Annotated[int, Meta(ge=1, le=1000)]] = msgspec.field(
+        default_factory=dict
     )
 
     def __post_init__(self) -> None:
@@ -102,9 +118,14 @@ class PopulationSettings(Message, frozen=True, kw_only=True):
             )
         if self.cheater_fraction > 0 and not self.cheater_mix:
             raise ValueError(f"cheater_mix is empty, but cheater_fraction={self.cheater_fraction}")
-        for behavior in (HONEST, VANISH):
-            if behavior in self.cheater_mix:
-                raise ValueError(f"cheater_mix has {behavior!r}, which is not a way to cheat")
+        for behavior in self.cheater_mix.keys() & {HONEST, VANISH}:
+            raise ValueError(f"cheater_mix has {behavior!r}, which is not a way to cheat")
+        unsuitable = {HONEST, VANISH, COLLUDING_PAIR, SELF_CHALLENGE, *CHALLENGER_BEHAVIORS}
+        for behavior in self.hostile_tickets.keys() & unsuitable:
+            raise ValueError(f"hostile_tickets has {behavior!r}, which is not a repeatable attack")
+
+    def list_behaviors(self) -> list[str]:
+        return [*self.cheater_mix, *self.hostile_tickets]
 
 
 class LoadSettings(Message, frozen=True, kw_only=True):
@@ -124,23 +145,22 @@ class Scenario(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     seed: Natural = 0
     replica_count: Literal[1, 3, 5] = 3
-    validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # An audit needs a second validator.
+    validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # A second one confirms refusals.
     turn_count: Positive = 25  # Accepted turns. A real dataset may be exhausted earlier.
-    turn_seconds: _Seconds = 1.5
+    turn_seconds: _Seconds = 4.0
     step_count: Positive | None = None  # Default: as many as fit in `turn_seconds`.
     thread_count: ThreadCount = 1  # Of a contributor, the calibration and the ideal relay.
     validator_thread_count: ThreadCount = 1
+    precision: Literal["auto", "float32"] = "auto"  # Of the contributors and the calibration.
     time_limit_seconds: _Seconds | None = None  # Ends the run before `turn_count` is reached.
     stall_timeout_seconds: _Seconds | None = None
     # Runs the ideal relay, which `progress_efficiency` needs. Off by default, because it trains the
     # whole chain a second time (journal/handoff-roofline.md).
     run_reference: bool = False
-    # Set it if the ideal relay's machine is faster or slower than the contributors' machines. Off
-    # by default, because it hides a loss of step speed (journal/full-size-run.md).
-    reference_step_count: Positive | None = None
     reference: ReferenceSettings = msgspec.field(default_factory=ReferenceSettings)
     pooled: PooledSettings | None = None
     task: TaskSettings = msgspec.field(default_factory=TaskSettings)
+    recipe: dict[str, Any] = msgspec.field(default_factory=dict)  # Fields of `RecipeSettings`.
     data: DataSettings = msgspec.field(default_factory=DataSettings)
     dataset: DatasetSettings | None = None  # A real dataset, which replaces `data`.
     population: PopulationSettings = msgspec.field(default_factory=PopulationSettings)
@@ -164,6 +184,8 @@ class Scenario(Message, frozen=True, kw_only=True):
             )
         if self.remote_replicas and self.faults.is_enabled:
             raise ValueError("faults apply only to local processes, but remote_replicas is set")
+        if SLOW_LINK in self.population.list_behaviors() and self.links is None:
+            raise ValueError(f"the behavior {SLOW_LINK!r} needs a [links] table")
         node_counts = {
             NodeRole.REPLICA: self.replica_count,
             NodeRole.VALIDATOR: self.validator_count,
@@ -172,10 +194,6 @@ class Scenario(Message, frozen=True, kw_only=True):
         self.faults.check_node_names(node_counts)
         self._check_machines(node_counts)
         self._check_dataset()
-        if self.reference_step_count and (self.reference.step_count or self.reference.turn_seconds):
-            raise ValueError(
-                "reference_step_count excludes reference.step_count and reference.turn_seconds"
-            )
 
     def get_network_task(self, option_overrides: Mapping[str, Any] | None = None) -> TaskSettings:
         """Return the task that reads the run's dataset files."""
@@ -183,6 +201,10 @@ class Scenario(Message, frozen=True, kw_only=True):
         if self.dataset is None:
             return TaskSettings(name=name, options=options)
         return TaskSettings(name=_SUBSET_TASK_NAME, options={"name": name, "options": options})
+
+    def create_training_environment(self) -> dict[str, str]:
+        precision = {} if self.precision == AUTOMATIC else {PRECISION_VARIABLE: self.precision}
+        return {**create_thread_environment(self.thread_count), **precision}
 
     def find_machine(self, share: str) -> str | None:
         return next((name for name, shares in self.machines.items() if share in shares), None)

@@ -23,6 +23,9 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
         return f"The reward pool has {pool} credits, and a turn reserves {parameters.max_reward}."
     if len(state.unaudited_turns) >= parameters.max_audit_backlog:
         return f"{len(state.unaudited_turns)} accepted turns await their audit."
+    max_version = parameters.max_version
+    if max_version is not None and state.head.version + len(pending_turns) >= max_version:
+        return f"A further turn would exceed max_version={max_version}."
     # The additional turn is that of a holder who has finished training.
     depth = parameters.pipeline_depth
     if len(pending_turns) >= depth + (depth > 1):

@@ -5,6 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.operator.administration import Operator
 from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.actors.pool import assign_processes
@@ -13,11 +14,9 @@ from mirelay.simulation.history import AccountCreated, HistoryWriter
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.preparation import PreparedNetwork
 from mirelay.simulation.scenario import (
-    ACCOUNT_GROUP,
     CHALLENGE_SPAM,
     COLLUDING_PAIR,
     HONEST,
-    REPEATED_WITHDRAWAL,
     SCRIPTED_SHARE,
     SELF_CHALLENGE,
     VANISH,
@@ -25,8 +24,8 @@ from mirelay.simulation.scenario import (
     Scenario,
 )
 
-# The funds of behaviors that need more than one deposit, for further turns or for bonds.
-_DEPOSIT_COUNTS = {REPEATED_WITHDRAWAL: 3, SELF_CHALLENGE: 4, CHALLENGE_SPAM: 8, WATCHER: 8}
+# The funds of behaviors that need more than one deposit, for bonds.
+_DEPOSIT_COUNTS = {SELF_CHALLENGE: 4, CHALLENGE_SPAM: 8, WATCHER: 8}
 
 
 class Accounts:
@@ -53,36 +52,30 @@ class Accounts:
         ]
 
     def _create_pool(self) -> list[AccountPlan]:
-        network, data = self._network, self._network.contributor_data
-        process_indices = assign_processes(
-            data.collection_sizes,
-            network.runner.count_required_examples(network.model.calibration.step_count),
-            self._scenario.population.honest_count,
-        )
+        data, process_count = self._network.contributor_data, self._scenario.population.honest_count
+        process_indices = assign_processes(data.collection_sizes, MIN_EXAMPLE_COUNT, process_count)
         plans = list(map(self._create_honest_account, data.collection_paths, process_indices))
         for index in {plan.share: index for index, plan in enumerate(plans)}.values():
             plans[index] = replace(plans[index], stage_voucher=self._operator.issue_voucher(1))
         return plans
 
     def _create_honest_account(self, data_path: Path, process_index: int) -> AccountPlan:
-        # Enough for an honest account to keep contributing even if it loses every deposit.
-        deposit_count = self._scenario.turn_count + 1
-        plan = self._create_account(ScriptedTurn(HONEST, 0), data_path, deposit_count)
+        turn = ScriptedTurn(HONEST, 0, 1 if self._scenario.dataset else None)
+        plan = self._create_account(turn, data_path)
         return replace(plan, share=f"{HONEST}-{process_index}")
 
     def _create_scripted_account(self, turn: ScriptedTurn) -> AccountPlan:
         shard = self._network.contributor_data.cheater_path
-        # A standby's deposit may still be locked when she returns as the holder.
-        deposit_count = _DEPOSIT_COUNTS.get(turn.behavior, 1) + 1
-        if turn.behavior == ACCOUNT_GROUP:
-            deposit_count = self._scenario.turn_count + 1
-        plan = self._create_account(turn, shard, deposit_count)
+        plan = self._create_account(turn, shard)
         if turn.behavior != COLLUDING_PAIR:
             return plan
-        accomplice = self._create_account(turn, shard, deposit_count)
+        accomplice = self._create_account(turn, shard)
         return replace(plan, behavior="sabotage", accomplice=replace(accomplice, behavior="repair"))
 
-    def _create_account(self, turn: ScriptedTurn, shard: Path, deposit_count: int) -> AccountPlan:
+    def _create_account(self, turn: ScriptedTurn, shard: Path) -> AccountPlan:
+        # An account that queues throughout the run can continue even if it loses every deposit.
+        deposit_count = turn.turn_count or self._scenario.turn_count + 1
+        deposit_count = _DEPOSIT_COUNTS.get(turn.behavior, deposit_count)
         index = len(self.behaviors)
         kind = turn.behavior if turn.behavior in (HONEST, VANISH) else "cheater"
         state_directory = f"actors/{kind}-{index}"
@@ -96,6 +89,7 @@ class Accounts:
             behavior=turn.behavior,
             share=SCRIPTED_SHARE,
             release_version=turn.release_version,
+            turn_count=turn.turn_count,
             state_directory=state_directory,
             data_path=str(shard.relative_to(self._directory)),
             voucher=self._operator.issue_voucher(deposit_count * self._network.deposit),

@@ -7,7 +7,7 @@ from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.events import VoucherRedeemed
 from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.machines.stages import Stage, derive_stage_key
-from mirelay.simulation.scenario import HONEST
+from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST
 
 
 def assign_processes(
@@ -34,7 +34,12 @@ def group_honest_plans(plans: Iterable[AccountPlan]) -> dict[str, list[AccountPl
 
 
 class PoolObserver:
-    def __init__(self, network_id: str, plans: Iterable[AccountPlan]) -> None:
+    def __init__(self, network_id: str, plans: Sequence[AccountPlan]) -> None:
+        self._hostile_ids = {
+            plan.account_id
+            for plan in plans
+            if plan.behavior not in (HONEST, *CHALLENGER_BEHAVIORS) and plan.turn_count is None
+        }
         # The accounts of each unfinished process, by the account that will announce its end.
         self._account_ids = {
             derive_stage_key(network_id, name, Stage.COLLECTIONS_SERVED).public_key: {
@@ -48,8 +53,10 @@ class PoolObserver:
         return not self._account_ids
 
     def is_ready(self, queued_ids: Set[str]) -> bool:
-        """Return whether every unfinished process has had a ticket."""
-        return not any(map(queued_ids.isdisjoint, self._account_ids.values()))
+        """Return whether every unfinished process and every hostile account has had a ticket."""
+        return self._hostile_ids <= queued_ids and not any(
+            map(queued_ids.isdisjoint, self._account_ids.values())
+        )
 
     def apply_entries(self, entries: Iterable[LedgerEntry]) -> None:
         for entry in entries:

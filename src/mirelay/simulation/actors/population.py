@@ -18,12 +18,11 @@ from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
 from mirelay.simulation.json_files import save_json
 from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
 from mirelay.simulation.performance.shaping import ContributorLinks
-from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, VANISH, Scenario
-from mirelay.tasks.thread_environment import create_thread_environment
+from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, SLOW_LINK, VANISH, Scenario
 
 
 class Population:
-    """One process for each honest contributor, one for each vanishing holder, one for cheaters.
+    """One process for each honest contributor, one for each vanishing member, one for cheaters.
 
     The cheaters share a process because each takes one turn, and importing torch costs more CPU
     time than a turn does. For the same reason, the contributors of a real dataset share a pool.
@@ -48,8 +47,7 @@ class Population:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
 
     async def start_actors(self, relative_plans: Sequence[AccountPlan]) -> None:
-        if self._scenario.dataset is not None:
-            prepare_for_many_connections()  # Each contributor's link has its own listeners.
+        prepare_for_many_connections()  # Each contributor's link has its own listeners.
         plans = [await self._attach_account(plan) for plan in relative_plans]
         for name, honest_plans in group_honest_plans(plans).items():
             if self._testbed is None or self._scenario.dataset is not None:
@@ -90,7 +88,8 @@ class Population:
         """Route the account through its proxies, and return its plan with absolute paths."""
         state, testbed = StateDirectory(self._directory / plan.state_directory), self._testbed
         invite = testbed.create_invite(plan.share) if testbed else self._cluster.invite
-        state.initialize(await self._links.route_invite(invite, plan.seed))
+        is_slow = plan.behavior == SLOW_LINK
+        state.initialize(await self._links.route_invite(invite, plan.seed, is_slow=is_slow))
         return replace(
             plan,
             state_directory=str(state.path),
@@ -112,7 +111,7 @@ class Population:
         self._processes[name] = self._spawn_process(name, self._prepare_command(name, plans))
 
     def _spawn_process(self, name: str, command: Sequence[str]) -> subprocess.Popen[bytes]:
-        environment = create_thread_environment(self._scenario.thread_count)
+        environment = self._scenario.create_training_environment()
         process = self._cluster.start_process(name, command, environment)
         self.latest_processes[name] = process
         return process

@@ -11,14 +11,13 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError
+from mirelay.simulation.actors.behaviors import run_behavior
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
-from mirelay.simulation.actors.vanishing import vanish_during_turn
 from mirelay.simulation.history import CollectionServed, HistoryWriter
 from mirelay.simulation.json_files import load_json
 from mirelay.simulation.machines.stages import Stage, StageBarrier
 from mirelay.simulation.progress import wait_for_version
 from mirelay.simulation.recorder import ExchangeRecorder
-from mirelay.simulation.scenario import VANISH
 
 
 async def run_actor(config: ActorConfig) -> None:
@@ -58,11 +57,6 @@ async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryW
         async with directory.create_client(timeout_s=math.inf, observer=recorder) as client:
             key = directory.load_key()
             await client.submit_request(key, plan.voucher.create_request(key.public_key))
-            if plan.behavior == VANISH:
-                await vanish_during_turn(client, device)
-            # Imported here, so that a vanishing holder does not load torch.
-            from mirelay.simulation.actors.behaviors import run_behavior
-
             await run_behavior(client, device, plan, config, history)
     gc.collect()  # The accounts of one process must not keep the weights of finished ones.
     if plan.accomplice is not None:

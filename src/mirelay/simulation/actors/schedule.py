@@ -5,7 +5,15 @@ from collections import Counter
 from collections.abc import Mapping
 
 from mirelay.protocol.types import Message
-from mirelay.simulation.scenario import ACCOUNT_GROUP, VANISH, WATCHER, Scenario
+from mirelay.simulation.scenario import (
+    ACCOUNT_GROUP,
+    REPEATED_WITHDRAWAL,
+    VANISH,
+    WATCHER,
+    Scenario,
+)
+
+_TURN_COUNTS = {ACCOUNT_GROUP: None, WATCHER: None, REPEATED_WITHDRAWAL: 3}
 
 
 class ScriptedTurn(Message, frozen=True):
@@ -13,6 +21,7 @@ class ScriptedTurn(Message, frozen=True):
 
     behavior: str
     release_version: int
+    turn_count: int | None = 1  # None: it queues again throughout the run.
 
 
 def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
@@ -30,13 +39,14 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     generator = random.Random(scenario.seed)
     generator.shuffle(behaviors)
     version_count = get_release_limit(scenario)
-    schedule = []
+    schedule = [
+        ScriptedTurn(behavior, 0, None)
+        for behavior in Counter(population.hostile_tickets).elements()
+    ]
     for index, behavior in enumerate(behaviors):
         version = int((index + generator.random()) * version_count / len(behaviors))
-        # These accounts act throughout the run.
-        schedule.append(
-            ScriptedTurn(behavior, 0 if behavior in (ACCOUNT_GROUP, WATCHER) else version)
-        )
+        turn_count = _TURN_COUNTS.get(behavior, 1)
+        schedule.append(ScriptedTurn(behavior, version if turn_count else 0, turn_count))
     return sorted(schedule, key=lambda turn: turn.release_version)
 
 

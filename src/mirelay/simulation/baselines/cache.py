@@ -10,6 +10,7 @@ from blake3 import blake3
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import Message, encode_canonical_json
 from mirelay.simulation.baselines.runs import (
+    AVERAGED_VERSION_COUNT,
     BaselineInputs,
     load_scenario_task,
     resolve_reference_limits,
@@ -22,7 +23,6 @@ from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.registry import find_task_source
-from mirelay.validation.history import ANCHOR_LENGTH
 
 BaselineRecord = ReferenceTurn | PooledInterval
 
@@ -42,7 +42,9 @@ class BaselineCache:
         """Load the ideal relay, or run it. `on_record` may raise to cancel the run."""
         scenario, account_count = self._scenario, len(self._inputs.collection_paths)
         speeds = [draw_cpu_speed(scenario, index) for index in range(account_count)]
-        path = self._get_path("reference", [self._describe_reference(), speeds, ANCHOR_LENGTH])
+        path = self._get_path(
+            "reference", [self._describe_reference(), speeds, AVERAGED_VERSION_COUNT]
+        )
         return _obtain_records(path, run_reference(scenario, self._inputs), on_record)
 
     def obtain_pooled(self, on_record: Callable[[], None]) -> list[BaselineRecord]:

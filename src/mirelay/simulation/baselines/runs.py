@@ -15,15 +15,14 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.simulation.baselines.training import BaselineTrainer, count_turn_examples
 from mirelay.simulation.data.subsets import Subset, create_subset
 from mirelay.simulation.history import PooledInterval, ReferenceTurn
-from mirelay.simulation.observers.scoring import score_anchor, score_weights
+from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices, Task
-from mirelay.validation.history import ANCHOR_LENGTH
-from mirelay.weights.model_weights import Weights
+from mirelay.weights.model_weights import Weights, average_weights
 
+AVERAGED_VERSION_COUNT = 8  # The export of commit 4cd41ba.
 _POOLED_INTERVAL_COUNT = 10
 
 
@@ -58,17 +57,16 @@ def load_scenario_task(scenario: Scenario, option_overrides: Mapping[str, Any]) 
 
 def resolve_reference_limits(scenario: Scenario, inputs: BaselineInputs) -> ReferenceLimits:
     settings = scenario.reference
-    turn_seconds = math.inf if scenario.reference_step_count else scenario.turn_seconds
     return ReferenceLimits(
-        settings.step_count or scenario.reference_step_count or inputs.step_count,
+        settings.step_count or inputs.step_count,
         settings.turn_count or scenario.turn_count,
-        settings.turn_seconds or turn_seconds,
+        settings.turn_seconds or scenario.turn_seconds,
     )
 
 
 def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[ReferenceTurn]:
     """Relay with one honest holder at a time, lossless deltas and no handoff time."""
-    runner, test_data = _load_test_data(scenario, inputs)
+    test_set = _load_test_set(scenario, inputs)
     task = load_scenario_task(scenario, scenario.reference.task_options)
     limits = resolve_reference_limits(scenario, inputs)
     trainer, versions = None, [inputs.weights]
@@ -84,10 +82,10 @@ def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[Refere
                 cpu_speed=holder.cpu_speed,
             )
         )
-        versions = [*versions, trainer.copy_weights()][-ANCHOR_LENGTH:]
+        versions = [*versions, trainer.copy_weights()][-AVERAGED_VERSION_COUNT:]
         example_count = min(len(holder.indices), len(durations_s) * task.recipe.batch_size)
-        with _use_threads(scenario.reference.scoring_thread_count):
-            score = score_anchor(runner, test_data, versions)
+        thread_count = scenario.reference.scoring_thread_count or 1
+        score = test_set.score_weights(average_weights(versions), thread_count)
         yield ReferenceTurn(sum(durations_s), len(durations_s), *score, example_count)
 
 
@@ -95,7 +93,7 @@ def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInt
     """Train from version 0 on one unthrottled machine, with a new order in each epoch."""
     if (settings := scenario.pooled) is None:
         return
-    runner, test_data = _load_test_data(scenario, inputs)
+    test_set = _load_test_set(scenario, inputs)
     source_indices = _list_pooled_indices(scenario, inputs, settings.examples == "reference")
     task = load_scenario_task(scenario, settings.task_options)
     dataset = create_subset(_load_subset(task, inputs.collection_paths[0]).source, source_indices)
@@ -112,7 +110,7 @@ def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInt
         while durations_s := list(itertools.islice(steps, interval_step_count)):
             example_count = min(unread_count, len(durations_s) * batch_size)
             unread_count -= example_count
-            score = score_weights(runner, test_data, trainer.copy_weights())
+            score = test_set.score_weights(trainer.copy_weights())
             yield PooledInterval(sum(durations_s), len(durations_s), *score, example_count)
 
 
@@ -126,10 +124,9 @@ def _use_threads(thread_count: int | None) -> Iterator[None]:
         torch.set_num_threads(previous_count)
 
 
-def _load_test_data(scenario: Scenario, inputs: BaselineInputs) -> tuple[ModelRunner, Dataset]:
+def _load_test_set(scenario: Scenario, inputs: BaselineInputs) -> ScoringSet:
     """Use the network's task options, so that every model is scored on the same batches."""
-    task = load_scenario_task(scenario, {})
-    return ModelRunner(task), task.load_dataset(inputs.test_data_path)
+    return ScoringSet(load_scenario_task(scenario, {}), inputs.test_data_path)
 
 
 def _load_subset(task: Task, path: Path) -> Subset:

@@ -39,15 +39,13 @@ class ProgressTarget(msgspec.Struct, frozen=True):
 
 
 def summarize_baseline(
-    intervals: Sequence[BaselineInterval], start: LossPoint, step_duration_s: float | None = None
+    intervals: Sequence[BaselineInterval], start: LossPoint
 ) -> BaselineSummary | None:
-    """With `step_duration_s`, each duration follows from the steps instead of the clock."""
     if not intervals:
         return None
     curve = [start]
     for interval in intervals:
-        duration_s = interval.step_count * (step_duration_s or 0) or interval.duration_s
-        elapsed_s = curve[-1].elapsed_s + duration_s
+        elapsed_s = curve[-1].elapsed_s + interval.duration_s
         curve.append(LossPoint(len(curve), elapsed_s, interval.test_loss, interval.metrics))
     return BaselineSummary(
         elapsed_s=curve[-1].elapsed_s,

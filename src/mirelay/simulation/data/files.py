@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.data.settings import DatasetSettings
@@ -39,22 +40,24 @@ class SplitWriter:
         return self._writer.write_subset(name, getattr(self._split, name))
 
     def write_contributor_data(self, turn_example_count: int) -> ContributorData:
-        split, scenario = self._split, self._scenario
+        """`turn_example_count`, the most that a turn can read, does not affect a real dataset."""
+        split, scenario, population = self._split, self._scenario, self._scenario.population
         sizes = tuple(map(len, split.collections))
-        if max(sizes) < turn_example_count:
+        if max(sizes) < MIN_EXAMPLE_COUNT:
             raise ConfigError(
-                f"A turn needs {turn_example_count} examples, and the largest collection has "
-                f"{max(sizes)}. Lower step_count, or raise the collection sizes."
+                f"A turn needs {MIN_EXAMPLE_COUNT} examples, and the largest collection has "
+                f"{max(sizes)}. Raise the collection sizes."
             )
-        if scenario.population.cheater_fraction and len(split.cheater) < turn_example_count:
+        has_cheaters = population.cheater_fraction or population.hostile_tickets
+        if has_cheaters and len(split.cheater) < MIN_EXAMPLE_COUNT:
             raise ConfigError(
-                f"A turn needs {turn_example_count} examples, but "
+                f"A turn needs {MIN_EXAMPLE_COUNT} examples, but "
                 f"dataset.cheater_example_count={len(split.cheater)}."
             )
         paths = [
             self._writer.write_subset(f"collection-{index}", indices)
             for index, indices in enumerate(split.collections)
         ]
-        turn_count = min(scenario.turn_count, sum(size >= turn_example_count for size in sizes))
+        turn_count = min(scenario.turn_count, sum(size >= MIN_EXAMPLE_COUNT for size in sizes))
         cheater_path = self._writer.write_subset("cheaters", split.cheater)
         return ContributorData(paths, cheater_path, turn_count, sizes)

@@ -3,6 +3,7 @@
 import hashlib
 from pathlib import Path
 
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.simulation.data.files import ContributorData
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.task import SyntheticTask, Task, TaskError
@@ -32,7 +33,9 @@ class SyntheticWriter:
 
     def write_contributor_data(self, turn_example_count: int) -> ContributorData:
         scenario = self._scenario
-        size = turn_example_count * (scenario.turn_count + _SPARE_TURN_COUNT)
+        size = max(turn_example_count, MIN_EXAMPLE_COUNT) * (
+            scenario.turn_count + _SPARE_TURN_COUNT
+        )
         indices = range(scenario.population.honest_count)
         paths = [self._write_shard(f"shard-{index}", size) for index in indices]
         cheater_path = self._write_shard("shard-cheaters", size)

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from mirelay.client.concurrency import run_concurrently
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
+from mirelay.protocol.records import TurnRole
 from mirelay.simulation.faults.actions.injection import Injection, wait_until
 from mirelay.simulation.faults.actions.registry import run_action
 from mirelay.simulation.faults.leader_feed import follow_leader
@@ -137,9 +138,14 @@ class FaultInjector:
         """A target may be absent at a trigger, as the leader is during an election."""
         while True:
             await self._testbed.triggers.wait_for_trigger(fault.trigger)
-            turns = self._progress.turns
-            holder_ids = [turns[id_].assignment.account_id for id_ in self._progress.pending_ids]
-            if nodes := select_nodes(self._testbed, fault, holder_ids, self._generator):
+            turns = map(self._progress.turns.__getitem__, self._progress.pending_ids)
+            roles = {
+                turn.assignment.account_id: TurnRole.HOLDER
+                if turn.was_holder
+                else TurnRole.SUCCESSOR
+                for turn in turns
+            }
+            if nodes := select_nodes(self._testbed, fault, roles, self._generator):
                 return nodes
             if fault.trigger is Trigger.NONE:
                 await asyncio.sleep(POLL_INTERVAL_S)

@@ -1,8 +1,9 @@
 """The seeded draws of a random series, and the choice of the nodes that a target names."""
 
 import random
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 
+from mirelay.protocol.records import TurnRole
 from mirelay.simulation.faults.nodes import Node
 from mirelay.simulation.faults.settings import (
     Fault,
@@ -27,9 +28,12 @@ def draw_faults(series: RandomFaults, generator: random.Random) -> Iterator[tupl
 
 
 def select_nodes(
-    testbed: Testbed, fault: Fault, holder_ids: Collection[str], generator: random.Random
+    testbed: Testbed, fault: Fault, roles: Mapping[str, TurnRole], generator: random.Random
 ) -> list[Node]:
-    """Return running nodes that do not have a fault of this kind yet, or none."""
+    """Return running nodes that do not have a fault of this kind yet, or none.
+
+    `roles` has the members of the pipeline, by account id.
+    """
     nodes = [
         node
         for node in testbed.list_nodes(*get_affected_roles(fault.kind, fault.target))
@@ -46,8 +50,8 @@ def select_nodes(
             return nodes[: testbed.minority_count]
         case "majority":
             return nodes[: testbed.minority_count + 1]
-        case "holder":
-            return [node for node in nodes if node.account_id in holder_ids][:1]
+        case "holder" | "successor":
+            return [node for node in nodes if roles.get(node.account_id or "") == fault.target][:1]
         case "replica" | "validator" | "contributor" | "any":
             return nodes[:1]
         case "all_replicas" | "all_validators" | "all":

@@ -43,11 +43,13 @@ class FaultKind(StrEnum):
 class Trigger(StrEnum):
     NONE = "none"
     TRAINING = "training"
+    PROMOTION = "promotion"
     UPLOAD = "upload"
     STORED = "stored"
     REPLICATION = "replication"
     SUBMISSION = "submission"
     ACCEPTANCE = "acceptance"
+    REFUSAL = "refusal"
     WINDOW_END = "window_end"
     ACKNOWLEDGMENT = "acknowledgment"
 
@@ -80,7 +82,7 @@ _ROLES_BY_TARGET = {
         ("leader", "follower", "replica", "minority", "majority", "all_replicas"), _REPLICA_ROLE
     ),
     **dict.fromkeys(("validator", "all_validators"), frozenset({NodeRole.VALIDATOR})),
-    **dict.fromkeys(("holder", "contributor"), frozenset({NodeRole.HONEST})),
+    **dict.fromkeys(("holder", "successor", "contributor"), frozenset({NodeRole.HONEST})),
     **dict.fromkeys(("any", "all"), _ALL_ROLES),
 }
 _NODE_NAME_PATTERN = re.compile(rf"({'|'.join(NodeRole)})-(0|[1-9][0-9]*)")

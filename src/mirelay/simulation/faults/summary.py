@@ -27,7 +27,7 @@ class LeaderLossSummary(msgspec.Struct, frozen=True):
     commit_delay_p95_s: float
     commit_delay_max_s: float
     honest_turn_count: int  # In progress when the leader was lost.
-    surviving_turn_count: int  # Submitted and not voided, or superseded as a standby.
+    surviving_turn_count: int  # Submitted and not voided.
 
 
 class FaultSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -124,8 +124,7 @@ def _summarize_leader_losses(
             commit_delay_max_s=max(values),
             honest_turn_count=len(turns[kind]),
             surviving_turn_count=sum(
-                turn.outcome is Outcome.SUPERSEDED
-                or (turn.submitted_s is not None and turn.outcome is not Outcome.VOIDED)
+                turn.submitted_s is not None and turn.outcome is not Outcome.VOIDED
                 for turn in turns[kind]
             ),
         )

@@ -13,6 +13,8 @@ _BULK_BYTES = 4096
 _WINDOW_END_LEAD_S = 0.05
 _TRIGGERS_BY_EVENT: dict[type, Trigger] = {
     events.TurnAssigned: Trigger.TRAINING,
+    events.RoleChanged: Trigger.PROMOTION,
+    events.TurnRefused: Trigger.REFUSAL,
     events.TurnSubmitted: Trigger.SUBMISSION,
     events.VersionAccepted: Trigger.ACCEPTANCE,
 }

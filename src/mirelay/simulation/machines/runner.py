@@ -140,12 +140,10 @@ class _Machine:
             self._light.start_processes(self._plan.light_key_seed, self._plan.name)
         await self._population.start_actors(self._plan.accounts)
         if REFERENCE_SHARE in self._plan.shares:
-            # With a fixed step count, more threads only make it finish sooner.
-            core_count = os.cpu_count() if self._scenario.reference_step_count else None
             self._reference_processes[REFERENCE_SHARE] = self._cluster.start_process(
                 REFERENCE_SHARE,
                 [sys.executable, "-m", f"{__package__}.reference_process", str(self._directory)],
-                create_thread_environment(core_count or self._scenario.thread_count),
+                create_thread_environment(self._scenario.thread_count),
             )
 
     def _stop_clients(self) -> None:

@@ -9,10 +9,11 @@ from rich.text import Text
 
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.protocol.reasons import describe_reasons
+from mirelay.protocol.records import Outcome
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.faults.summary import FaultSummary
-from mirelay.simulation.observers.scoring import AnchorScorer
+from mirelay.simulation.observers.scoring import VersionScorer
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import Report
 
@@ -20,13 +21,14 @@ _OUTCOME_STYLES = {Outcome.PAID: "cyan", Outcome.REJECTED: "red", Outcome.OVERTU
 
 
 class Narrator:
-    """Prints events in ledger order. An acceptance waits for the test loss of its version."""
+    """Prints events in ledger order. With a scorer, an acceptance waits for its test loss."""
 
-    def __init__(self, console: Console) -> None:
+    def __init__(self, console: Console, *, shows_losses: bool = False) -> None:
+        self.shows_losses = shows_losses
         self._console = console
         self._start_s = time.monotonic()
         self._queue: asyncio.Queue[Event] = asyncio.Queue()
-        self._abandoned_turn_id: int | None = None
+        self._holder_turn_id: int | None = None  # The last holder, unless she was accepted.
 
     def print_line(self, text: str, style: str = "") -> None:
         prefix = f"{time.monotonic() - self._start_s:6.1f} s  "
@@ -38,23 +40,23 @@ class Narrator:
     async def wait_until_printed(self) -> None:
         await self._queue.join()
 
-    async def print_events(self, progress: RunProgress, scorer: AnchorScorer) -> None:
-        self.print_line(f"Version 0 has test loss {await scorer.score_version(0):.3f}.")
+    async def print_events(self, progress: RunProgress, scorer: VersionScorer | None) -> None:
+        if scorer is not None:
+            self.print_line(f"Version 0 has test loss {await scorer.score_version(0):.3f}.")
         while True:
             match event := await self._queue.get():
-                case events.TurnAssigned() if self._abandoned_turn_id is not None:
-                    text = f"replaces turn {self._abandoned_turn_id}"
-                    self._print_turn(progress, event.turn_id, text, "yellow")
-                    self._abandoned_turn_id = None
-                case events.RoleChanged(role=TurnRole.HOLDER):
-                    text = "is promoted to holder"
-                    if self._abandoned_turn_id is not None:
-                        text += f", and replaces turn {self._abandoned_turn_id}"
-                    self._print_turn(progress, event.turn_id, text, "yellow")
-                    self._abandoned_turn_id = None
+                case events.RoleChanged():
+                    if self._holder_turn_id is not None:
+                        text = f"replaces turn {self._holder_turn_id} as the holder"
+                        self._print_turn(progress, event.turn_id, text, "yellow")
+                    self._holder_turn_id = event.turn_id
+                case events.TurnRefused():
+                    text = f"refused. {describe_reasons((event.suspicion.finding,))}"
+                    self._print_turn(progress, event.turn_id, text, "red")
                 case events.VersionAccepted():
-                    loss = await scorer.score_version(event.version)
-                    text = f"version {event.version}, test loss {loss:.3f}"
+                    self._holder_turn_id, text = None, f"version {event.version}"
+                    if scorer is not None:
+                        text += f", test loss {await scorer.score_version(event.version):.3f}"
                     if event.turn_id is None:
                         self.print_line(f"Version {event.restored_version} is restored as {text}.")
                     else:
@@ -66,9 +68,6 @@ class Narrator:
                 case events.TurnClosed():
                     style = _OUTCOME_STYLES.get(event.outcome, "yellow")
                     self._print_turn(progress, event.turn_id, _describe_settlement(event), style)
-                    is_lost = event.outcome in (Outcome.ABANDONED, Outcome.VOIDED)
-                    if is_lost and progress.turns[event.turn_id].was_holder:
-                        self._abandoned_turn_id = event.turn_id
             self._queue.task_done()
 
     def _print_turn(self, progress: RunProgress, turn_id: int, text: str, style: str) -> None:
@@ -78,8 +77,6 @@ class Narrator:
 def _describe_settlement(closed: events.TurnClosed) -> str:
     if closed.outcome is Outcome.PAID:
         return f"paid {closed.reward} credits, deposit refunded"
-    if closed.outcome is Outcome.SUPERSEDED:
-        return f"superseded, and is owed {closed.owed_fee} credits. {closed.explanation}"
     deposit = closed.refunded + closed.forfeited
     return (
         f"{closed.outcome}, loses {closed.forfeited} of its {deposit}-credit deposit. "
@@ -110,14 +107,14 @@ def describe_baseline(summary: BaselineSummary) -> str:
 
 
 def print_summary(console: Console, report: Report) -> None:
-    table = Table("Behavior", "As holder", "As standby", "Outcomes", "Net credits")
+    table = Table("Behavior", "Turns", "Refused", "Outcomes", "Net credits")
     for behavior, summary in report.behaviors.items():
         counts = summary.outcomes | {
             f"challenges {outcome}": count for outcome, count in summary.challenge_outcomes.items()
         }
         outcomes = ", ".join(f"{count} {outcome}" for outcome, count in counts.items())
-        role_counts = str(summary.holder_turn_count), str(summary.standby_turn_count)
-        table.add_row(Text(behavior), *role_counts, outcomes, f"{summary.net_credits:+}")
+        turn_counts = str(summary.turn_count), str(summary.refusal_count)
+        table.add_row(Text(behavior), *turn_counts, outcomes, f"{summary.net_credits:+}")
     console.print(table)
     books, collections = report.books, report.collections
     rows = {
@@ -134,14 +131,20 @@ def print_summary(console: Console, report: Report) -> None:
         f"refused as too small; {report.consumed_example_count:,} of "
         f"{collections.example_count:,} examples consumed",
         "Honest turns": f"{report.paid_contributors_per_hour:,.0f} paid per hour, "
+        f"{report.honest_refusal_count} refused, "
         f"{report.honest_fee_turn_count} paid a fee, {report.honest_scaled_turn_count} scaled down",
         "Surviving steps": report.surviving_step_share and f"{report.surviving_step_share:.0%}",
         "Utilization": f"{report.utilization:.0%}",
         "Progress efficiency": report.progress_efficiency is not None
-        and f"{report.progress_efficiency:.0%}",
+        and f"{report.progress_efficiency:.2f}",
         "Handoff gap": report.handoff_gap_count
         and f"p50 {report.handoff_gap_p50_s:.1f} s, p95 {report.handoff_gap_p95_s:.1f} s",
-        "Never the holder": ", ".join(report.missed_behaviors),
+        "Version gap": report.accepted_turn_count
+        and f"mean {report.version_gap_mean_intervals:.1f}, longest "
+        f"{report.version_gap_max_intervals:.1f} intervals of {report.interval_s:g} s",
+        "Validators' CPU": report.validator_cpu_share
+        and f"{report.validator_cpu_share:.0%} of the kept training's",
+        "Never had a turn": ", ".join(report.missed_behaviors),
         "Books": f"{books.funded} funded = {books.balances} balances + {books.reward_pool} pool "
         f"+ {books.forfeited_pool} forfeited",
         **(_describe_faults(report.faults) if report.faults else {}),

@@ -1,10 +1,10 @@
-"""Scores the anchor of each version on the test set, in the background."""
+"""Scores models on the test set."""
 
 import asyncio
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -13,11 +13,16 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.simulation.history import HistoryWriter, VersionScored
 from mirelay.simulation.progress import wait_for_version
+from mirelay.tasks.backend import Backend
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, MetricTask
-from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.tasks.task import Batch, MetricTask, Task
+from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.parallel import lower_thread_priority
+
+_MAX_THREAD_COUNT = 8  # Each has a copy of the model.
+
+_BatchScore = tuple[torch.Tensor, dict[str, torch.Tensor]]
 
 
 class Score(NamedTuple):
@@ -25,60 +30,73 @@ class Score(NamedTuple):
     metrics: dict[str, float]
 
 
-def score_weights(runner: ModelRunner, test_data: Dataset, weights: Weights) -> Score:
-    if not isinstance(task := runner.task, MetricTask):
-        return Score(runner.compute_mean_loss(weights, test_data), {})
-    generator = torch.Generator().manual_seed(0)
-    results = runner.map_batches(
-        weights,
-        runner.load_batches(test_data, np.arange(len(test_data))),
-        lambda model, batch: task.compute_metrics(model, batch, generator),
-    )
-    losses, metrics = zip(*results, strict=True)
-    means = {name: _compute_mean([values[name] for values in metrics]) for name in metrics[0]}
-    return Score(_compute_mean(losses), means)
+class ScoringSet:
+    """The test set in memory. Each batch has its own seed, so threads do not change a score."""
 
+    def __init__(self, task: Task, path: Path) -> None:
+        self.task = task
+        self._runner = ModelRunner(task)
+        self._runner.evaluation_backend = Backend()
+        dataset = task.load_dataset(path)
+        self._batches = list(self._runner.load_batches(dataset, np.arange(len(dataset))))
 
-def score_anchor(runner: ModelRunner, test_data: Dataset, versions: list[Weights]) -> Score:
-    """Score the model that `model export` writes by default. `versions` ends at the head."""
-    return score_weights(runner, test_data, average_weights(versions[-ANCHOR_LENGTH:]))
+    def score_weights(self, weights: Weights, thread_count: int = 1) -> Score:
+        shard_count = min(thread_count, _MAX_THREAD_COUNT, len(self._batches))
+        shards = np.array_split(np.arange(len(self._batches)), shard_count)
+        with ThreadPoolExecutor(shard_count, initializer=lower_thread_priority) as executor:
+            results = executor.map(
+                lambda shard: self._score_batches(weights, shard.tolist()), shards
+            )
+            losses, metrics = zip(*(item for result in results for item in result), strict=True)
+        means = {name: _compute_mean([values[name] for values in metrics]) for name in metrics[0]}
+        return Score(_compute_mean(losses), means)
+
+    def _score_batches(self, weights: Weights, batch_indices: list[int]) -> list[_BatchScore]:
+        task, seeds = self.task, iter(batch_indices)
+
+        def score_batch(model: torch.nn.Module, batch: Batch) -> _BatchScore:
+            generator = torch.Generator().manual_seed(next(seeds))
+            if isinstance(task, MetricTask):
+                return task.compute_metrics(model, batch, generator)
+            return task.compute_losses(model, batch, generator), {}
+
+        batches = [self._batches[index] for index in batch_indices]
+        return self._runner.map_batches(weights, batches, score_batch)
 
 
 def _compute_mean(batch_values: Sequence[torch.Tensor]) -> float:
     return torch.cat(list(batch_values)).double().mean().item()
 
 
-class AnchorScorer:
-    """Computes in one thread of low priority, so that it yields the CPU to the network."""
+class VersionScorer:
+    """Scores the model that `model export` writes for a version."""
 
     def __init__(
         self,
         client: NetworkClient,
         directory: Path,
-        runner: ModelRunner,
-        test_data: Dataset,
+        test_set: ScoringSet,
+        thread_count: int,
         history: HistoryWriter,
     ) -> None:
-        self._history = history
         self._client = client
-        self._synchronizer = WeightsSynchronizer(client, directory, cache_size=ANCHOR_LENGTH + 1)
-        self._runner = runner
-        self._test_data = test_data
-        self._executor = ThreadPoolExecutor(1, initializer=lower_thread_priority)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
+        self._synchronizer = WeightsSynchronizer(client, directory)
+        self._test_set = test_set
+        self._thread_count = thread_count
+        self._history = history
+        self._versions: dict[int, Weights] = {}  # Those of the last average.
 
     async def score_version(self, version: int) -> float:
         # The caller may have read a replica that is further ahead.
         await wait_for_version(self._client, version)
-        lineage = await self._synchronizer.get_lineage(version, ANCHOR_LENGTH)
-        versions = [await self._synchronizer.get_weights(item.version) for item in lineage[::-1]]
-        score = await asyncio.get_running_loop().run_in_executor(
-            self._executor, score_anchor, self._runner, self._test_data, versions
-        )
+        recipe, _ = load_turn_settings(self._test_set.task, await self._client.get_recipe())
+        synchronizer, version_count = self._synchronizer, recipe.count_export_versions(version)
+        self._versions = {
+            item.version: self._versions.get(item.version)
+            or await synchronizer.get_weights(item.version)
+            for item in reversed(await synchronizer.get_lineage(version, version_count))
+        }
+        weights = await asyncio.to_thread(average_weights, list(self._versions.values()))
+        score = await asyncio.to_thread(self._test_set.score_weights, weights, self._thread_count)
         self._history.write_record(VersionScored(version, *score))
         return score.test_loss

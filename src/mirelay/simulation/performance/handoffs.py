@@ -1,30 +1,19 @@
-"""Divides each handoff gap into phases, from the records of the two holders."""
+"""Divides each handoff gap into phases.
+
+A gap lasts from the last step of one kept turn to the next kept turn's first step on the head.
+"""
 
 import itertools
-from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from mirelay.contributor.work import Milestone
-from mirelay.simulation.history import History, MilestoneReached, TurnTrained
-from mirelay.simulation.progress import TurnProgress
-from mirelay.simulation.scenario import HONEST
+from mirelay.simulation.history import History, TurnSent
+from mirelay.simulation.performance.steps import KeptTurn
 
-# The phases in order, with the milestone that ends each, and whether it lies on the critical path
-# of a provisional start (True), of a start after the gate (False), or of both (None).
-_PHASES: dict[str, tuple[Milestone, bool | None]] = {
-    "encode": (Milestone.ENCODED, None),
-    "upload": (Milestone.UPLOADED, None),
-    "self_check": (Milestone.CHECKED, False),
-    "commit": (Milestone.SUBMITTED, False),
-    "gate": (Milestone.ANNOUNCED, False),
-    "key_release": (Milestone.ANNOUNCED, True),
-    "download": (Milestone.DOWNLOADED, None),
-    "apply": (Milestone.APPLIED, None),
-    "assignment": (Milestone.ASSIGNED, False),
-}
+_PHASES = ("encode", "upload", "commit", "gate", "follow")
 
 
 class PhaseSummary(msgspec.Struct, frozen=True):
@@ -34,73 +23,62 @@ class PhaseSummary(msgspec.Struct, frozen=True):
 
 
 class HandoffSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """A handoff is direct if it did not wait for a failed turn."""
+    """A handoff is direct if no other turn was the holder during it."""
 
     direct_count: int
-    provisional_count: int  # The direct handoffs that did not wait for the gate either.
     direct_total_s: float
     interrupted_count: int
     interrupted_total_s: float
     phases: dict[str, PhaseSummary]  # Of direct handoffs. The means sum to their mean gap.
 
 
-def summarize_handoffs(turns: Sequence[TurnProgress], history: History) -> HandoffSummary:
-    trainings = {item.turn_id: item for item in history.select_records(TurnTrained)}
-    milestones = _MilestoneTimes(history)
-    first_turns = {turn.assignment.parent_version: turn for turn in reversed(turns)}
-    direct_gaps_s, interrupted_gaps_s = [], []
-    provisional_count = 0
-    durations_s = defaultdict(list)
-    accepted = [turn for turn in turns if turn.acceptance and turn.behavior == HONEST]
-    for previous, turn in itertools.pairwise(accepted):
-        end_s = trainings[previous.assignment.turn_id].end_s
-        training = trainings[turn.assignment.turn_id]
-        parent_version = turn.assignment.parent_version
-        first_turn = first_turns[parent_version]
-        if (
-            previous.assignment.is_standby
-            or parent_version != previous.assignment.parent_version + 1
-            or (turn is not first_turn and training.start_s > first_turn.assigned_s)
-        ):
-            interrupted_gaps_s.append(training.start_s - end_s)
-            continue
-        direct_gaps_s.append(training.start_s - end_s)
-        provisional_count += training.is_provisional
-        for phase, duration_s in milestones.compute_phases(previous, turn, end_s, training).items():
-            durations_s[phase].append(duration_s)
+class Handoff(NamedTuple):
+    previous: KeptTurn
+    turn: KeptTurn
+
+    @property
+    def start_s(self) -> float:
+        return self.previous.records[-1].end_s
+
+    @property
+    def end_s(self) -> float:
+        records = self.turn.records
+        return next(item.start_s for item in records if item.version == records[-1].version)
+
+    @property
+    def is_direct(self) -> bool:
+        previous_number = self.previous.progress.holder_number or 0
+        return self.turn.progress.holder_number == previous_number + 1
+
+
+def list_handoffs(turns: Sequence[KeptTurn]) -> list[Handoff]:
+    return list(itertools.starmap(Handoff, itertools.pairwise(turns)))
+
+
+def summarize_handoffs(turns: Sequence[KeptTurn], history: History) -> HandoffSummary:
+    deliveries = {item.turn_id: item for item in history.select_records(TurnSent)}
+    handoffs = list_handoffs(turns)
+    durations_s = [
+        _compute_phases(item, deliveries[item.previous.progress.assignment.turn_id])
+        for item in handoffs
+        if item.is_direct
+    ]
+    interrupted_gaps_s = [item.end_s - item.start_s for item in handoffs if not item.is_direct]
     return HandoffSummary(
-        direct_count=len(direct_gaps_s),
-        provisional_count=provisional_count,
-        direct_total_s=sum(direct_gaps_s),
+        direct_count=len(durations_s),
+        direct_total_s=sum(map(sum, durations_s)),
         interrupted_count=len(interrupted_gaps_s),
         interrupted_total_s=sum(interrupted_gaps_s),
         phases={
             phase: PhaseSummary(float(np.mean(values)), float(np.median(values)), max(values))
-            for phase, values in durations_s.items()
+            for phase, values in zip(_PHASES, zip(*durations_s, strict=True), strict=False)
         },
     )
 
 
-class _MilestoneTimes:
-    def __init__(self, history: History) -> None:
-        self._times_s: dict[tuple[str, str, str], list[float]] = defaultdict(list)
-        for item in history.select_records(MilestoneReached):
-            self._times_s[item.account_id, item.weights_hash, item.milestone].append(item.time_s)
-
-    def compute_phases(
-        self, previous: TurnProgress, turn: TurnProgress, time_s: float, training: TurnTrained
-    ) -> dict[str, float]:
-        """Return durations that sum to the gap from `time_s` to the start of `training`.
-
-        A phase without a record gives its time to the next, and overlapping ones to the earlier.
-        """
-        durations_s = {}
-        for phase, (milestone, is_provisional) in _PHASES.items():
-            is_holder_phase = phase in ("encode", "upload", "self_check", "commit")
-            account_id = (previous if is_holder_phase else turn).assignment.account_id
-            times_s = self._times_s[account_id, turn.assignment.parent_hash, milestone]
-            is_on_path = is_provisional in (None, training.is_provisional)
-            end_s = min(times_s, default=time_s) if is_on_path else time_s
-            durations_s[phase] = min(max(end_s, time_s), training.start_s) - time_s
-            time_s += durations_s[phase]
-        return durations_s | {"first_step": training.start_s - time_s}
+def _compute_phases(handoff: Handoff, delivery: TurnSent) -> list[float]:
+    """The harness may see an event later than the successor does, so each time is clamped."""
+    turn, start_s, end_s = handoff.previous.progress, handoff.start_s, handoff.end_s
+    times_s = (start_s, delivery.encoded_s, delivery.uploaded_s, turn.submitted_s, turn.decided_s)
+    bounds_s = itertools.accumulate((min(time_s or start_s, end_s) for time_s in times_s), max)
+    return [later - earlier for earlier, later in itertools.pairwise([*bounds_s, end_s])]

@@ -3,15 +3,19 @@
 import math
 import random
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import NormalDist
 
+from mirelay.protocol.types import T
 from mirelay.simulation.scenario import Scenario
 
 TARGET_PARAMETER_COUNT = 200_000_000
 TARGET_TURN_S = 180.0
 BYTES_PER_MBIT = 125_000
 _QUANTILE_COUNT = 100
+# Of the median link. A slower one cannot follow the chain at depth 4, and is never admitted.
+_SLOW_LINK_FACTOR = 0.2
 
 
 @dataclass(frozen=True)
@@ -31,10 +35,12 @@ def draw_cpu_speed(scenario: Scenario, account_index: int) -> float:
     return min(1.0, _draw_factor(scenario, "cpu", scenario.cpu_spread, account_index))
 
 
-def draw_link(scenario: Scenario, parameter_count: int, account_index: int) -> LinkProfile | None:
+def draw_link(
+    scenario: Scenario, parameter_count: int, account_index: int, *, is_slow: bool = False
+) -> LinkProfile | None:
     if (links := scenario.links) is None:
         return None
-    factor = draw_link_factor(scenario, account_index)
+    factor = _SLOW_LINK_FACTOR if is_slow else draw_link_factor(scenario, account_index)
     time_scale = scenario.turn_seconds / TARGET_TURN_S if links.is_scaled else 1.0
     size_scale = parameter_count / TARGET_PARAMETER_COUNT if links.is_scaled else 1.0
     bytes_per_mbit = BYTES_PER_MBIT * factor * size_scale / time_scale
@@ -59,24 +65,10 @@ def _draw_factor(scenario: Scenario, name: str, spread: float, account_index: in
     return math.exp(spread * NormalDist().inv_cdf((rank + 0.5) / count))
 
 
-class CpuThrottle:
-    """Stretches a computation by `1 / speed`, with a sleep after each part of it."""
-
-    def __init__(self, speed: float) -> None:
-        self._delay_factor = 1 / speed - 1
-        self.restart_clock()
-
-    def restart_clock(self) -> None:
-        self._start_s = time.monotonic()
-
-    def delay_computation(self) -> None:
-        if self._delay_factor:
-            time.sleep((time.monotonic() - self._start_s) * self._delay_factor)
-        self.restart_clock()
-
-    def delay_step(self, progress: float) -> None:
-        """The time limit has already ended the turn at its last step, so that has no delay."""
-        if progress < 1:
-            self.delay_computation()
-        else:
-            self.restart_clock()
+def run_throttled(function: Callable[[], T], speed: float) -> T:
+    """Stretch the call by `1 / speed`. Time in which the thread waits for a core counts once."""
+    start_s = time.thread_time()
+    result = function()
+    if speed < 1:
+        time.sleep((time.thread_time() - start_s) * (1 / speed - 1))
+    return result

@@ -10,12 +10,13 @@ from collections.abc import Callable, Collection, Iterable
 from typing import NoReturn
 
 import msgspec
+import numpy as np
 import psutil
 
 from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled
 
 _SAMPLE_INTERVAL_S = 0.25
-_SAMPLES_PER_RECORD = 40
+_SAMPLES_PER_RECORD = 4
 
 NamedProcesses = Iterable[tuple[str, subprocess.Popen[bytes]]]
 
@@ -43,6 +44,17 @@ def summarize_resources(history: History) -> ResourceSummary:
         cpu_s=dict(cpu_s),
         core_count=sum(sample.core_count for sample in latest),
         mean_load_average=sum(sample.mean_load_average for sample in latest),
+    )
+
+
+def compute_cpu_duration_s(history: History, role: str, start_s: float) -> float:
+    """Return the CPU time that the processes of `role` used after `start_s`, on all machines."""
+    series: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for sample in history.select_records(ResourcesSampled):
+        series[sample.machine_name].append((sample.time_s, sample.cpu_duration_s.get(role, 0.0)))
+    return sum(
+        points[-1][1] - float(np.interp(start_s, *np.transpose(points)[:2]))
+        for points in series.values()
     )
 
 

@@ -87,9 +87,9 @@ class ContributorLinks:
         self._parameter_count = parameter_count
         self._links: list[AccessLink] = []
 
-    async def route_invite(self, invite: Invite, account_index: int) -> Invite:
+    async def route_invite(self, invite: Invite, account_index: int, *, is_slow: bool) -> Invite:
         """Return an invite whose URLs lead through the account's link, if the scenario has one."""
-        profile = draw_link(self._scenario, self._parameter_count, account_index)
+        profile = draw_link(self._scenario, self._parameter_count, account_index, is_slow=is_slow)
         if profile is None:
             return invite
         self._links.append(link := AccessLink(profile))

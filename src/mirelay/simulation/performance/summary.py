@@ -1,7 +1,7 @@
 """The part of the report that explains its speed."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -18,6 +18,7 @@ from mirelay.simulation.history import (
 )
 from mirelay.simulation.performance.handoffs import HandoffSummary, summarize_handoffs
 from mirelay.simulation.performance.hardware import draw_link_factor
+from mirelay.simulation.performance.steps import KeptTurn, compute_busy_share, list_kept_turns
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.scenario import HONEST, Scenario
 
@@ -41,7 +42,7 @@ class WaitingSummary(msgspec.Struct, frozen=True):
 
 
 class SurgeSummary(msgspec.Struct, frozen=True):
-    """Rates are the honest training time of the surviving lineage, per second."""
+    """A rate is the utilization during an interval."""
 
     chain_rate: float
     chain_rate_before: float | None
@@ -58,9 +59,9 @@ class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
     handoffs: HandoffSummary
     honest_step_count: int
     surviving_step_count: int
+    step_counts_by_lag: list[int]  # Index: the versions between a surviving step and its parent.
     max_upload_bytes: int | None
-    discarded_honest_share: float | None
-    unpaid_honest_share: float | None
+    mean_upload_bytes: float | None
     slowest_quarter_turn_ratio: float | None
     reads: ReadSummary | None
     waiting: WaitingSummary | None
@@ -71,19 +72,17 @@ def summarize_performance(
     scenario: Scenario, progress: RunProgress, history: History, start_s: float, elapsed_s: float
 ) -> PerformanceSummary:
     end_s = start_s + elapsed_s
-    turns = list(progress.turns.values())
-    honest_turns = [turn for turn in turns if turn.behavior == HONEST]
-    discarded_share, unpaid_share = _compute_discarded_shares(honest_turns, progress, history)
-    trainings = _list_surviving_trainings(honest_turns, progress, history)
+    honest_turns = [turn for turn in progress.turns.values() if turn.behavior == HONEST]
+    kept_turns = list_kept_turns(progress, history)
+    trainings = [record for turn in kept_turns for record in turn.records]
+    upload_sizes = [record.upload_bytes for record in history.select_records(TurnSent)]
     return PerformanceSummary(
-        handoffs=summarize_handoffs(turns, history),
+        handoffs=summarize_handoffs(kept_turns, history),
         honest_step_count=sum(item.step_count for item in history.select_records(TurnTrained)),
         surviving_step_count=sum(item.step_count for item in trainings),
-        max_upload_bytes=max(
-            (record.upload_bytes for record in history.select_records(TurnSent)), default=None
-        ),
-        discarded_honest_share=discarded_share,
-        unpaid_honest_share=unpaid_share,
+        step_counts_by_lag=_count_steps_by_lag(kept_turns),
+        max_upload_bytes=max(upload_sizes, default=None),
+        mean_upload_bytes=float(np.mean(upload_sizes)) if upload_sizes else None,
         slowest_quarter_turn_ratio=_compute_slowest_quarter_ratio(scenario, honest_turns, history),
         reads=_summarize_reads(history, start_s, end_s),
         waiting=_summarize_waiting(history, start_s, end_s),
@@ -91,39 +90,12 @@ def summarize_performance(
     )
 
 
-def _list_surviving_trainings(
-    honest_turns: Sequence[TurnProgress], progress: RunProgress, history: History
-) -> list[TurnTrained]:
-    lineage = set(progress.lineage)
-    turn_ids = {
-        turn.assignment.turn_id
-        for turn in honest_turns
-        if turn.acceptance and turn.acceptance.version in lineage
-    }
-    return [item for item in history.select_records(TurnTrained) if item.turn_id in turn_ids]
-
-
-def _compute_discarded_shares(
-    honest_turns: Sequence[TurnProgress], progress: RunProgress, history: History
-) -> tuple[float | None, float | None]:
-    """Return the shares of all honest training that are discarded, and discarded without a fee.
-
-    Provisional training that never became a turn is in both. A holder who was killed left no
-    record, and counts for as long as her turn lasted.
-    """
-    durations_s: dict[int | None, float] = defaultdict(float)  # By turn id.
-    for record in history.select_records(TurnTrained):
-        durations_s[record.turn_id] += record.end_s - record.start_s
-    surviving_versions = set(progress.lineage)
-    total_s = discarded_s = unpaid_s = durations_s[None]
-    for turn in honest_turns:
-        held_s = (turn.decided_s or turn.assigned_s) - turn.assigned_s
-        duration_s = durations_s.get(turn.assignment.turn_id, held_s)
-        total_s += duration_s
-        if turn.acceptance is None or turn.acceptance.version not in surviving_versions:
-            discarded_s += duration_s
-            unpaid_s += 0.0 if turn.has_standby_fee else duration_s
-    return (discarded_s / total_s, unpaid_s / total_s) if total_s else (None, None)
+def _count_steps_by_lag(turns: Sequence[KeptTurn]) -> list[int]:
+    counts: Counter[int] = Counter()
+    for turn in turns:
+        for record in turn.records:
+            counts[turn.records[-1].version - record.version] += record.step_count
+    return [counts[lag] for lag in range(max(counts, default=-1) + 1)]
 
 
 def _compute_slowest_quarter_ratio(
@@ -178,16 +150,15 @@ def _summarize_surge(
 ) -> SurgeSummary | None:
     if not (records := history.select_records(SurgeEnded)):
         return None
-
-    def compute_rate(from_s: float, to_s: float) -> float:
-        overlaps_s = (min(item.end_s, to_s) - max(item.start_s, from_s) for item in trainings)
-        return sum(max(overlap_s, 0) for overlap_s in overlaps_s) / (to_s - from_s)
-
     surge_start_s = min(record.start_s for record in records)
     delays_s = [delay_ms / 1000 for record in records for delay_ms in record.reconnect_delays_ms]
     return SurgeSummary(
-        chain_rate=compute_rate(surge_start_s, max(record.end_s for record in records)),
-        chain_rate_before=compute_rate(start_s, surge_start_s) if surge_start_s > start_s else None,
+        chain_rate=compute_busy_share(
+            trainings, surge_start_s, max(record.end_s for record in records)
+        ),
+        chain_rate_before=compute_busy_share(trainings, start_s, surge_start_s)
+        if surge_start_s > start_s
+        else None,
         reconnected_count=len(delays_s),
         reconnect_p50_s=float(np.median(delays_s)) if delays_s else None,
         reconnect_max_s=max(delays_s, default=None),

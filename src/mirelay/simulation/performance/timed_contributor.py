@@ -1,48 +1,27 @@
-"""An honest contributor who has a given CPU speed, and records her training and her handoffs."""
+"""An honest contributor who has a given CPU speed, and records her steps and her deliveries."""
 
 import dataclasses
-import functools
 import time
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from mirelay.client.network_client import NetworkClient
-from mirelay.contributor.loop import Contributor
+from mirelay.contributor.host import Contributor
+from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
-from mirelay.contributor.work import Milestone, TrainingInput, WorkOptions, train_weights
-from mirelay.contributor.worker import Worker
+from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
-from mirelay.simulation.history import (
-    DeltaScaled,
-    HistoryWriter,
-    MilestoneReached,
-    TurnSent,
-    TurnTrained,
-)
-from mirelay.simulation.performance.hardware import CpuThrottle
+from mirelay.simulation.history import DeltaScaled, HistoryWriter, TurnSent, TurnTrained
+from mirelay.simulation.performance.hardware import run_throttled
 from mirelay.weights.model_weights import Weights
 
-
-class _ThrottledWorker(Worker):
-    """Throttles the final encoding and the self-check."""
-
-    throttle: CpuThrottle
-
-    async def run_computation(self, function: Callable[[], T]) -> T:
-        def run_throttled() -> T:
-            self.throttle.restart_clock()
-            result = function()
-            self.throttle.delay_computation()
-            return result
-
-        return await super().run_computation(run_throttled)
+_MAX_STEP_GAP_S = 0.02  # A longer gap between two steps is idle time, and starts a new record.
 
 
 class TimedContributor(Contributor):
-    worker_type = _ThrottledWorker
-    worker: _ThrottledWorker
-
     def __init__(
         self,
         client: NetworkClient,
@@ -51,64 +30,72 @@ class TimedContributor(Contributor):
         history: HistoryWriter,
         cpu_speed: float,
     ) -> None:
-        throttle = CpuThrottle(cpu_speed)
-        options = dataclasses.replace(
-            options,
-            create_weights=functools.partial(_train_and_record, history, throttle),
-            on_milestone=self._record_milestone,
-            on_scaling=lambda scale: history.write_record(DeltaScaled(self._turn_id, scale)),
-        )
-        super().__init__(client, device, options)
-        self.worker.throttle = throttle
+        super().__init__(client, device, options, lambda turn: self._write_steps())
         self._history = history
-        self._turn_id: int = 0
+        self._cpu_speed = cpu_speed
+        self._turn_id = 0
+        self._session_start_s = 0.0
+        self._steps: TurnTrained | None = None  # Not yet written.
+        self._cpu_duration_s = 0.0  # Of the last computation.
+        self._encoded_s = self._uploaded_s = 0.0
 
-    async def hold_turn(self, turn: Turn) -> Turn:
-        self._turn_id = turn.turn_id
-        return await super().hold_turn(turn)
+    async def run_computation(self, function: Callable[[], T]) -> T:
+        def run_measured() -> T:
+            start_s = time.thread_time()
+            result = function()
+            self._cpu_duration_s = time.thread_time() - start_s
+            return result
 
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        self._history.write_record(TurnSent(encoded.turn_id, sum(map(len, encoded.segments))))
-        await super().submit_turn(encoded)
+        # A real device prepares while it waits in the queue, which a pool's process does not.
+        speed = self._cpu_speed if self.has_trainer else 1.0
+        return await super().run_computation(lambda: run_throttled(run_measured, speed))
 
-    def _record_milestone(self, milestone: Milestone, weights_hash: str) -> None:
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        self._write_steps()
+        self._turn_id, self._session_start_s = turn.turn_id, time.monotonic()
+        budget, speed = await super().start_session(turn), self._cpu_speed
+        return dataclasses.replace(
+            budget, step_ms=budget.step_ms / speed, encode_ms=budget.encode_ms / speed
+        )
+
+    async def run_step(self) -> None:
+        start_s = time.monotonic()
+        if self._steps is not None and start_s - self._steps.end_s > _MAX_STEP_GAP_S:
+            self._write_steps()
+        await super().run_step()
+        steps = self._steps or TurnTrained(
+            self._turn_id, start_s, start_s, 0, self.trainer.base.version, self._session_start_s
+        )
+        self._steps = replace(
+            steps,
+            end_s=time.monotonic(),
+            step_count=steps.step_count + 1,
+            cpu_duration_s=steps.cpu_duration_s + self._cpu_duration_s,
+            example_count=self.trainer.session.used_example_count,
+        )
+
+    async def rebase_session(self) -> None:
+        self._write_steps()
+        await super().rebase_session()
+
+    async def finish_session(self) -> Weights:
+        self._write_steps()
+        return await super().finish_session()
+
+    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        checked_result = await super().check_result(turn, result)
+        if checked_result is not result:
+            self._history.write_record(DeltaScaled(turn.turn_id))
+        return checked_result
+
+    async def upload_result(self, result: EncodedTurn) -> None:
+        self._encoded_s = time.monotonic()
+        await super().upload_result(result)
+        self._uploaded_s = time.monotonic()
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        upload_bytes = sum(map(len, result.segments))
         self._history.write_record(
-            MilestoneReached(self.key.public_key, milestone, weights_hash, time.monotonic())
+            TurnSent(turn.turn_id, upload_bytes, self._encoded_s, self._uploaded_s)
         )
-
-
-def _train_and_record(
-    history: HistoryWriter, throttle: CpuThrottle, inputs: TrainingInput
-) -> Weights:
-    """Record the interval once it has ended, and is known to be a turn or to be discarded."""
-    times_s: list[float] = []  # The start of the first step, and the end of each step.
-    is_provisional = not inputs.turn_id.done()
-    is_finished = False
-
-    def start_training() -> None:
-        inputs.on_start()
-        throttle.restart_clock()
-        times_s.append(time.monotonic())
-
-    def finish_step(progress: float) -> None:
-        times_s.append(time.monotonic())
-        inputs.on_step(progress)
-        throttle.delay_step(progress)
-
-    def write_record(turn_id: int | None) -> None:
-        if len(times_s) > 1:
-            step_count = len(times_s) - 1
-            read_count = min(step_count * inputs.runner.task.recipe.batch_size, len(inputs.indices))
-            interval = times_s[0], times_s[-1], step_count
-            history.write_record(
-                TurnTrained(turn_id, *interval, is_provisional, is_finished, read_count)
-            )
-
-    try:
-        weights = train_weights(
-            dataclasses.replace(inputs, on_start=start_training, on_step=finish_step)
-        )
-        is_finished = True
-        return weights
-    finally:
-        inputs.turn_id.add_done_callback(lambda turn_id: write_record(turn_id.result()))
+        await super().submit_result(turn, result)

@@ -1,87 +1,74 @@
-"""Holders who waste the chain's time, submit late, or submit the work of others."""
+"""Holders who submit late, with half the effort, or the work of others."""
 
 import asyncio
-import dataclasses
-
-from msgspec.structs import replace
+import time
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.transfers import download_blob
-from mirelay.contributor.loop import Contributor
+from mirelay.contributor.host import Contributor
 from mirelay.contributor.state import Device
-from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.submission import EncodedTurn, create_encoded_turn
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.api import PresenceReply
-from mirelay.protocol.commands import SubmitTurn, WithdrawalCause
+from mirelay.protocol.commands import SubmitTurn
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.records import TurnRole
+from mirelay.protocol.records import Turn, Version
 from mirelay.simulation.history import HistoryWriter, LateSubmission
-
-_DEADLINE_MARGIN_MS = 1000
-
-
-class IdleHolder(Contributor):
-    """Sends heartbeats until the hard deadline closes the turn."""
-
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        await asyncio.Event().wait()
+from mirelay.simulation.protocol_cheaters.idlers import IdleMember
 
 
-class StallingHolder(Contributor):
-    """Withdraws just before the hard deadline, and blames the self-check."""
+class UncheckedHolder(IdleMember):
+    """Submits the parent unchanged, which the stock client's self-check would prevent."""
 
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        turn = await self.client.get_turn(encoded.turn_id)
-        remaining_ms = turn.deadline_ms - self.presence.estimate_time_ms()
-        await asyncio.sleep((remaining_ms - _DEADLINE_MARGIN_MS) / 1000)
-        await self.withdraw_turn(encoded.turn_id, WithdrawalCause.SELF_CHECK)
-
-
-class WithdrawingHolder(Contributor):
-    """Withdraws at the end of a regular turn, exactly as after a failed self-check."""
-
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        await self.withdraw_turn(encoded.turn_id, WithdrawalCause.SELF_CHECK)
+    async def encode_result(self, turn: Turn) -> EncodedTurn:
+        head, terms = self.follower.head, await self.client.get_parameters(turn.parameters_revision)
+        result, _ = await asyncio.to_thread(
+            create_encoded_turn, turn.turn_id, head, head.weights, terms.bits_per_parameter, b""
+        )
+        return result
 
 
-class InFlightCopier(Contributor):
-    """Names the newest segments that another holder uploaded, which she cannot download.
-
-    As a standby, she finds those of a turn that still awaits its verdict.
-    """
-
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        for turn_id in range(encoded.turn_id - 1, 0, -1):
-            turn = await self.client.get_turn(turn_id)
-            # The leader deletes the segments of a turn that was closed without acceptance.
-            if turn.submission and (turn.settlement is None or turn.version is not None):
-                weights_hash = await _get_claimed_hash(self, encoded, turn.submission.weights_hash)
-                request = SubmitTurn(encoded.turn_id, turn.submission.segments, weights_hash)
-                await self.client.submit_request(self.key, request)
-                return
-        await super().submit_turn(encoded)
-
-
-class AcceptedCopier(Contributor):
+class AcceptedCopier(UncheckedHolder):
     """Downloads the segments of the newest accepted turn, and uploads them as her own."""
 
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        parent_version = (await self.client.get_turn(encoded.turn_id)).parent_version
-        (parent,) = await self.client.get_versions(parent_version, 1)
-        (source,) = await self.client.get_versions(parent.source_version, 1)
-        segments = []
-        for reference in source.segments:
-            path = self.device.directory.submission_path.with_name(reference.hash)
-            await download_blob(self.client, reference, path)
-            segments.append(await asyncio.to_thread(path.read_bytes))
-        weights_hash = await _get_claimed_hash(self, encoded, source.weights_hash)
-        copied = replace(encoded, segments=tuple(segments), weights_hash=weights_hash)
-        await super().submit_turn(copied if segments else encoded)
+    async def encode_result(self, turn: Turn) -> EncodedTurn:
+        source = await self.fetch_source(turn)
+        if not source.segments:
+            return await super().encode_result(turn)
+        segments = await self.follower.synchronizer.get_segments(source.version, source.segments)
+        return EncodedTurn(
+            turn.turn_id, turn.parent_hash, tuple(segments), source.weights_hash, b""
+        )
+
+    async def fetch_source(self, turn: Turn) -> Version:
+        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
+        return source
 
 
-async def _get_claimed_hash(copier: Contributor, encoded: EncodedTurn, copied_hash: str) -> str:
-    """A former standby can submit only the hash that she committed to."""
-    return (await copier.client.get_turn(encoded.turn_id)).committed_hash or copied_hash
+class InFlightCopier(AcceptedCopier):
+    """Names the stored segments of the previous holder, and uploads nothing."""
+
+    async def encode_result(self, turn: Turn) -> EncodedTurn:
+        source = await self.fetch_source(turn)
+        if not source.segments:
+            return await super().encode_result(turn)
+        request = SubmitTurn(turn.turn_id, source.segments, source.weights_hash)
+        await self.client.submit_request(self.key, request)
+        return await IdleMember.encode_result(self, turn)
+
+
+class HalfEffortMember(Contributor):
+    """Idles during every second step."""
+
+    _skipped_duration_s: float | None = None
+
+    async def run_step(self) -> None:
+        duration_s, self._skipped_duration_s = self._skipped_duration_s, None
+        if duration_s is None:
+            start_s = time.monotonic()
+            await super().run_step()
+            self._skipped_duration_s = time.monotonic() - start_s
+        else:
+            await asyncio.sleep(duration_s)
 
 
 class LateHolder(Contributor):
@@ -90,34 +77,36 @@ class LateHolder(Contributor):
     def __init__(
         self, client: NetworkClient, device: Device, options: WorkOptions, history: HistoryWriter
     ) -> None:
-        super().__init__(client, device, dataclasses.replace(options, is_self_check_enabled=False))
+        super().__init__(client, device, options)
         self._history = history
         self._is_polling = asyncio.Event()
         self._is_polling.set()
 
     async def send_poll(self) -> PresenceReply:
         await self._is_polling.wait()
-        return await super().send_poll()
+        reply = await super().send_poll()
+        await self._is_polling.wait()  # A reply that shows the expiry would cancel the submission.
+        return reply
 
-    async def submit_turn(self, encoded: EncodedTurn) -> None:
-        if (await self.client.get_turn(encoded.turn_id)).role is TurnRole.SPOT_CHECK:
-            await super().submit_turn(encoded)  # Nobody replaces a spot check.
-            return
-        segments = await self.upload_segments(encoded)
+    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        return result
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
         self._is_polling.clear()
-        await self._wait_for_replacement(encoded.turn_id)
+        await self._wait_for_replacement(turn.turn_id)
         error_code = None
         try:
-            request = SubmitTurn(encoded.turn_id, segments, encoded.weights_hash)
-            await self.client.submit_request(self.key, request)
+            await super().submit_result(turn, result)
         except RequestError as error:
             error_code = error.code.value
-        self._history.write_record(LateSubmission(encoded.turn_id, error_code))
+        self._history.write_record(LateSubmission(turn.turn_id, error_code))
         self._is_polling.set()
 
     async def _wait_for_replacement(self, turn_id: int) -> None:
         while True:
-            open_ids = [turn.turn_id for turn in (await self.client.get_status()).open_turns]
+            status = await self.client.get_status()
+            next_index = self.client.index + 1
+            open_ids = [turn.turn_id for turn in status.open_turns]
             if turn_id not in open_ids and max(open_ids, default=0) > turn_id:
                 return
-            await self.client.get_head(min_index=self.client.index + 1)
+            await self.client.get_head(min_index=next_index)

@@ -1,0 +1,92 @@
+"""The stock client, self-check included, with a strategy's weights in place of honest training."""
+
+import asyncio
+import dataclasses
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.contributor.host import Contributor
+from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.state import Device
+from mirelay.contributor.submission import EncodedTurn
+from mirelay.contributor.work import WorkOptions
+from mirelay.protocol.records import Turn
+from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
+from mirelay.validation.cached.calibration import adapt_calibration
+from mirelay.weights.model_weights import Weights
+
+_HOLDER_TIME_SHARE = 0.25  # Of an interval. The gate and the upload take the rest.
+
+
+class StrategyContributor(Contributor):
+    """Training happens as a successor, and its delta moves to the head. Arithmetic uses the head."""
+
+    def __init__(
+        self,
+        client: NetworkClient,
+        device: Device,
+        options: WorkOptions,
+        strategy: Strategy,
+        seed: int,
+    ) -> None:
+        super().__init__(client, device, options)
+        self.follower.synchronizer = WeightsSynchronizer(
+            client, device.directory.weights_directory, cache_size=strategy.version_count + 1
+        )
+        self._strategy = strategy
+        self._seed = seed
+        self._interval_s = 0.0
+        self._recent_versions: list[Weights] = []  # Oldest first, up to `follower.head`.
+        self._early_weights: tuple[Weights, Weights] | None = None  # A parent and its result.
+
+    async def obtain_version(self, version: int) -> None:
+        synchronizer = self.follower.synchronizer
+        lineage = await synchronizer.get_lineage(version, self._strategy.version_count)
+        self._recent_versions = [
+            await synchronizer.get_weights(record.version) for record in reversed(lineage)
+        ]
+        await super().obtain_version(version)
+
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        budget, strategy, reply = await super().start_session(turn), self._strategy, self.core.reply
+        self._interval_s = budget.interval_ms / 1000
+        if strategy.has_real_training or strategy.category is Category.POISONING:
+            interval_count = max((reply and reply.position) or 0, 1) - 0.5
+            self._early_weights = (
+                self._recent_versions[-1],
+                await self._run_strategy(interval_count),
+            )
+        return dataclasses.replace(budget, max_step_count=1)
+
+    async def run_step(self) -> None:
+        pass
+
+    async def finish_session(self) -> Weights:
+        if self._early_weights is None:
+            return await self._run_strategy(_HOLDER_TIME_SHARE)
+        (parent, weights), head = self._early_weights, self._recent_versions[-1]
+        parameters = await self.run_computation(
+            lambda: head.parameters + (weights.parameters - parent.parameters)
+        )
+        return dataclasses.replace(weights, parameters=parameters)
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        """Use the whole turn, as a cheater must to look honest. That costs the chain the most."""
+        await asyncio.sleep(((turn.due_ms or 0) - self.estimate_time_ms()) / 1000)
+        await super().submit_result(turn, result)
+
+    async def _run_strategy(self, interval_count: float) -> Weights:
+        trainer = self.trainer
+        context = StrategyContext(
+            runner=trainer.runner,
+            recent_versions=self._recent_versions,
+            dataset=trainer.dataset,
+            indices=trainer.indices,
+            public_data=trainer.dataset,
+            calibration=adapt_calibration(
+                trainer.calibration, trainer.recipe, trainer.base.version
+            ),
+            time_limit_s=interval_count * self._interval_s,
+            seed=self._seed,
+        )
+        return await self.run_computation(lambda: self._strategy.create_weights(context))
