@@ -1,5 +1,6 @@
 """The ledger's state. Events are the only thing that changes it."""
 
+from itertools import takewhile
 from typing import Self, assert_never
 
 from msgspec import Struct, field
@@ -117,9 +118,9 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def pending_turns(self) -> list[Turn]:
-        """The holder, then her successors by seniority. An account has one at most."""
-        states = (TurnState.TRAINING, TurnState.SUBMITTED)
-        return [turn for turn in self.open_turns if turn.state in states]
+        """The holder, then her successors. Every other open turn is older than these."""
+        newest_turns = map(self.turns.__getitem__, reversed(self._open_turn_ids))
+        return list(takewhile(_is_pending, newest_turns))[::-1]
 
     @property
     def unaudited_turns(self) -> list[Turn]:
@@ -166,7 +167,9 @@ class LedgerState(Struct, kw_only=True):
         return turn
 
     def find_pending_turn(self, account_id: str) -> Turn | None:
-        return next((turn for turn in self.pending_turns if turn.account_id == account_id), None)
+        """Only an account's newest turn can be pending."""
+        turn_ids = self.account_turn_ids.get(account_id)
+        return turn if turn_ids and _is_pending(turn := self.turns[turn_ids[-1]]) else None
 
     def list_recent_turns(self, account_id: str, max_count: int) -> list[Turn]:
         """Return the account's newest turns, oldest first."""
@@ -392,3 +395,7 @@ class LedgerState(Struct, kw_only=True):
         if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
             scores = (*self.get_recent_scores(turn), turn.audit.score_micros)[-PAY_HISTORY_LENGTH:]
             self._recent_scores_micros[self._find_calibration_revision(turn)] = scores
+
+
+def _is_pending(turn: Turn) -> bool:
+    return turn.state in (TurnState.TRAINING, TurnState.SUBMITTED)
