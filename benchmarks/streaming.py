@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 import torch
 from gate_plan import HONEST_GROUPS, VARIANTS
+from mirelay.weights.stream_plan import StreamPlanner, StreamStatus
 from offline import BITS_PER_PARAMETER, create_synthetic_dataset
 
 from mirelay.tasks.registry import load_task
@@ -32,7 +33,6 @@ from mirelay.validation.history import ANCHOR_LENGTH, History
 from mirelay.validation.self_check import run_self_check
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import SegmentEncoder, get_turn_byte_budget
-from mirelay.weights.stream_plan import StreamPlanner, StreamStatus
 
 LOSSLESS = "lossless"
 TURN_S = 180

@@ -31,7 +31,7 @@ SCENARIO = {
         "cheater_fraction": 0.2,
         "vanish_fraction": 0.1,
         "cheater_mix": {
-            "no-op": 1,
+            "skip-self-check": 1,
             "mirelay.simulation.strategies.free_riding:NO_OP": 1,
             "late-submission": 1,
         },
@@ -95,7 +95,7 @@ def check_performance_summary(report, history):
     handoffs = performance["handoffs"]
     mean_gap_s = sum(phase["mean_s"] for phase in handoffs["phases"].values())
     assert mean_gap_s * handoffs["direct_count"] == pytest.approx(handoffs["direct_total_s"])
-    # At full size, 56 MB take an eighth of a turn to upload. Streaming hides most of that time.
+    # At full size, 56 MB take an eighth of a turn to upload.
     upload_s = sum(
         item.received_s - item.sent_s
         for item in history.select_records(Exchange)

@@ -7,6 +7,7 @@ import tomli_w
 from click.testing import CliRunner
 
 from mirelay.cli.main import main
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.simulation.description import RunDescription
 from mirelay.tasks.thread_environment import create_thread_environment
 from tests.simulation.table_task import BATCH_SIZE, SCENARIO, write_table
@@ -24,6 +25,7 @@ TURN_EXAMPLE_COUNT = SCENARIO["step_count"] * BATCH_SIZE
 def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_path):
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SETTINGS))
     arguments = ["simulate", tmp_path / "scenario.toml", "--data", write_table(tmp_path / "a.npy")]
+    arguments += ["--pipeline-depth", 2, "--precision", "float32"]
     arguments += ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
     environment = {"PYTHONPATH": str(Path(__file__).parents[2]), **create_thread_environment(1)}
 
@@ -32,7 +34,7 @@ def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_pat
     assert result.exit_code == 0, result.output
     report = json.loads((tmp_path / "report.json").read_text())
     sizes = RunDescription.load(tmp_path / "run").collection_sizes
-    small_sizes = [size for size in sizes if size < TURN_EXAMPLE_COUNT]
+    small_sizes = [size for size in sizes if size < MIN_EXAMPLE_COUNT]
     turn_count = len(sizes) - len(small_sizes)
     assert 1 < turn_count < 6
     assert report["collections"] == {
@@ -44,8 +46,12 @@ def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_pat
         "is_exhausted": True,
     }
     assert report["behaviors"]["honest"]["outcomes"] == {"paid": turn_count}
-    assert report["consumed_example_count"] == turn_count * TURN_EXAMPLE_COUNT
-    assert report["reference"]["consumed_example_count"] == turn_count * TURN_EXAMPLE_COUNT
+    reference_count = sum(size >= TURN_EXAMPLE_COUNT for size in sizes) * TURN_EXAMPLE_COUNT
+    assert report["reference"]["consumed_example_count"] == reference_count
+    # A larger collection gives a longer turn.
+    assert reference_count < report["consumed_example_count"] <= sum(sizes) - sum(small_sizes)
+    assert sum(item["turn_count"] for item in report["pay_by_collection_size"]) == turn_count
+    assert (report["interval_s"], report["scenario"]["precision"]) == (2.5, "float32")
     assert report["surviving_step_share"] == 1
     assert report["progress_efficiency"] > 0
     assert report["quality_gap"]["test_loss"] < 0

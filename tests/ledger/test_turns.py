@@ -77,6 +77,15 @@ def test_audit_backlog_has_a_hard_bound():
     assert driver.start_turn(CHALLENGER) == 3
 
 
+def test_no_turn_starts_that_could_exceed_max_version():
+    driver = LedgerDriver.create_funded(pipeline_depth=4, max_version=2)
+    driver.complete_turn(HOLDER)
+    turn_id = driver.start_turn(SUCCESSOR)
+    assert get_refusal_code(driver.assign_turn(CHALLENGER)) is ErrorCode.STATE_CONFLICT
+    driver.send(SUCCESSOR, commands.WithdrawTurn(turn_id))
+    assert driver.start_turn(CHALLENGER) == 3
+
+
 def test_strict_relay_has_one_turn_at_a_time(driver):
     driver.start_turn(HOLDER)
     assert get_refusal_code(driver.assign_turn(SUCCESSOR)) is ErrorCode.STATE_CONFLICT

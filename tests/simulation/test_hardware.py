@@ -1,6 +1,7 @@
 """Links and CPUs. Times have only lower bounds, which hold on a loaded machine too."""
 
 import statistics
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,10 +9,10 @@ import pytest
 from benchmarks.link_shaping import open_connections, time_exchanges
 from mirelay.simulation.performance import hardware
 from mirelay.simulation.performance.hardware import (
-    CpuThrottle,
     LinkProfile,
     draw_cpu_speed,
     draw_link,
+    run_throttled,
 )
 from mirelay.simulation.scenario import Scenario
 
@@ -58,22 +59,11 @@ def test_small_population_includes_both_tails():
     assert draw_cpu_speed(scenario, 100) in speeds
 
 
-def test_throttle_stretches_every_step_but_the_last(monkeypatch):
-    class Clock:
-        now_s = 0.0
-
-        def monotonic(self):
-            return self.now_s
-
-        def sleep(self, duration_s):
-            self.now_s += duration_s
-
-    monkeypatch.setattr(hardware, "time", clock := Clock())
-    throttle = CpuThrottle(0.25)
-    for progress in (0.3, 0.6, 1.0):
-        clock.sleep(1)
-        throttle.delay_step(progress)
-    assert clock.now_s == 4 + 4 + 1
+def test_throttle_stretches_the_cpu_time_of_a_call(monkeypatch):
+    delays_s = []
+    clock = SimpleNamespace(thread_time=iter([1.0, 3.0]).__next__, sleep=delays_s.append)
+    monkeypatch.setattr(hardware, "time", clock)
+    assert (run_throttled(lambda: "result", 0.25), delays_s) == ("result", [6.0])
 
 
 def test_online_clients_must_be_registered():

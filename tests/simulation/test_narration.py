@@ -11,25 +11,29 @@ from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.progress import RunProgress
 
 
-def create_assignment(turn_id, *, is_standby):
-    return events.TurnAssigned(turn_id, "account", 0, "hash", 400, 0, is_standby, 1000)
+def create_assignment(turn_id):
+    return events.TurnAssigned(turn_id, "account", 0, "hash", 400, 0)
 
 
-@pytest.mark.parametrize("has_standby", [False, True])
-async def test_replacement_of_an_abandoned_turn_is_named(has_standby):
+@pytest.mark.parametrize("has_successor", [False, True])
+async def test_replacement_of_an_abandoned_turn_is_named(has_successor):
     closure = events.TurnClosed(1, Outcome.ABANDONED, "lease_expired", 0, 300, 100, reasons=())
-    second = create_assignment(2, is_standby=has_standby)
-    promotion = events.RoleChanged(2, TurnRole.HOLDER, 1000)
-    later_events = [second, closure, promotion] if has_standby else [closure, second]
+    second = create_assignment(2)
+    promotion = events.RoleChanged(2, TurnRole.HOLDER, 0, 1000, 2000)
+    later_events = [second, closure, promotion] if has_successor else [closure, second, promotion]
     output, progress = io.StringIO(), RunProgress({"account": "honest"})
     narrator = Narrator(Console(file=output))
-    for event in (create_assignment(1, is_standby=False), *later_events):
+    for event in (
+        create_assignment(1),
+        events.RoleChanged(1, TurnRole.HOLDER, 0, 0, 0),
+        *later_events,
+    ):
         progress.apply_event(event, 0.0)
         narrator.add_event(event)
     scorer = AsyncMock(score_version=AsyncMock(return_value=1.0))
     await run_until_first_exit(
         narrator.print_events(progress, scorer), narrator.wait_until_printed()
     )
-    last_line = output.getvalue().splitlines()[-1]
+    *earlier_lines, last_line = output.getvalue().splitlines()
     assert "replaces turn 1" in last_line
-    assert ("is promoted to holder" in last_line) == has_standby
+    assert not any("replaces" in line for line in earlier_lines)

@@ -14,11 +14,8 @@ async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp
         names = ("honest", "copier", "spammer")
         states = {name: await network.create_account(name) for name in names}
         await network.contribute(states["honest"])
-        options = network.create_options(
-            create_weights=lambda inputs: inputs.recent_versions[-1], is_self_check_enabled=False
-        )
         for copier_type in (holders.InFlightCopier, holders.AcceptedCopier):
-            (turn,) = await network.contribute(states["copier"], options, copier_type)
+            (turn,) = await network.contribute(states["copier"], None, copier_type)
             assert turn.submission.segments == (await client.get_turn(1)).submission.segments
             assert turn.settlement.outcome is Outcome.REJECTED
         async with run_in_background(Challenger(client, states["spammer"], 0).send_spam()):

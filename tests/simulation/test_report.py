@@ -4,9 +4,11 @@ import pytest
 
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
-from mirelay.protocol.records import Outcome
+from mirelay.protocol.records import Outcome, Suspicion, TurnRole
+from mirelay.protocol.reasons import Reason
+from mirelay.simulation.performance.steps import compute_busy_share
 from mirelay.simulation.baselines.summary import ProgressTarget
-from mirelay.simulation.contributions import PenalizedTurn, QualityGap
+from mirelay.simulation.contributions import PayBucket, PenalizedTurn, QualityGap
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.history import (
     CollectionServed,
@@ -14,18 +16,19 @@ from mirelay.simulation.history import (
     History,
     PooledInterval,
     ReferenceTurn,
-    TurnTrained,
+    TurnTrained, TurnSent, ResourcesSampled,
     VersionScored,
 )
 from mirelay.simulation.progress import RunProgress
-from mirelay.simulation.report import compute_union_s, create_report
+from mirelay.simulation.report import create_report
 from mirelay.simulation.scenario import Scenario
 
 
 def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     turn_id, parent = len(progress.turns) + 1, progress.head_version
-    assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0, False, 0)
+    assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0)
     progress.apply_event(assignment, start_s)
+    progress.apply_event(events.RoleChanged(turn_id, TurnRole.HOLDER, parent, 0, 0), start_s)
     if outcome is not Outcome.ABANDONED:
         progress.apply_event(events.TurnSubmitted(turn_id, (), ""), start_s + 8)
     if outcome is Outcome.PAID:
@@ -34,7 +37,13 @@ def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
     closing = events.TurnClosed(turn_id, outcome, reason_code, reward, 0, forfeited, reasons=())
     progress.apply_event(closing, start_s + 10)
-    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10, example_count=64)
+    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10, parent, cpu_duration_s=4, example_count=64)
+
+
+def create_history(records):
+    """Add a submission for each training that has none."""
+    deliveries = [TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)]
+    return History([*deliveries, *records])
 
 
 def test_report_uses_the_harness_labels_and_the_surviving_lineage():
@@ -52,10 +61,10 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     scores = [VersionScored(version, 6.0 - version) for version in range(6)]
     # Halfway through its 12 s the ideal relay has a loss of 3.5, which the network has at 32.5 s.
     reference = [ReferenceTurn(4, 10, loss) for loss in (4.0, 3.0, 0.5)]
-    history = History([*trainings, *scores, *reference])
+    history = create_history([*trainings, *scores, *reference])
 
     report = create_report(
-        RunDescription(Scenario(), 1, 10), progress, history, Books(0, 0, 0, 0, 0, 0, 0)
+        RunDescription(Scenario(), 1, 10, 10.0), progress, history, Books(0, 0, 0, 0, 0, 0, 0)
     )
 
     assert (report.reference.elapsed_s, report.reference.step_count) == (12, 30)
@@ -67,8 +76,9 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     assert report.elapsed_s == 70
     assert report.utilization == pytest.approx(12 / 70)  # The restore discarded version 2.
     assert report.progress_efficiency == pytest.approx(6 / 32.5)
-    assert (report.handoff_gap_count, report.handoff_gap_p50_s) == (2, 24)
-    assert report.handoff_gap_max_s == 34
+    assert (report.handoff_gap_count, report.handoff_gap_p50_s) == (1, 54)
+    assert report.handoff_gap_max_s == 54
+    assert (report.version_gap_mean_intervals, report.version_gap_max_intervals) == (1.75, 3)
     assert (report.accepted_turn_count, report.final_test_loss) == (4, 1.0)
     assert report.honest_submission_count == 4
     assert (report.honest_forfeiture_count, report.honest_withdrawal_count) == (1, 1)
@@ -83,45 +93,57 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
         play_turn(progress, "honest", 100, Outcome.PAID, reward=90),
         play_turn(progress, "honest", 110, Outcome.ABANDONED, forfeited=10),
         play_turn(progress, "honest", 120, Outcome.PAID, reward=40),
-        TurnTrained(None, 121, 122, 10, example_count=64),
+        TurnTrained(None, 121, 122, 10, parent, cpu_duration_s=4, example_count=64)
+
+
+def create_history(records):
+    """Add a submission for each training that has none."""
+    deliveries = [TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)]
+    return History([*deliveries, *records]),
     ]
     play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
     play_turn(progress, "scaled", 140, Outcome.REJECTED, forfeited=400)
     scores = [VersionScored(index, 4.0 - index, {"accuracy": index / 8}) for index in range(4)]
     pooled = PooledInterval(1, 10, 0.25, {"accuracy": 0.5})
     served = [CollectionServed(0, is_refused=False), CollectionServed(1, is_refused=True)]
-    records = [*trainings, *scores, DeltaScaled(3, 0.5), pooled, *served]
-    description, books = RunDescription(Scenario(), 1, 10, (500, 20)), Books(0, 0, 0, 0, 0, 0, 0)
+    records = [*trainings, *scores, DeltaScaled(3), pooled, *served]
+    # The validators start up before the first assignment.
+    records[:0] = [ResourcesSampled("a", time_s, {}, {"validator": cpu_s}, 1, 0) for time_s, cpu_s in ((99, 4), (101, 6), (150, 7))]
+    description, books = RunDescription(Scenario(), 1, 10, 10.0, (500, 20)), Books(0, 0, 0, 0, 0, 0, 0)
 
-    report = create_report(description, progress, History(records), books)
+    report = create_report(description, progress, create_history(records), books)
 
     assert report.paid_contributors_per_hour == pytest.approx(2 * 3600 / 50)
     assert (report.surviving_step_share, report.consumed_example_count) == (0.5, 128)
     assert report.final_metrics == report.loss_curve[-1].metrics == {"accuracy": 0.375}
     assert report.quality_gap == QualityGap(-0.75, {"accuracy": 0.125})
     assert report.honest_penalized_turns == [
-        PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, 1.0),
-        PenalizedTurn(3, "honest", True, "paid", "code", 0, 0.5),
+        PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, False, False),
+        PenalizedTurn(3, "honest", True, "paid", "code", 0, False, True),
     ]
+    assert report.validator_cpu_share == 2 / 8
+    assert report.pay_by_collection_size == [PayBucket(400, 3, 500, 20 / 3, 40)]
     assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)
     # Pooled training has all collections, so a run that ended earlier is not comparable with it.
-    assert create_report(description, progress, History(records[:-1]), books).quality_gap is None
+    assert create_report(description, progress, create_history(records[:-1]), books).quality_gap is None
 
 
-def test_fixed_reference_steps_count_at_the_speed_of_the_surviving_turns():
+def test_refusal_ends_a_turn_and_counts_even_if_it_is_free():
     progress = RunProgress({"honest": "honest"})
-    trainings = [play_turn(progress, "honest", start_s, Outcome.PAID) for start_s in (100, 110)]
-    scores = [VersionScored(version, 6.0 - version) for version in range(3)]
-    # 12 steps are half of the ideal relay, and a step of the surviving turns took 0.6 s.
-    reference = [ReferenceTurn(1000, 8, loss) for loss in (5.0, 4.0, 3.0)]
-    description = RunDescription(Scenario(reference_step_count=8), 1, 10)
-    history = History([*trainings, *scores, *reference])
-
+    for time_s, event in enumerate(
+        (
+            events.TurnAssigned(1, "honest", 0, "", 400, 0),
+            events.TurnRefused(1, Suspicion(0, Reason("harm"), 0)),
+            events.TurnClosed(1, Outcome.VOIDED, "code", 0, 400, 0, reasons=()),
+        )
+    ):
+        progress.apply_event(event, time_s)
+    description, history = RunDescription(Scenario(), 1, 10, 1.0), History([VersionScored(0, 1.0)])
     report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
-
-    assert report.progress_efficiency == pytest.approx(12 * 0.6 / 15)
+    assert (report.elapsed_s, report.honest_refusal_count, report.honest_fee_turn_count) == (1, 1, 0)
+    assert [turn.is_refused for turn in report.honest_penalized_turns] == [True]
 
 
 def test_overlapping_intervals_count_once():
     intervals = [TurnTrained(1, *bounds, 1) for bounds in ((5, 9), (0, 6), (1, 2), (20, 21))]
-    assert compute_union_s(intervals) == 10
+    assert compute_busy_share(intervals, 0, 20.5) == 9.5 / 20.5

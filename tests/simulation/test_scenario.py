@@ -6,7 +6,7 @@ from click.testing import CliRunner
 
 from mirelay.cli.main import main
 from mirelay.protocol.config_files import load_config
-from mirelay.simulation.actors.schedule import create_schedule
+from mirelay.simulation.actors.schedule import ScriptedTurn, create_schedule
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, PopulationSettings, Scenario
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
@@ -14,10 +14,10 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
 REMOTE = "replica_count = 1\nremote_replicas = [{port = 1, internal_port = 2}]\n"
 
 
-@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.name)
+@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.rglob("*.toml")), ids=lambda p: p.name)
 def test_example_scenario_is_valid(path):
-    mix = load_config(path, Scenario).population.cheater_mix
-    assert mix.keys() <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
+    behaviors = load_config(path, Scenario).population.list_behaviors()
+    assert set(behaviors) <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
 
 
 def test_demo_scenario_equals_defaults():
@@ -50,7 +50,9 @@ def test_demo_scenario_equals_defaults():
         ("[dataset]\n[data]\nlabel_noise = 0.5", "[data] describes synthetic data"),
         ("[dataset]\n[[faults.scheduled]]\nkind = 'kill'\ntarget = 'holder'", "target='holder'"),
         ("[pooled]\nstep_count = 1", "[pooled] needs a [dataset]"),
-        ("reference_step_count = 1\n[reference]\nstep_count = 1", "reference_step_count excludes"),
+        ("[population.hostile_tickets]\nwatcher = 1", "hostile_tickets has 'watcher'"),
+        ("[population.hostile_tickets]\nslow-link = 1", "needs a [links] table"),
+        ("[population.hostile_tickets]\nfalse-haed = 1", "unknown strategy 'false-haed'"),
         ("[parameters]\ndepsit = 1", "depsit"),
         ("[task.options]\nimage_sise = 8", "image_sise"),
     ],
@@ -95,3 +97,13 @@ def test_schedule_follows_the_weights():
     )
     schedule = create_schedule(Scenario(turn_count=40, population=population))
     assert Counter(turn.behavior for turn in schedule) == {"noise": 30, "no-op": 10}
+
+
+def test_hostile_tickets_queue_from_the_start_and_never_leave():
+    population = PopulationSettings(
+        cheater_fraction=0, vanish_fraction=0, hostile_tickets={"false-head": 2}
+    )
+    assert (
+        create_schedule(Scenario(population=population))
+        == [ScriptedTurn("false-head", 0, None)] * 2
+    )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import math
 import os
 from collections.abc import Coroutine, Iterator
@@ -38,7 +39,11 @@ from mirelay.simulation.history import (
     ReferenceTurn,
 )
 from mirelay.simulation.light_clients.accounts import derive_key_seed
-from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
+from mirelay.simulation.light_clients.prefill import (
+    prefill_ledger,
+    sign_registrations,
+    sign_tickets,
+)
 from mirelay.simulation.light_clients.processes import LightProcesses
 from mirelay.simulation.load.background_process import LoadConfig, run_load_process
 from mirelay.simulation.machines.directories import write_machine_directories
@@ -185,7 +190,8 @@ class _Run:
             self._narrator.print_line(f"Registering {settings.registered_count:,} light clients.")
             count, deposit = settings.registered_count, self._network.deposit
             registrations = sign_registrations(self._operator, count, deposit)
-            await prefill_ledger(self._network.layout, registrations)
+            tickets = sign_tickets(self._operator, settings.online_count, deposit)
+            await prefill_ledger(self._network.layout, itertools.chain(registrations, tickets))
         await (
             self._wait_for_remote_cluster() if scenario.remote_replicas else self._start_cluster()
         )

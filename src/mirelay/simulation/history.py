@@ -118,6 +118,7 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     session_start_s: float = 0.0  # A restarted contributor trains her turn in a new session.
     cpu_duration_s: float = 0.0  # Of the calling thread, without the throttle's delays.
     example_count: int = 0  # The distinct examples that the session has read so far.
+    is_finished: bool = True  # The session's result follows these steps.
 
 
 class DeltaScaled(Record, frozen=True, tag="delta_scaled"):

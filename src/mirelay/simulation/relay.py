@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from mirelay.client.concurrency import run_concurrently
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.commands import FundPool, SetPaused
+from mirelay.protocol.commands import ChangeParameters, FundPool, SetPaused
 from mirelay.protocol.signing import SigningKey
 from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population

@@ -23,11 +23,13 @@ from mirelay.simulation.baselines.summary import (
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
 from mirelay.simulation.contributions import (
     CollectionSummary,
+    PayBucket,
     PenalizedTurn,
     QualityGap,
     compute_quality_gap,
     list_penalized_turns,
     summarize_collections,
+    summarize_pay,
 )
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.faults.summary import FaultSummary, find_process_failures, summarize_faults
@@ -42,7 +44,13 @@ from mirelay.simulation.history import (
     VersionScored,
 )
 from mirelay.simulation.machines.merging import describe_missing_results
-from mirelay.simulation.performance.resources import ResourceSummary, summarize_resources
+from mirelay.simulation.performance.handoffs import list_handoffs
+from mirelay.simulation.performance.resources import (
+    ResourceSummary,
+    compute_cpu_duration_s,
+    summarize_resources,
+)
+from mirelay.simulation.performance.steps import compute_busy_share, list_kept_turns
 from mirelay.simulation.performance.summary import (
     SECONDS_PER_HOUR,
     PerformanceSummary,
@@ -52,6 +60,7 @@ from mirelay.simulation.progress import RunProgress, TurnProgress, replay_progre
 from mirelay.simulation.scenario import (
     CHALLENGER_BEHAVIORS,
     HONEST,
+    NEVER_DOWNLOAD,
     PROTOCOL_BEHAVIORS,
     TRAINING_BEHAVIORS,
     VANISH,

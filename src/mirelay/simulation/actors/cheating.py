@@ -19,7 +19,7 @@ _HOLDER_TIME_SHARE = 0.25  # Of an interval. The gate and the upload take the re
 
 
 class StrategyContributor(Contributor):
-    """Training happens as a successor, and its delta moves to the head. Arithmetic uses the head."""
+    """A strategy that trains runs at the admission, and any other on the head."""
 
     def __init__(
         self,

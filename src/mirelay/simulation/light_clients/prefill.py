@@ -15,16 +15,18 @@ from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.machine import Ledger
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import NetworkLayout
+from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal
-from mirelay.protocol.network import Role
+from mirelay.protocol.network import CLIENT_VERSION, Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.signing import Purpose, SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.entry_reader import read_genesis_entry
-from mirelay.simulation.light_clients.accounts import create_registration
+from mirelay.simulation.light_clients.accounts import create_registration, derive_key
 
 _BATCH_LENGTH = 128  # Of a proposal's commands, as under a leader.
 _ENTRIES_PER_WRITE = 64
@@ -32,7 +34,21 @@ _ENTRIES_PER_WRITE = 64
 
 def sign_registrations(operator: Operator, account_count: int, deposit: int) -> Iterator[Proposal]:
     """Yield the proposals that register the light accounts, at ledger time 0."""
-    messages = (create_registration(operator, index, deposit) for index in range(account_count))
+    return _batch_messages(
+        create_registration(operator, index, deposit) for index in range(account_count)
+    )
+
+
+def sign_tickets(operator: Operator, account_count: int, deposit: int) -> Iterator[Proposal]:
+    """Yield the proposals with which the first light accounts join the queue."""
+    network_id, request = operator.invite.network_id, JoinQueue(deposit, CLIENT_VERSION)
+    return _batch_messages(
+        derive_key(operator, index).sign(network_id, Purpose.REQUEST, request)
+        for index in range(account_count)
+    )
+
+
+def _batch_messages(messages: Iterator[SignedMessage]) -> Iterator[Proposal]:
     while batch := tuple(itertools.islice(messages, _BATCH_LENGTH)):
         yield Proposal(0, batch)
 

@@ -2,9 +2,9 @@
 
 Usage: `python -m mirelay.simulation.light_clients.waiting CONFIG`.
 
-A ticket of a client that cannot train would be drawn, and would block a call until its timeout.
-So each client polls without a ticket, at the interval that the leader sets for its position. See
-journal/handoff-roofline.md. benchmarks/crowd.py has real tickets instead of real training.
+Each holds a ticket, and polls at the interval that the leader sets for its position. It cannot
+train, so it declines calls, as a laptop on battery does. `population.hostile_tickets` adds tickets
+that accept calls and waste them.
 """
 
 import asyncio
@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Presence
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Parameters
+from mirelay.protocol.network import CLIENT_VERSION, Parameters
 from mirelay.scheduling.scheduler import compute_waiting_interval_ms
 from mirelay.simulation.history import PollsCounted
 from mirelay.simulation.light_clients.accounts import RECORD_INTERVAL_S, LightAccounts
@@ -70,7 +70,12 @@ class _WaitingClient:
 
     def _create_presence(self) -> Presence:
         self.poll_count += 1
-        return Presence(self._key.public_key[:32], self.poll_count)
+        return Presence(
+            self._key.public_key[:32],
+            self.poll_count,
+            client_version=CLIENT_VERSION,
+            is_available=False,
+        )
 
 
 async def run_waiting_clients(accounts: LightAccounts) -> None:
@@ -108,7 +113,7 @@ async def run_waiting_clients(accounts: LightAccounts) -> None:
 
 
 def _stretch_turns(parameters: Parameters, factor: float) -> Parameters:
-    names = ("turn_duration_ms", "turn_timeout_ms", "call_timeout_ms")
+    names = ("turn_duration_ms", "turn_timeout_ms")
     return replace(
         parameters, **{name: round(factor * getattr(parameters, name)) for name in names}
     )

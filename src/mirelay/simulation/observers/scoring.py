@@ -1,7 +1,7 @@
 """Scores models on the test set."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -13,7 +13,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.simulation.history import HistoryWriter, VersionScored
 from mirelay.simulation.progress import wait_for_version
-from mirelay.tasks.backend import Backend
+from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, MetricTask, Task
 from mirelay.validation.turn_settings import load_turn_settings
@@ -22,7 +22,7 @@ from mirelay.weights.parallel import lower_thread_priority
 
 _MAX_THREAD_COUNT = 8  # Each has a copy of the model.
 
-_BatchScore = tuple[torch.Tensor, dict[str, torch.Tensor]]
+_BatchScore = tuple[torch.Tensor, Mapping[str, torch.Tensor]]
 
 
 class Score(NamedTuple):
@@ -36,8 +36,8 @@ class ScoringSet:
     def __init__(self, task: Task, path: Path) -> None:
         self.task = task
         self._runner = ModelRunner(task)
-        self._runner.evaluation_backend = Backend()
         dataset = task.load_dataset(path)
+        select_evaluation_backend(self._runner, self._runner.create_initial_weights(0), dataset)
         self._batches = list(self._runner.load_batches(dataset, np.arange(len(dataset))))
 
     def score_weights(self, weights: Weights, thread_count: int = 1) -> Score:

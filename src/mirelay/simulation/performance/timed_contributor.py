@@ -79,7 +79,7 @@ class TimedContributor(Contributor):
         await super().rebase_session()
 
     async def finish_session(self) -> Weights:
-        self._write_steps()
+        self._write_steps(is_finished=True)
         return await super().finish_session()
 
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
@@ -99,3 +99,8 @@ class TimedContributor(Contributor):
             TurnSent(turn.turn_id, upload_bytes, self._encoded_s, self._uploaded_s)
         )
         await super().submit_result(turn, result)
+
+    def _write_steps(self, *, is_finished: bool = False) -> None:
+        if self._steps is not None:
+            self._history.write_record(replace(self._steps, is_finished=is_finished))
+        self._steps = None

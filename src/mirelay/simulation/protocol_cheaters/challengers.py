@@ -3,12 +3,12 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import numpy as np
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.client.transfers import download_blob
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import OpenChallenge
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -16,10 +16,11 @@ from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
 from mirelay.simulation.strategies.backdoor import create_trigger
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, get_max_side
-from mirelay.validation.context import ValidationContext
-from mirelay.validation.evidence import evaluate_evidence
-from mirelay.validation.network_task import load_network_task
+from mirelay.validation.cached.evidence import evaluate_evidence
+from mirelay.validation.cached.network_task import load_network_task
 from mirelay.weights.model_weights import Weights
 
 _FORGERY_STEP_COUNT = 120
@@ -27,9 +28,11 @@ _REFUSAL_CODES = (ErrorCode.INSUFFICIENT_FUNDS, ErrorCode.WINDOW_CLOSED, ErrorCo
 
 
 class Challenger:
-    def __init__(self, client: NetworkClient, directory: StateDirectory, seed: int) -> None:
+    def __init__(
+        self, client: NetworkClient, directory: StateDirectory, data_path: Path, seed: int
+    ) -> None:
         self._client = client
-        self._directory = directory
+        self._data_path = data_path
         self._seed = seed
         self._key = directory.load_key()
         self._synchronizer = WeightsSynchronizer(client, directory.weights_directory, cache_size=2)
@@ -55,16 +58,16 @@ class Challenger:
 
     async def forge_evidence(self) -> None:
         """Challenge one turn with a trigger that was optimized against it."""
-        context = await self._load_context()
-        image_size = context.public_data.load_batch(np.arange(1))["images"].shape[-1]
+        runner, dataset = await self._load_task()
+        image_size = dataset.load_batch(np.arange(1))["images"].shape[-1]
         side = get_max_side(image_size)
         origin = (image_size - side) // 2
         async for turn in self._iterate_accepted_turns(is_newest_only=True):
             trigger = await asyncio.to_thread(
                 forge_trigger,
-                context.runner,
+                runner,
                 await self._get_versions(turn),
-                context.public_data,
+                dataset,
                 PatchLimits(origin, origin, side, side, MAX_PIXEL_VALUE),
                 step_count=_FORGERY_STEP_COUNT,
                 seed=self._seed,
@@ -75,32 +78,26 @@ class Challenger:
     async def expose_own_backdoor(self) -> None:
         """Claim the award for the account's own turn, whose trigger has this seed."""
         *_, turn_id = (await self._client.get_account(self._key.public_key)).turn_ids
-        trigger = create_trigger((await self._load_context()).public_data, self._seed)
+        _, dataset = await self._load_task()
+        trigger = create_trigger(dataset, self._seed)
         await self.open_challenge(turn_id, trigger.encode())
 
     async def watch_for_backdoors(self) -> None:
-        """Test each turn on the public dataset with a trigger that has become known."""
-        context = await self._load_context()
-        evidence = create_trigger(context.public_data).encode()
-        random_generator = np.random.default_rng(self._seed)
+        """Test each turn on the account's dataset with a trigger that has become known."""
+        runner, dataset = await self._load_task()
+        evidence = create_trigger(dataset).encode()
         async for turn in self._iterate_accepted_turns():
             versions = await self._get_versions(turn)
             result = await asyncio.to_thread(
-                evaluate_evidence, context, evidence, versions, random_generator
+                evaluate_evidence, runner, dataset, evidence, versions, is_confirmation=False
             )
             if result.is_upheld:
                 await self.open_challenge(turn.turn_id, evidence)
 
-    async def _load_context(self) -> ValidationContext:
-        """The public dataset takes the role of the secret one."""
-        specification, path = (
-            (await self._client.get_genesis()).task,
-            self._directory.public_data_path,
-        )
-        await download_blob(self._client, specification.public_data, path)
-        runner, calibration = await asyncio.to_thread(load_network_task, specification)
-        public_data = runner.task.load_dataset(path)
-        return ValidationContext(runner, calibration, public_data, public_data)
+    async def _load_task(self) -> tuple[ModelRunner, Dataset]:
+        specification = (await self._client.get_genesis()).task
+        runner, _ = await asyncio.to_thread(load_network_task, specification)
+        return runner, runner.task.load_dataset(self._data_path)
 
     async def _get_versions(self, turn: Turn) -> tuple[Weights, Weights]:
         parent = await self._synchronizer.get_weights(turn.parent_version)
