@@ -93,13 +93,7 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
         play_turn(progress, "honest", 100, Outcome.PAID, reward=90),
         play_turn(progress, "honest", 110, Outcome.ABANDONED, forfeited=10),
         play_turn(progress, "honest", 120, Outcome.PAID, reward=40),
-        TurnTrained(None, 121, 122, 10, parent, cpu_duration_s=4, example_count=64)
-
-
-def create_history(records):
-    """Add a submission for each training that has none."""
-    deliveries = [TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)]
-    return History([*deliveries, *records]),
+        TurnTrained(3, 120, 121, 10, session_start_s=-1),  # A restart discarded these steps.
     ]
     play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
     play_turn(progress, "scaled", 140, Outcome.REJECTED, forfeited=400)
