@@ -109,7 +109,7 @@ def test_submission_commits_only_after_a_majority_stores_its_segment(network):
     assert outcomes[0].refusal is None
 
 
-@pytest.mark.parametrize(("cut_count", "expected"), [(0, ("abandoned", 100)), (2, ("voided", 0))])
+@pytest.mark.parametrize(("cut_count", "expected"), [(0, ("abandoned", 10)), (2, ("voided", 0))])
 def test_holder_who_is_cut_off_with_a_minority_pays_nothing(cut_count, expected):
     network = Network(replica_count=5, lease_ms=4000)
     core = network.leader.process.core

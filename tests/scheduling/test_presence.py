@@ -50,6 +50,7 @@ def test_reply_follows_the_account_through_the_queue():
     reply = harness.poll_presence(account_id)
     assert (reply.state, reply.turn) == (QueueState.ASSIGNED, turn)
     harness.apply_request(account_id, commands.WithdrawTurn(turn.turn_id))
+    harness.apply_planned_commands()
     assert harness.poll_presence(account_id).state is QueueState.IDLE
 
 

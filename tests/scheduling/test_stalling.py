@@ -22,14 +22,15 @@ def test_hundred_devices_that_never_download_only_delay_the_start():
 
 
 def test_consecutive_stallers_cost_under_two_intervals_each_and_then_yield_to_a_proven_account():
-    harness = Harness(20, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
+    harness = Harness(DRAW_SIZE + 20, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
     honest, *stallers = harness.accounts
     harness.accept_turn(harness.assign_turn(honest))
     harness.run_for(500, stallers)
     harness.apply_request(honest, commands.JoinQueue())
-    while (turn := harness.state.find_pending_turn(honest)) is None:
+    while harness.state.find_pending_turn(honest) is None:
+        assert len(harness.state.turns) < 14
         harness.run_for(100, harness.accounts)
-    assert turn.turn_id <= 6
+        harness.run_for(400)
     for staller_turn in (harness.state.turns[2], harness.state.turns[3]):
         assert staller_turn.deadline_ms - staller_turn.promoted_ms <= 4000
         assert staller_turn.settlement.forfeited >= 75

@@ -5,6 +5,7 @@ room for two others (journal/overlapped-relay.md).
 """
 
 import random
+from collections import deque
 from dataclasses import dataclass
 
 from mirelay.ledger.state import LedgerState
@@ -20,14 +21,18 @@ _MAX_VOIDED_COUNT = 2
 _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
-# After this many failed holders in a row, accounts whose last turn was accepted come first.
-_MAX_CONSECUTIVE_FAILURE_COUNT = 2
+# While this many recent unproven holders have failed, proven accounts come first, except for every
+# eighth vacancy. An account is proven if its last turn was accepted.
+_MAX_UNPROVEN_FAILURE_COUNT = 10
+_UNPROVEN_HISTORY_LENGTH = 32
+_OPEN_VACANCY_PERIOD = 8
 
 
 @dataclass(slots=True)
 class _Call:
     called_ms: int
     skipped_ms: int | None = None  # When it first missed a vacancy.
+    is_preferred: bool = False
 
 
 class CallList:
@@ -36,9 +41,11 @@ class CallList:
         self._presence = presence
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
-        self._skipped_count = 0  # As of the last update, as is `_pending_ids`.
+        self._skipped_count = self._preferred_count = (
+            0  # As of the last update, as is `_pending_ids`.
+        )
         self._pending_ids: list[int] = []
-        self._consecutive_failure_count = 0
+        self._unproven_failures: deque[bool] = deque(maxlen=_UNPROVEN_HISTORY_LENGTH)
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -50,16 +57,13 @@ class CallList:
 
     def count_missing_calls(self) -> int:
         target_count = self._state.parameters.call_count + 2 * self._skipped_count
-        return max(min(target_count, _MAX_CALL_COUNT) - len(self._calls), 0)
+        return max(min(target_count, _MAX_CALL_COUNT) + self._preferred_count - len(self._calls), 0)
 
     def record_poll(self, account_id: str, time_ms: int) -> None:
         """With a priority ticket or a short queue, the reply to this poll already has the call."""
         if account_id in self._calls or account_id not in self._state.tickets:
             return
-        if self._has_priority(account_id) or (
-            self._is_preferred(account_id)
-            and sum(map(self._is_preferred, self._calls)) < self._state.parameters.pipeline_depth
-        ):
+        if self._has_priority(account_id):
             self._calls[account_id] = _Call(time_ms)
         elif len(self._state.tickets) <= self._state.parameters.call_count:
             self._draw_calls(time_ms)
@@ -91,9 +95,12 @@ class CallList:
                 self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT)
                 commands.append(RequeueTicket(account_id))
         self._skipped_count = sum(call.skipped_ms is not None for call in self._calls.values())
+        self._preferred_count = sum(call.is_preferred for call in self._calls.values())
         # A ticket that is about to be requeued must not be drawn with its old seniority.
         if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
             self._drawn_ms = time_ms
+            if sum(self._unproven_failures) >= _MAX_UNPROVEN_FAILURE_COUNT:
+                self._call_proven_accounts(time_ms)
             self._draw_calls(time_ms)
         return commands
 
@@ -121,26 +128,47 @@ class CallList:
     def _record_result(self, turn: Turn, time_ms: int) -> None:
         """`turn` has left the pipeline. Only a holder's failure has delayed the chain."""
         account_id = turn.account_id
+        if turn.promoted_ms is not None and not _is_voided(turn) and not self._was_proven(turn):
+            self._unproven_failures.append(turn.version is None)
         if turn.version is not None:
-            self._consecutive_failure_count = 0
             self._presence.record_success(account_id)
         elif _is_voided(turn):
             # The vacancy must not go to another account before she polls.
             if self._presence.find_online_device(account_id, time_ms):
                 self.record_poll(account_id, time_ms)
         elif turn.deadline_ms is not None and turn.due_ms is not None:
-            self._consecutive_failure_count += 1
             is_stall = turn.submission is None and 2 * time_ms > turn.due_ms + turn.deadline_ms
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
-    def _compute_precedence(self, account_id: str) -> tuple[bool, bool]:
-        is_first = self._has_priority(account_id) or self._is_preferred(account_id)
-        return not is_first, self._presence.is_deferred(account_id)
-
-    def _is_preferred(self, account_id: str) -> bool:
-        return self._consecutive_failure_count >= _MAX_CONSECUTIVE_FAILURE_COUNT and any(
-            turn.version is not None for turn in self._state.list_recent_turns(account_id, 1)
+    def _compute_precedence(self, account_id: str) -> tuple[bool, bool, bool]:
+        is_open = len(self._state.turns) % _OPEN_VACANCY_PERIOD == 0
+        return (
+            not self._has_priority(account_id),
+            self._calls[account_id].is_preferred == is_open,
+            self._presence.is_deferred(account_id),
         )
+
+    def _call_proven_accounts(self, time_ms: int) -> None:
+        """Call the authors of recent versions, beside the draw and in the order of their turns."""
+        state = self._state
+        for version in state.versions[max(len(state.versions) - DRAW_SIZE, 0) :]:
+            if self._preferred_count >= state.parameters.call_count:
+                return
+            if version.turn_id is None:
+                continue
+            account_id = state.turns[version.turn_id].account_id
+            if (
+                account_id not in self._calls
+                and account_id in state.tickets
+                and state.account_turn_ids[account_id][-1] == version.turn_id
+                and self._presence.find_online_device(account_id, time_ms)
+            ):
+                self._calls[account_id] = _Call(time_ms, is_preferred=True)
+                self._preferred_count += 1
+
+    def _was_proven(self, turn: Turn) -> bool:
+        turns = self._state.list_recent_turns(turn.account_id, 2)
+        return turns[0].turn_id < turn.turn_id and turns[0].version is not None
 
     def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
         """Without a grace period after each version, the fastest link would get every vacancy."""
