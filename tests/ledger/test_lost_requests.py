@@ -64,7 +64,7 @@ def test_audit_applies_only_to_its_turn(driver, restored):
     assert restored.state.turns[1] == turn
 
 
-@pytest.mark.parametrize("is_upheld", [False, True])
+@pytest.mark.parametrize("is_supported", [False, True])
 @pytest.mark.parametrize(
     ("key", "evidence", "expected_code"),
     [
@@ -74,10 +74,10 @@ def test_audit_applies_only_to_its_turn(driver, restored):
     ],
 )
 def test_challenge_verdict_applies_only_to_its_challenge(
-    driver, restored, is_upheld, key, evidence, expected_code
+    driver, restored, is_supported, key, evidence, expected_code
 ):
     challenge_id = driver.start_challenge(driver.complete_turn())
-    lost_entry = driver.report_challenge(challenge_id, is_upheld=is_upheld)
+    lost_entry = driver.report_first_test(challenge_id, is_supported=is_supported)
     restored.send(key, commands.OpenChallenge(restored.complete_turn(), 1000, evidence))
     first_event = restored.apply(*lost_entry.commands).events[0]
     assert getattr(first_event, "code", None) is expected_code

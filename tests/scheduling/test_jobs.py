@@ -54,6 +54,7 @@ def create_established_table():
     harness = Harness(gate_timeout_ms=60_000)
     for account_id in [*harness.accounts, harness.accounts[0]]:
         harness.accept_turn(harness.assign_turn(account_id))
+        harness.apply_request(account_id, commands.JoinQueue())
     harness.report_audit(harness.state.turns[1])
     table = JobTable(harness.state)
     for index in range(3):

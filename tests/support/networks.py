@@ -42,7 +42,7 @@ def run_replicas(directory, replica_count, parameters=None):
     """Yield a cluster of replicas with the hand-made model. The test is its validator."""
     with reserve_replicas(replica_count) as replicas:
         specification = create_specification(directory, replicas, parameters)
-        with _run_cluster(specification, create_handmade_model(), directory) as cluster:
+        with run_cluster(specification, create_handmade_model(), directory) as cluster:
             yield cluster
 
 
@@ -64,13 +64,13 @@ def run_tiny_task(directory, replica_count, parameters=None):
             turn_seconds=60.0,  # The step count ends each turn, also on a loaded machine.
             **paths,
         )
-        with _run_cluster(specification, calibrate_model(specification), directory) as cluster:
+        with run_cluster(specification, calibrate_model(specification), directory) as cluster:
             cluster.start_nodes(Role.VALIDATOR)
             yield cluster
 
 
 @contextmanager
-def _run_cluster(specification, model, directory):
+def run_cluster(specification, model, directory):
     layout = write_network(specification, model, directory / "network")
     for index in range(len(specification.replicas)):
         # The default path is in shared memory, where it would outlive the test.

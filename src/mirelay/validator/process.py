@@ -131,6 +131,8 @@ class _Validator:
             select_evaluation_backend, worker.runner, head.weights, worker.secret_data
         )
         self._review_worker.runner.evaluation_backend = worker.runner.evaluation_backend
+        # The first batch of a process is slow, and no gate should wait for it.
+        await worker.run_function(worker.cache.compute_outputs, head, range(1))
 
     async def _load_head(self, head: Head) -> HashedWeights:
         weights = await self._head_reader.get_weights(head.version, head.weights_hash)

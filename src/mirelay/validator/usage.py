@@ -8,7 +8,6 @@ from pathlib import Path
 import msgspec
 
 _FILE_NAME = "usage.json"
-_RSS_UNIT_BYTES = 1 if sys.platform == "darwin" else 1024
 
 
 class Usage(msgspec.Struct, kw_only=True):
@@ -27,7 +26,7 @@ class UsageRecorder:
     def record_job(self, forward_count: int) -> None:
         usage = self._usage
         usage.cpu_s = time.process_time() - self._start_cpu_s
-        usage.peak_rss_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * _RSS_UNIT_BYTES
+        usage.peak_rss_bytes = _measure_peak_rss_bytes()
         usage.forward_count += forward_count
         # Without an fsync, which could delay a gate.
         temporary_path = self._path.with_suffix(".tmp")
@@ -38,3 +37,10 @@ class UsageRecorder:
 def load_usage(data_directory: Path) -> Usage:
     """Raise `FileNotFoundError` before the validator's first job."""
     return msgspec.json.decode((data_directory / _FILE_NAME).read_bytes(), type=Usage)
+
+
+def _measure_peak_rss_bytes() -> int:
+    if sys.platform == "darwin":
+        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    # On Linux, `ru_maxrss` includes the peak of the process that started this one.
+    return 1024 * int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
