@@ -59,7 +59,7 @@ async def test_contributor_joins_trains_exports_and_withdraws(network, run_mirel
     for _ in range(2):
         assert "Balance: 1000" in await run_mirelay("join", invite, "--voucher", voucher)
 
-    assert "enough for 4 turns" in await run_mirelay("check", data)
+    assert "12,288 unused examples, enough for" in await run_mirelay("check", data)
     assert (await network.client.get_status()).ticket_count == 0
     output = await run_mirelay("contribute", data, "--once", "--allow-battery", "--json")
     assert json.loads(output)["version"] == 1

@@ -85,8 +85,8 @@ class Device:
     [
         (1000, 1000, [41, 40, 40, 19]),
         (250, 1000, [161, 160, 160, 79]),
-        (1000, 18, [0, 0, 8, 10]),
-        (1000, 60, [0, 10, 40, 10]),
+        (1000, 18, [0, 1, 7, 10]),
+        (1000, 60, [1, 10, 39, 10]),
     ],
 )
 def test_steps_fill_the_time_and_scarce_steps_run_last(step_ms, max_step_count, expected):

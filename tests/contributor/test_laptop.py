@@ -148,7 +148,7 @@ async def test_exit_is_not_reported_as_battery_power(network):
 
 
 async def test_signals_lose_neither_the_ticket_nor_a_partial_download(tmp_path):
-    async with run_network(tmp_path, call_timeout_ms=600_000) as network:
+    async with run_network(tmp_path) as network:
         state, options = await network.create_account(), network.create_options()
         size_bytes = (await network.client.get_genesis()).weights.size_bytes
         command = [sys.executable, "-m", "mirelay", "contribute", options.data_path, "--threads=1"]

@@ -5,6 +5,7 @@ import contextlib
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirelay.contributor.host import Contributor
 from mirelay.protocol.records import Outcome
@@ -104,9 +105,10 @@ async def test_overshooting_result_is_shrunk_and_uploaded_again(network, caplog)
 
     def exceed_norm_limit(trainer):
         weights, parent = trainer.finish_session(), trainer.base.weights.parameters
-        delta = weights.parameters - parent
-        scale = 1.2 * trainer.calibration.norm_range.high / np.linalg.norm(delta)
-        weights.parameters[:] = parent + scale * delta
+        limits = replace(
+            trainer.calibration.norm_range, high=0.8 * np.linalg.norm(weights.parameters - parent)
+        )
+        trainer.calibration = replace(trainer.calibration, norm_range=limits)
         return weights
 
     async with run_contributor(network, 0, SlowChecker, create_weights=exceed_norm_limit) as holder:
