@@ -76,7 +76,7 @@ def measure_workload(name, seed, hour_count):
 @click.command(help=__doc__)
 @click.argument("names", nargs=-1, type=click.Choice(list(WORKLOADS)))
 @click.option("--seed", "seeds", type=int, multiple=True, default=[0])
-@click.option("--hour-count", default=12, show_default=True)
+@click.option("--hour-count", default=4, show_default=True)
 @click.option("--process-count", default=4, show_default=True)
 def run_benchmark(names, seeds, hour_count, process_count):
     arguments = itertools.product(names or WORKLOADS, seeds, [hour_count])

@@ -28,7 +28,8 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_voucher
-from tests.contributor.network import create_harmful_weights, run_network
+from tests.contributor.network import run_network
+from tests.contributor.scripted import create_harmful_weights
 from tests.ledger.driver import WINDOW_MS, LedgerDriver
 from tests.support.findings import FULL_SCORE
 

@@ -55,6 +55,7 @@ def create_established_table():
     for account_id in [*harness.accounts, harness.accounts[0]]:
         harness.accept_turn(harness.assign_turn(account_id))
         harness.apply_request(account_id, commands.JoinQueue())
+        harness.poll_presence(account_id, has_head=False)
     harness.report_audit(harness.state.turns[1])
     table = JobTable(harness.state)
     for index in range(3):
