@@ -4,9 +4,8 @@ import pytest
 
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
-from mirelay.protocol.records import Outcome, Suspicion, TurnRole
 from mirelay.protocol.reasons import Reason
-from mirelay.simulation.performance.steps import compute_busy_share
+from mirelay.protocol.records import Outcome, Suspicion, TurnRole
 from mirelay.simulation.baselines.summary import ProgressTarget
 from mirelay.simulation.contributions import PayBucket, PenalizedTurn, QualityGap
 from mirelay.simulation.description import RunDescription
@@ -16,9 +15,12 @@ from mirelay.simulation.history import (
     History,
     PooledInterval,
     ReferenceTurn,
-    TurnTrained, TurnSent, ResourcesSampled,
+    ResourcesSampled,
+    TurnSent,
+    TurnTrained,
     VersionScored,
 )
+from mirelay.simulation.performance.steps import compute_busy_share
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.report import create_report
 from mirelay.simulation.scenario import Scenario
@@ -37,12 +39,16 @@ def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     reason_code = "withdrawn" if outcome is Outcome.ABANDONED else "code"
     closing = events.TurnClosed(turn_id, outcome, reason_code, reward, 0, forfeited, reasons=())
     progress.apply_event(closing, start_s + 10)
-    return TurnTrained(turn_id, start_s + 1, start_s + 7, 10, parent, cpu_duration_s=4, example_count=64)
+    return TurnTrained(
+        turn_id, start_s + 1, start_s + 7, 10, parent, cpu_duration_s=4, example_count=64
+    )
 
 
 def create_history(records):
     """Add a submission for each training that has none."""
-    deliveries = [TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)]
+    deliveries = [
+        TurnSent(item.turn_id, 1, 0, 0) for item in records if isinstance(item, TurnTrained)
+    ]
     return History([*deliveries, *records])
 
 
@@ -102,8 +108,14 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
     served = [CollectionServed(0, is_refused=False), CollectionServed(1, is_refused=True)]
     records = [*trainings, *scores, DeltaScaled(3), pooled, *served]
     # The validators start up before the first assignment.
-    records[:0] = [ResourcesSampled("a", time_s, {}, {"validator": cpu_s}, 1, 0) for time_s, cpu_s in ((99, 4), (101, 6), (150, 7))]
-    description, books = RunDescription(Scenario(), 1, 10, 10.0, (500, 20)), Books(0, 0, 0, 0, 0, 0, 0)
+    records[:0] = [
+        ResourcesSampled("a", time_s, {}, {"validator": cpu_s}, 1, 0)
+        for time_s, cpu_s in ((99, 4), (101, 6), (150, 7))
+    ]
+    description, books = (
+        RunDescription(Scenario(), 1, 10, 10.0, (500, 20)),
+        Books(0, 0, 0, 0, 0, 0, 0),
+    )
 
     report = create_report(description, progress, create_history(records), books)
 
@@ -119,7 +131,10 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
     assert report.pay_by_collection_size == [PayBucket(400, 3, 500, 20 / 3, 40)]
     assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)
     # Pooled training has all collections, so a run that ended earlier is not comparable with it.
-    assert create_report(description, progress, create_history(records[:-1]), books).quality_gap is None
+    assert (
+        create_report(description, progress, create_history(records[:-1]), books).quality_gap
+        is None
+    )
 
 
 def test_refusal_ends_a_turn_and_counts_even_if_it_is_free():
@@ -134,7 +149,11 @@ def test_refusal_ends_a_turn_and_counts_even_if_it_is_free():
         progress.apply_event(event, time_s)
     description, history = RunDescription(Scenario(), 1, 10, 1.0), History([VersionScored(0, 1.0)])
     report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
-    assert (report.elapsed_s, report.honest_refusal_count, report.honest_fee_turn_count) == (1, 1, 0)
+    assert (report.elapsed_s, report.honest_refusal_count, report.honest_fee_turn_count) == (
+        1,
+        1,
+        0,
+    )
     assert [turn.is_refused for turn in report.honest_penalized_turns] == [True]
 
 
