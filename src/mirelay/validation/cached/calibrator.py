@@ -18,7 +18,7 @@ from mirelay.validation.cached.calibration import (
     CalibrationError,
     compute_peak_rate_factor,
 )
-from mirelay.validation.cached.comparison import compare_versions, compute_standard_error
+from mirelay.validation.cached.comparison import compare_versions
 from mirelay.validation.cached.gate import MAX_GATE_EXAMPLE_COUNT, judge_comparisons
 from mirelay.validation.cached.limits import (
     MeasuredTurn,
@@ -42,14 +42,17 @@ _MAX_SPEED_RATIO = 4  # Of a contributor's machine to the operator's.
 _AVERAGED_VERSION_COUNT = 4
 _MIN_GATE_EXAMPLE_COUNT = 64
 _MIN_SCORE_EXAMPLE_COUNT = 256
+_MIN_STANDARD_ERRORS = 1.5
 _GATE_INTERVAL_SHARE = 0.3
-_SCORE_TURN_SHARE = 0.2
+_SCORE_TURN_SHARE = 0.1
+_SCORE_STANDARD_ERRORS = 10  # Of a warm-up turn's slope. More examples would only cost time.
 
 
 class _TurnPlan(NamedTuple):
     step_share: float
     """Of `step_count`. The collection has the fewest examples that the epoch limit allows."""
     concentration: float
+    """Zero selects a single group."""
     is_probe: bool = False
     """A probe starts from the mean of recent versions, where a turn does the most harm. It does
     not enter the lineage."""
@@ -62,7 +65,7 @@ _TYPICAL_PLANS = [
     _TurnPlan(1, 0.1, is_probe=True),
     _TurnPlan(2, 0.3, is_probe=True),
 ]
-_SINGLE_GROUP_PLANS = [_TurnPlan(1, 0.001, is_probe=True)]
+_SINGLE_GROUP_PLANS = [_TurnPlan(0.5, 0, is_probe=True)] * 2
 
 
 class CalibrationResult(NamedTuple):
@@ -115,7 +118,11 @@ def calibrate(
     for index, plan in enumerate(plans):
         planned_step_count = math.ceil(plan.step_share * step_count)
         size = math.ceil(planned_step_count * recipe.batch_size / recipe.epoch_limit)
-        indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
+        size = max(size, _SMALL_COLLECTION_SIZE)
+        if plan.concentration:
+            indices = sampler.draw_collection(size, plan.concentration)
+        else:
+            indices = sampler.draw_group(size)
         turn_step_count = min(planned_step_count, recipe.count_max_steps(len(indices)))
         if plan.is_probe:
             parents = [average_weights(versions[-_AVERAGED_VERSION_COUNT:])]
@@ -129,7 +136,7 @@ def calibrate(
         if on_progress is not None:
             on_progress((index + 1) / len(plans))
     typical_turns, extreme_turns = turns[: len(_TYPICAL_PLANS)], turns[len(_TYPICAL_PLANS) :]
-    _check_measurable(typical_turns)
+    effect_size = _measure_effect_size(typical_turns)
     max_step_count = max(
         _MAX_SPEED_RATIO * step_count,
         min(_MAX_SPEED_RATIO * timed_step_count, recipe.count_max_steps(_LARGE_COLLECTION_SIZE)),
@@ -146,7 +153,9 @@ def calibrate(
             MAX_GATE_EXAMPLE_COUNT,
         ),
         score_example_count=_round_example_count(
-            _SCORE_TURN_SHARE * example_count, _MIN_SCORE_EXAMPLE_COUNT, MIN_SECRET_EXAMPLE_COUNT
+            min(_SCORE_TURN_SHARE * example_count, (_SCORE_STANDARD_ERRORS / effect_size) ** 2),
+            _MIN_SCORE_EXAMPLE_COUNT,
+            MIN_SECRET_EXAMPLE_COUNT,
         ),
         **derive_weight_limits(turns, versions[-1], max_step_count),
         **derive_output_limits(typical_turns, extreme_turns),
@@ -207,17 +216,19 @@ def _round_example_count(count: float, min_count: int, max_count: int) -> int:
     return int(min(max(count, min_count), max_count)) // multiple * multiple
 
 
-def _check_measurable(turns: Sequence[MeasuredTurn]) -> None:
-    lower_bounds = [
-        turn.comparison.slopes.mean() - compute_standard_error(turn.comparison.slopes)
-        for turn in turns
-    ]
-    if statistics.median(lower_bounds) <= 0 or not any(turn.benefit for turn in turns):
+def _measure_effect_size(turns: Sequence[MeasuredTurn]) -> float:
+    """Return the median of the mean slope over its deviation, or raise if it is insignificant."""
+    slopes = [turn.comparison.slopes for turn in turns]
+    effect_size = statistics.median(float(item.mean() / (item.std() or 1)) for item in slopes)
+    if effect_size * math.sqrt(len(slopes[0])) < _MIN_STANDARD_ERRORS or not any(
+        turn.benefit for turn in turns
+    ):
         raise CalibrationError(
             "the task cannot be judged: most warm-up turns have no measurable benefit on "
             "secret_data; lengthen the turns, raise the learning rate, or check that training_data "
             "and secret_data have the same distribution and labels"
         )
+    return effect_size
 
 
 def _rehearse_turns(

@@ -24,9 +24,11 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _REFUSAL_ERROR_RATE = 0.1
 _FORFEIT_ERROR_RATE = 1e-4
-_SLOPE_STANDARD_ERRORS = 2
+_ACCEPTANCE_STANDARD_ERRORS = 2
+_REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
-_MIN_SLOPE_PER_CURVATURE = 0.1
+_MIN_SLOPE_PER_CURVATURE = 0.15
+_MIN_NORM_SHARE = 0.02  # Of the upper limit.
 
 
 def check_submission(
@@ -75,13 +77,17 @@ def judge_comparisons(
     for comparison in comparisons:
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
-        slope = float(comparison.slopes.mean())
-        margin = _SLOPE_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
-        # Noise barely moves the outputs, so it must match a trained delta of the same norm.
-        curvature = max(comparison.curvature, calibration.unit_curvature * delta_norm**2)
-        if slope > margin:
+        slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
+        min_slope = _compute_min_slope(calibration, delta_norm, comparison.curvature)
+        if slope > _ACCEPTANCE_STANDARD_ERRORS * error:
             if not is_harm_suspected(comparison, limits):
                 break
-        elif slope + margin <= (min_slope := _MIN_SLOPE_PER_CURVATURE * curvature):
+        elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
             return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
     return None
+
+
+def _compute_min_slope(calibration: Calibration, delta_norm: float, curvature: float) -> float:
+    """Return zero, unless the delta moves the outputs less than training does, as noise would."""
+    norm = max(delta_norm, _MIN_NORM_SHARE * calibration.norm_range.high)
+    return _MIN_SLOPE_PER_CURVATURE * max(0.0, calibration.unit_curvature * norm**2 - curvature)

@@ -90,7 +90,7 @@ def derive_output_limits(
         "unit_curvature": statistics.median(
             turn.comparison.curvature / turn.norm**2 for turn in turns
         ),
-        "reference_score": max(turn.benefit for turn in turns),
+        "reference_score": 2 * max(turn.benefit for turn in turns),
     }
 
 

@@ -17,7 +17,6 @@ from mirelay.weights.model_weights import Weights
 MIN_SECRET_EXAMPLE_COUNT = 1024
 STACK_LENGTH = 16
 
-_MAX_EXAMPLE_COUNT = 2048
 _MAX_BATCH_SIZE = 64
 # Scores may lag behind the gate by many versions.
 _MAX_VERSION_COUNT = 4 * STACK_LENGTH
@@ -43,15 +42,15 @@ class OutputCache:
             )
         # A power of two. Without gradients, four training batches fit in memory.
         self._batch_size = min(_MAX_BATCH_SIZE, 2 << runner.task.recipe.batch_size.bit_length())
-        count = min(len(secret_data), _MAX_EXAMPLE_COUNT)
-        self.example_count = count - count % self._batch_size
         self.forward_count = 0
         random_generator = np.random.default_rng(seed)
         self.copy_detector = CopyDetector(runner.manifest.parameter_count, random_generator)
         self._recorder = OutputRecorder(runner, random_generator)
         self._dataset = secret_data
-        indices = np.random.default_rng(0).choice(len(secret_data), count, replace=False)
-        self._batch_indices = indices[: self.example_count].reshape(-1, self._batch_size)
+        indices = np.random.default_rng(0).choice(
+            len(secret_data), MIN_SECRET_EXAMPLE_COUNT, replace=False
+        )
+        self._batch_indices = indices.reshape(-1, self._batch_size)
         self._outputs: OrderedDict[str, dict[int, Outputs]] = OrderedDict()
 
     def record_version(self, version: HashedWeights) -> None:
@@ -89,7 +88,7 @@ class OutputCache:
 
     def _list_keys(self, offsets: range) -> range:
         size = self._batch_size
-        return range(offsets.start // size, math.ceil(min(offsets.stop, self.example_count) / size))
+        return range(offsets.start // size, math.ceil(offsets.stop / size))
 
     def _get_entry(self, weights_hash: str) -> dict[int, Outputs]:
         entry = self._outputs.setdefault(weights_hash, {})

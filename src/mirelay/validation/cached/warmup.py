@@ -49,6 +49,11 @@ class CollectionSampler:
         selected, self._unused = np.split(self._unused[order], [size])
         return generator.permutation(self._indices[selected])
 
+    def draw_group(self, max_size: int) -> Indices:
+        """Return examples of one group only."""
+        group = self._random_generator.choice(self._groups)
+        return self._indices[np.flatnonzero(self._groups == group)[:max_size]]
+
 
 class WarmupTrainer:
     """Every turn has the learning rate of `version`."""
