@@ -59,6 +59,8 @@ def _create_contributor(
 ) -> Contributor:
     if plan.behavior == scenario.HONEST:
         return TimedContributor(client, device, options, history, plan.cpu_speed)
+    if plan.behavior == scenario.LATE_SUBMISSION:
+        return holders.LateHolder(client, device, options, history)
     if plan.behavior in _CONTRIBUTOR_TYPES:
         return _CONTRIBUTOR_TYPES[plan.behavior](client, device, options)
     from mirelay.simulation.actors.cheating import StrategyContributor
