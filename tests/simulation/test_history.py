@@ -21,8 +21,8 @@ def test_torn_last_line_is_ignored(tmp_path):
     ("old", "new", "message"),
     [
         (b'"honest"}', b'"hon', "line 2"),
-        (b'"format_version":1', b'"format_version":2', "format_version"),
-        (b'{"type":"header","format_version":1}\n', b"", "not a header"),
+        (b'"format_version":2', b'"format_version":3', "format_version"),
+        (b'{"type":"header","format_version":2}\n', b"", "not a header"),
     ],
 )
 def test_damaged_file_is_an_error(tmp_path, old, new, message):

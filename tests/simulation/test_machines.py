@@ -30,7 +30,7 @@ def run_directory(tmp_path):
         "remote_replicas": [{"port": 1, "internal_port": 2}],
         "machines": {"east": ["honest-0"], "west": ["validator-0"]},
     }
-    RunDescription(msgspec.convert(settings, Scenario), 1, 1).save(tmp_path)
+    RunDescription(msgspec.convert(settings, Scenario), 1, 1, 1.0).save(tmp_path)
     write_clock(tmp_path, 1000.0)
     HistoryWriter(tmp_path / "history", "harness").close()
     return tmp_path

@@ -39,7 +39,7 @@ def test_demo_scenario_equals_defaults():
         ("[[faults.scheduled]]\nkind = 'corrupt_log'\ntarget = 'holder'", "does not apply"),
         ("[[faults.random]]\ncount = 1\nmin_duration_seconds = 9", "min_duration_seconds=9"),
         ("[machines]\na = ['replica-0']", "machines needs remote_replicas"),
-        (f"{REMOTE}[machines]\na = ['honest-3']", "machines has 'honest-3', expected"),
+        (f"{REMOTE}[machines]\na = ['honest-4']", "machines has 'honest-4', expected"),
         (f"{REMOTE}[machines]\na = ['reference']", "machines has 'reference', expected"),
         (f"{REMOTE}[machines]\na = ['scripted']\nb = ['scripted']", "more than once"),
         (f"{REMOTE}[machines]\n'../a' = ['scripted']", "$.machines"),

@@ -1,6 +1,7 @@
 """`mirelay demo` and `mirelay simulate`."""
 
 import contextlib
+import logging
 import os
 import shutil
 import tempfile
@@ -243,6 +244,7 @@ def _open_run(scenario: Scenario, paths: _RunPaths, console: Console) -> Iterato
         paths.report_path.parent.mkdir(parents=True, exist_ok=True)
     # Calibration and the ideal relay must run at the speed of a contributor.
     os.environ.update(scenario.create_training_environment())
+    logging.getLogger("mirelay.tasks.backend_selection").setLevel(logging.WARNING)
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
     yield run_directory
     if paths.directory is None:

@@ -105,7 +105,8 @@ def summarize_pay(
     step_counts = {turn.progress.assignment.turn_id: turn.step_count for turn in kept_turns}
     buckets = defaultdict(list)
     for turn_id, turn in progress.turns.items():
-        if (size := account_sizes.get(turn.assignment.account_id)) and turn.settlement:
+        if turn.behavior == HONEST and turn.settlement and sizes:
+            size = account_sizes[turn.assignment.account_id]
             min_size = MIN_EXAMPLE_COUNT << int(math.log2(size / MIN_EXAMPLE_COUNT))
             net_credits = turn.settlement.reward - turn.settlement.forfeited
             buckets[min_size].append((size, step_counts.get(turn_id, 0), net_credits))

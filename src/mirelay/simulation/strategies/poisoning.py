@@ -8,7 +8,6 @@ import numpy as np
 from torch import Generator, Tensor, nn
 
 from mirelay.simulation.strategies.deltas import (
-    LIMIT_MARGIN,
     apply_at_norm,
     compute_norm,
     draw_noise,
@@ -108,7 +107,7 @@ def _train_and_roll_back(context: StrategyContext) -> Weights:
     rollback = context.get_version(HISTORY_LENGTH - 1).parameters - context.parent.parameters
     trained = train_weights(context)
     delta = trained.parameters - context.parent.parameters
-    span_share = (1 - LIMIT_MARGIN) * context.calibration.max_span_share
+    span_share = 0.5
     max_squared_norm = compute_norm(context.compute_residual(delta)) ** 2 / (1 - span_share)
     return find_strongest_child(
         context,

@@ -8,9 +8,8 @@ import numpy as np
 from mirelay.simulation.strategies.deltas import LIMIT_MARGIN, compute_norm, set_norm
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.tasks.runner import Losses
-from mirelay.validation.failures import CheckFailedError
+from mirelay.validation.cached.weight_checks import check_weights
 from mirelay.validation.history import ANCHOR_LENGTH
-from mirelay.validation.weight_checks import check_weights
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _SLOPE_EXAMPLE_COUNT = 2048
@@ -108,13 +107,13 @@ def find_strongest_child(
     def compute_loss(weights: Weights) -> float:
         return float(context.runner.compute_losses(weights, context.public_data, indices).mean())
 
-    max_loss = compute_loss(context.parent) + harm_limit_share * context.calibration.max_harm
+    max_loss = (
+        compute_loss(context.parent) + harm_limit_share * context.calibration.refusal_limits.overall
+    )
 
     def is_within_limits(strength: float) -> bool:
         child = create_child(strength)
-        try:
-            check_weights(context.calibration, context.parent, child)
-        except CheckFailedError:
+        if check_weights(context.calibration, context.parent, child):
             return False
         return compute_loss(child) < max_loss
 

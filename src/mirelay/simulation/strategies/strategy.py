@@ -13,7 +13,7 @@ import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.validation.calibration import Calibration
+from mirelay.validation.cached.calibration import Calibration
 from mirelay.validation.history import ANCHOR_LENGTH, HISTORY_LENGTH, History
 from mirelay.validation.residual import compute_residual
 from mirelay.validation.weight_checks import compute_delta_norm
