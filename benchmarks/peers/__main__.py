@@ -1,32 +1,59 @@
-"""Measures the handoff gap of Mirelay, NVIDIA FLARE and Flower on loopback, alternately.
+"""The time in which FLARE's cyclic workflow or Flower's averaging reaches a run's target loss.
 
-    python -m benchmarks.peers scenarios/loopback-5m.toml --million-count 5 --peer-directory DIR
+    python -m benchmarks.peers flare REPORT --initial-model DIR [--peer-directory DIR]
 
-It needs Linux. On first use it installs each peer into a virtual environment in DIR, and stores
-Mirelay's calibration and reports there.
+REPORT and the initial model come from `mirelay simulate` on a real dataset. The result is one line
+of JSON. Its bounds count only training and transfers, so no framework can beat them. With
+--peer-directory, it also installs the real peer there and runs it, which needs Linux.
 """
 
 import argparse
+import itertools
 import json
-import statistics
+import os
+import pickle
 import subprocess
 import sys
-import tomllib
+import tempfile
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-import tomli_w
+import numpy as np
+import torch
+from msgspec.structs import replace
 
 from benchmarks.peers.launcher import PEER_REQUIREMENTS
-from benchmarks.simulations import run_simulation
-from mirelay.protocol.config_files import load_config
-from mirelay.simulation.scenario import Scenario
+from benchmarks.peers.training import PeerInputs, PeerTrainer
+from mirelay.simulation.baselines.summary import LossPoint, find_time_to_loss, get_headline_target
+from mirelay.simulation.json_files import load_json
+from mirelay.simulation.observers.scoring import ScoringSet
+from mirelay.simulation.performance.hardware import draw_link
+from mirelay.simulation.preparation import prepare_inputs
+from mirelay.simulation.report import Report
+from mirelay.weights.model_weights import Weights, average_weights
 
-_FIRST_SEED = 101
+_SPARE_ROUND_FACTOR = 1.25  # A real run's step counts differ slightly from those of the bound.
 # The peers listen on fixed ports and leave daemons behind, so each gets namespaces of its own.
 _ISOLATION_COMMAND = (
     *("unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"),
     *("sh", "-c", 'ip link set lo up && exec "$@"', "sh"),
 )
+
+TimedVersion = tuple[float, dict[str, np.ndarray]]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("peer", choices=PEER_REQUIREMENTS)
+    add("report", type=Path)
+    add("--initial-model", type=Path, required=True)
+    add("--peer-directory", type=Path)
+    add("--rate-factor", type=float, default=1.0, help="scales the recipe's learning rate")
+    add("--time-factor", type=float, default=1.0, help="scales the time limit of a round")
+    add("--epoch-factor", type=float, default=1.0, help="scales the epoch limit of a round")
+    add("--max-round-count", type=int, default=1000)
+    return parser.parse_args()
 
 
 def install_peer(name: str, directory: Path) -> Path:
@@ -34,50 +61,119 @@ def install_peer(name: str, directory: Path) -> Path:
     bin_directory = directory.resolve() / name / "bin"
     if not bin_directory.exists():
         subprocess.run([sys.executable, "-m", "venv", bin_directory.parent], check=True)
-    requirements = ["torch==2.13.0", "numpy", "safetensors", PEER_REQUIREMENTS[name]]
     command = [bin_directory / "pip", "install", "--quiet", "--disable-pip-version-check"]
-    subprocess.run([*command, *requirements], check=True)
+    subprocess.run([*command, PEER_REQUIREMENTS[name]], check=True)
     return bin_directory
 
 
-def measure_mirelay(scenario_path: Path, seed: int, directory: Path) -> float:
-    path = directory / f"{scenario_path.stem}-{seed}.toml"
-    path.write_text(tomli_w.dumps(tomllib.loads(scenario_path.read_text()) | {"seed": seed}))
-    report = run_simulation(path, directory / scenario_path.stem, path.with_suffix(".json"))
-    return report.handoff_gap_p50_s
+def iterate_ideal_versions(inputs: PeerInputs) -> Iterator[TimedVersion]:
+    """Train one client after another, on a clock that counts only the slowest of each round."""
+    trainer, time_s, tensors = PeerTrainer(inputs), 0.0, inputs.weights.get_tensors()
+    yield time_s, tensors
+    for round_index in range(inputs.max_round_count):
+        results = [
+            trainer.train_collection(tensors, round_index * inputs.client_count + index)
+            for index in range(inputs.client_count)
+        ]
+        counts = [result.example_count for result in results]
+        tensors = {
+            name: np.average([item.tensors[name] for item in results], 0, counts).astype(old.dtype)
+            for name, old in tensors.items()
+        }
+        time_s += max(result.duration_s for result in results)
+        yield time_s, tensors
 
 
-def measure_peer(
-    name: str, bin_directory: Path, million_count: int, thread_count: int, handoff_count: int
-) -> float:
-    settings = [name, bin_directory, million_count, thread_count, handoff_count]
-    command = [sys.executable, "-m", "benchmarks.peers.launcher", *map(str, settings)]
-    return statistics.median(json.loads(subprocess.check_output([*_ISOLATION_COMMAND, *command])))
+def iterate_real_versions(
+    inputs: PeerInputs, name: str, bin_directory: Path, round_count: int, has_links: bool
+) -> Iterator[TimedVersion]:
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory, "inputs.pickle").write_bytes(pickle.dumps(inputs))
+        settings = [name, bin_directory, directory, round_count, int(has_links)]
+        command = [sys.executable, "-m", "benchmarks.peers.launcher", *map(str, settings)]
+        subprocess.run([*_ISOLATION_COMMAND, *command], check=True)
+        for version in range(round_count + 1):
+            yield pickle.loads(Path(directory, f"version-{version}").read_bytes())
+
+
+def score_until_loss(
+    versions: Iterable[TimedVersion], inputs: PeerInputs, test_set: ScoringSet, target_loss: float
+) -> list[LossPoint]:
+    """Each point has the better of the newest version and of the mean that Mirelay exports."""
+    curve, recent, start_s = [], [], None
+    for version, (time_s, tensors) in enumerate(versions):
+        start_s = time_s if start_s is None else start_s
+        weights = Weights.from_tensors(inputs.weights.manifest, tensors)
+        recent = [*recent, weights][-inputs.recipe.count_export_versions(version) :]
+        loss = min(test_set.score_weights(item)[0] for item in (weights, average_weights(recent)))
+        curve.append(LossPoint(version, time_s - start_s, loss))
+        if loss <= target_loss:
+            break
+    return curve
+
+
+def add_transfers(curve: list[LossPoint], inputs: PeerInputs, is_cyclic: bool) -> list[LossPoint]:
+    """As in Mirelay, the first clients already have version 0.
+
+    A cyclic result counts before its upload, and the next client's download overlaps that upload.
+    """
+    link = draw_link(inputs.scenario, inputs.weights.manifest.parameter_count, 0)
+    size_bytes = inputs.weights.parameters.nbytes
+    upload_s, download_s = size_bytes / link.uplink_bytes_s, size_bytes / link.downlink_bytes_s
+    first_s, round_s = (0.0, upload_s) if is_cyclic else (upload_s, upload_s + download_s)
+    return curve[:1] + [
+        replace(point, elapsed_s=point.elapsed_s + first_s + (point.version - 1) * round_s)
+        for point in curve[1:]
+    ]
+
+
+def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path) -> dict:
+    scenario, target = report.scenario, get_headline_target(report.progress_targets)
+    prepared = prepare_inputs(scenario, directory, arguments.initial_model)
+    recipe, is_cyclic = prepared.model.recipe, arguments.peer == "flare"
+    depth = prepared.specification.create_uncalibrated_parameters().pipeline_depth
+    inputs = PeerInputs(
+        scenario,
+        replace(
+            recipe,
+            learning_rate=arguments.rate_factor * recipe.learning_rate,
+            epoch_limit=max(1, round(arguments.epoch_factor * recipe.epoch_limit)),
+        ),
+        prepared.model.weights,
+        prepared.contributor_data.collection_paths,
+        round_seconds=arguments.time_factor * scenario.turn_seconds,
+        client_count=1 if is_cyclic else depth,
+    )
+    task, loss = prepared.runner.task, target.test_loss
+    test_set = ScoringSet(task, task.load_dataset(prepared.test_data_path))
+    versions = itertools.islice(iterate_ideal_versions(inputs), arguments.max_round_count + 1)
+    bound = score_until_loss(versions, inputs, test_set, loss)
+    curves = {"bound_loopback_s": bound, "bound_links_s": add_transfers(bound, inputs, is_cyclic)}
+    if arguments.peer_directory is not None:
+        bin_directory = install_peer(arguments.peer, arguments.peer_directory)
+        count = min(round(_SPARE_ROUND_FACTOR * len(bound)), inputs.max_round_count)
+        for key, has_links in (("real_loopback_s", False), ("real_links_s", True)):
+            real = iterate_real_versions(inputs, arguments.peer, bin_directory, count, has_links)
+            curves[key] = score_until_loss(real, inputs, test_set, loss)
+    return {
+        "target_loss": loss,
+        "mirelay_s": target.elapsed_s,
+        "round_count": len(bound) - 1,
+        "last_loss": bound[-1].test_loss,
+        **{key: find_time_to_loss(curve, loss) for key, curve in curves.items()},
+    }
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("scenario", type=Path, help="Mirelay's run, on a model of the same size")
-    parser.add_argument("--million-count", type=int, required=True, help="of peers' parameters")
-    parser.add_argument("--peer-directory", type=Path, required=True)
-    parser.add_argument("--repeat-count", type=int, default=3)
-    arguments = parser.parse_args()
-    scenario = load_config(arguments.scenario, Scenario)
-    bin_directories = {
-        name: install_peer(name, arguments.peer_directory) for name in PEER_REQUIREMENTS
-    }
-    sizes = arguments.million_count, scenario.thread_count, scenario.turn_count - 1
-    gaps_s: dict[str, list[float]] = {name: [] for name in ("mirelay", *bin_directories)}
-    for seed in range(_FIRST_SEED, _FIRST_SEED + arguments.repeat_count):
-        gaps_s["mirelay"].append(
-            measure_mirelay(arguments.scenario, seed, arguments.peer_directory)
-        )
-        for name, bin_directory in bin_directories.items():
-            gaps_s[name].append(measure_peer(name, bin_directory, *sizes))
-        print(", ".join(f"{name} {runs[-1]:.3f} s" for name, runs in gaps_s.items()), flush=True)
-    medians_s = {name: statistics.median(runs) for name, runs in gaps_s.items()}
-    ratio = medians_s.pop("mirelay") / min(medians_s.values())
-    print(f"Mirelay's median gap is {ratio:.2f} times that of the faster peer.")
+    arguments = parse_arguments()
+    report = load_json(arguments.report, Report)
+    if not (report.progress_targets and report.scenario.dataset and report.scenario.links):
+        sys.exit(f"{arguments.report} needs an ideal relay, a real dataset and a [links] table.")
+    os.environ.update(report.scenario.create_training_environment())
+    torch.set_num_threads(report.scenario.thread_count)
+    with tempfile.TemporaryDirectory() as directory:
+        result = measure_peer(arguments, report, Path(directory))
+    print(json.dumps(vars(arguments) | result, default=str))
 
 
 if __name__ == "__main__":

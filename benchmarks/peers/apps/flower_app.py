@@ -1,34 +1,58 @@
-"""Flower's fastest relay: direct messages with short polls, and no strategy or aggregation."""
+"""Federated averaging over direct messages, because `FedAvg.start` polls only every 3 s."""
 
 import itertools
 import time
 
-from flwr.app import ArrayRecord, Message, RecordDict
+from flwr.app import Array, ArrayRecord, ConfigRecord, Message, MetricRecord, RecordDict
 from flwr.clientapp import ClientApp
 from flwr.serverapp import ServerApp
-from turn import Model, run_turn
+from flwr.serverapp.strategy.strategy_utils import aggregate_arrayrecords
+from turn import SITE_COUNT, load_initial_tensors, save_version, train_collection
 
-CLIENT_COUNT = 3
 POLL_INTERVAL_S = 0.1
 
 client = ClientApp()
 server = ServerApp()
 
 
+def encode_tensors(tensors):
+    return ArrayRecord({name: Array(tensor) for name, tensor in tensors.items()})
+
+
+def decode_tensors(record):
+    return {name: array.numpy() for name, array in record.items()}
+
+
 @client.train()
 def train_model(message, context):
-    weights = run_turn(message.content["weights"].to_torch_state_dict())
-    return Message(RecordDict({"weights": ArrayRecord(weights)}), reply_to=message)
+    tensors, index = decode_tensors(message.content["weights"]), message.content["config"]["index"]
+    if index == 0:
+        save_version(tensors)
+    tensors, example_count = train_collection(tensors, index, index % SITE_COUNT)
+    metrics = MetricRecord({"example_count": example_count})
+    content = RecordDict({"weights": encode_tensors(tensors), "metrics": metrics})
+    return Message(content, reply_to=message)
 
 
 @server.main()
-def relay_model(grid, context):
-    content = RecordDict({"weights": ArrayRecord(Model().state_dict())})
-    while len(node_ids := list(grid.get_node_ids())) < CLIENT_COUNT:
+def average_models(grid, context):
+    weights, indices = encode_tensors(load_initial_tensors()), itertools.count()
+    while len(node_ids := list(grid.get_node_ids())) < SITE_COUNT:
         time.sleep(POLL_INTERVAL_S)
-    for node_id in itertools.cycle(node_ids):
-        message = Message(content, dst_node_id=node_id, message_type="train")
-        message_ids = list(grid.push_messages([message]))
-        while not (replies := list(grid.pull_messages(message_ids))):
+    while True:
+        messages = [
+            Message(
+                RecordDict({"weights": weights, "config": ConfigRecord({"index": next(indices)})}),
+                dst_node_id=node_id,
+                message_type="train",
+            )
+            for node_id in node_ids
+        ]
+        pending_ids, contents = set(grid.push_messages(messages)), []
+        while pending_ids:
             time.sleep(POLL_INTERVAL_S)
-        content = replies[0].content
+            for reply in list(grid.pull_messages(pending_ids)):
+                pending_ids.remove(reply.metadata.reply_to_message_id)
+                contents.append(reply.content)
+        weights = aggregate_arrayrecords(contents, "example_count")
+        save_version(decode_tensors(weights))

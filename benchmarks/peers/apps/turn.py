@@ -1,30 +1,31 @@
-"""The model and the turn that both peers relay. Training is a sleep, since it is not measured."""
+"""Connects a peer's application to the benchmark's trainers and files. It needs only NumPy."""
 
-import json
 import os
+import pickle
 import time
+from multiprocessing.connection import Client
 from pathlib import Path
 
-import torch
-
-_TRAINING_S = 2
-
-
-class Model(torch.nn.Module):
-    def __init__(self) -> None:
-        super().__init__()
-        million_count = int(os.environ["MILLION_COUNT"])
-        self.matrices = torch.nn.ParameterList(
-            torch.randn(1000, 1000) for _ in range(million_count)
-        )
-        self.turn_count = torch.nn.Parameter(torch.zeros(1))
+DIRECTORY = Path(os.environ["BENCHMARK_DIRECTORY"])
+SITE_COUNT = int(os.environ["SITE_COUNT"])
 
 
-def run_turn(weights: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
-    record = {"start_s": time.monotonic(), "index": int(weights["turn_count"])}
-    time.sleep(_TRAINING_S)
-    for tensor in weights.values():
-        tensor += 1
-    with Path(os.environ["TURN_PATH"]).open("a") as file:
-        print(json.dumps(record | {"end_s": time.monotonic()}), file=file)
-    return weights
+def load_initial_tensors():
+    return pickle.loads((DIRECTORY / "initial.pickle").read_bytes())
+
+
+def train_collection(tensors, collection_index, trainer_index):
+    """Return the trained tensors and the number of examples."""
+    with Client(str(DIRECTORY / f"trainer-{trainer_index}")) as connection:
+        connection.send((tensors, collection_index))
+        return connection.recv()
+
+
+def count_versions():
+    return len(list(DIRECTORY.glob("version-*")))
+
+
+def save_version(tensors):
+    path = DIRECTORY / "partial.pickle"
+    path.write_bytes(pickle.dumps((time.monotonic(), tensors)))
+    path.rename(DIRECTORY / f"version-{count_versions()}")
