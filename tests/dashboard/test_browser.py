@@ -11,6 +11,8 @@ from playwright.async_api import async_playwright, expect
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Evaluation
 from mirelay.protocol.subjects import compute_subject_hash
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import connect_network, run_replicas
@@ -76,28 +78,29 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#chain")).to_have_text("No turn yet")
 
     contributor = await network.add_contributor()
-    for loss_micros in (2_000_000, 1_500_000):
+    evaluations = {4: Evaluation(4, 2, 2_000_000, 40), 8: Evaluation(8, 2, 1_500_000, 55)}
+    for version in range(1, 9):
         turn = await network.accept_turn(contributor)
-        await network.validator.send_request(
-            commands.ReportAudit(
-                turn.turn_id, compute_subject_hash(turn), False, "", 100_000, loss_micros
-            )
-        )
+        await network.validator.report_audit(turn.turn_id)
+        if evaluation := evaluations.get(version):
+            report = commands.ReportEvaluation(turn.turn_id, compute_subject_hash(turn), evaluation)
+            await network.validator.send_request(report)
+    earlier_labels = [f"v{version}" for version in range(7, 0, -1)]
     turn = await contributor.start_turn()
-    await expect(page.locator("#holders")).to_contain_text(f"Turn 3 by {turn.account_id[:8]}")
+    await expect(page.locator("#holders")).to_contain_text(f"Turn 9 by {turn.account_id[:8]}")
     await expect(page.locator("#freshness")).to_have_text("Live")
     await expect(page.locator("#notice")).to_be_hidden()
     await contributor.submit_turn(turn)
     subject_hash = compute_subject_hash(await contributor.client.get_turn(turn.turn_id))
     await network.validator.send_request(
         commands.ReportGate(
-            turn.turn_id, subject_hash, commands.GateDecision.REJECT, "harm", MARKUP, 0
+            turn.turn_id, subject_hash, Reason("invalid_segment", {"detail": MARKUP})
         )
     )
     await expect(page.locator("#rejections")).to_contain_text(MARKUP)
-    await expect(page.locator("#chain strong")).to_have_text(["on v2", "v2", "v1"])
+    await expect(page.locator("#chain strong")).to_have_text(["on v8", "v8", *earlier_labels])
     await expect(page.locator("#loss svg")).to_have_attribute(
-        "aria-label", "Loss 2 at version 1, and 1.5 at version 2"
+        "aria-label", "Loss 2 at version 4, and 1.5 at version 8"
     )
     await expect(page.locator("#windows tr")).to_have_count(3)
     await expect(page.locator("#books")).to_contain_text("Forfeited400")
@@ -112,10 +115,12 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
         await expect(page.locator("#statement")).to_contain_text(expected)
     assert await page.evaluate("document.documentElement.scrollWidth") <= 360
 
-    await expect(page.locator("#figures")).to_contain_text("Loss of version 21.500")
-    await network.operator.revert_version(2, "Backdoor")
-    await expect(page.locator("#figures")).to_contain_text("Version3Loss of version 12.000")
-    await expect(page.locator("#chain strong")).to_have_text(["on v2", "v2 undone", "v1"])
+    await expect(page.locator("#figures")).to_contain_text("Loss of version 81.5Accuracy55%")
+    await network.operator.revert_version(8, "Backdoor")
+    await expect(page.locator("#figures")).to_contain_text("Version9Loss of version 42Accuracy40%")
+    await expect(page.locator("#chain strong")).to_have_text(
+        ["on v8", "v8 undone", *earlier_labels]
+    )
 
     await page.route("**/v1/overview", replace_checkpoint_hash)
     await expect(page.locator("#notice")).to_contain_text("restored from a backup")

@@ -6,47 +6,31 @@ import pytest
 
 from mirelay.contributor.account import join_network
 from mirelay.contributor.state import StateDirectory
-from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.networks import INITIAL_BALANCE, connect_network, run_tiny_task
 from tests.support.waiting import wait_until
 
-# On unseeded examples, noise within the norm limit is sometimes inconclusive.
-SEEDED_COMMAND = """
-import runpy
-import numpy as np
-from mirelay.validation.gate import check_submission
-from mirelay.validator import jobs
-jobs.check_submission = lambda context, history, child, _: check_submission(
-    context, history, child, np.random.default_rng(0)
-)
-runpy.run_module("mirelay", run_name="__main__")
-"""
-
 
 @pytest.fixture
 async def network(tmp_path):
     with run_tiny_task(tmp_path, 1, {"lease_ms": 8000}) as cluster:
-        config_path = cluster.layout.get_config_path(Role.VALIDATOR, 0)
-        cluster.kill_node(Role.VALIDATOR, 0)
-        command = [sys.executable, "-c", SEEDED_COMMAND, "validator", str(config_path)]
-        cluster.start_command(Role.VALIDATOR, 0, command)
         async with connect_network(cluster, tmp_path, is_validator_scripted=False) as network:
             yield network
 
 
-async def test_noise_is_rejected_and_training_is_paid(network, tmp_path):
-    for noise_scale, reason_code in ((0.01, "no_slope"), (1.0, "norm_too_large")):
+async def test_noise_loses_money_and_training_is_paid(network, tmp_path):
+    for noise_scale, expected in (
+        (0.01, (Outcome.ABANDONED, "refused", 10)),
+        (1.0, (Outcome.REJECTED, "norm_too_large", 400)),
+    ):
         cheater = await network.add_contributor()
         cheater.noise_scale = noise_scale
         turn = await cheater.start_turn()
         await cheater.submit_turn(turn)
         settlement = await network.wait_for_settlement(turn.turn_id)
-        assert (settlement.outcome, settlement.reason_code) == (Outcome.REJECTED, reason_code), (
-            settlement
-        )
+        assert (settlement.outcome, settlement.reason_code, settlement.forfeited) == expected
 
     data_path, directory = tmp_path / "shard.json", tmp_path / "contributor"
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)

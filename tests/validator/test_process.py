@@ -1,6 +1,5 @@
 """The validator process, against a real replica."""
 
-import asyncio
 import errno
 
 import msgspec
@@ -8,17 +7,17 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.contributor.loop import Contributor
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.commands import OpenChallenge, ReportGate
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.events import ChallengeClosed
 from mirelay.protocol.records import Outcome
-from mirelay.validation.audit import AuditResult
-from mirelay.validator import jobs, process
+from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
-from tests.contributor.network import BALANCE, TIMEOUT_S, run_network, write_dataset
+from mirelay.validator.segments import SegmentPrefetcher
+from tests.contributor.network import BALANCE, run_network, write_dataset
+from tests.contributor.scripted import ScriptedContributor, get_parent_weights
 
 
 async def test_invalid_submissions_are_rejected_with_their_cause(tmp_path):
@@ -29,13 +28,13 @@ async def test_invalid_submissions_are_rejected_with_their_cause(tmp_path):
     }
     remaining = list(alterations.values())
 
-    class AlteringContributor(Contributor):
-        async def submit_turn(self, encoded):
-            await super().submit_turn(msgspec.structs.replace(encoded, **remaining.pop(0)))
+    class AlteringContributor(ScriptedContributor):
+        async def check_result(self, turn, result):
+            return msgspec.structs.replace(result, **remaining.pop(0))
 
     async with run_network(tmp_path) as network:
         options = network.create_options(
-            create_weights=lambda inputs: inputs.recent_versions[-1], is_self_check_enabled=False
+            create_weights=get_parent_weights, is_self_check_enabled=False
         )
         state = await network.create_account(balance=1200)
         receipts = await network.contribute(state, options, AlteringContributor, turn_count=3)
@@ -45,19 +44,19 @@ async def test_invalid_submissions_are_rejected_with_their_cause(tmp_path):
 
 async def test_own_failures_and_a_lost_race_cause_no_rejection(tmp_path, monkeypatch):
     failures = [NetworkUnavailableError("No blob."), OSError(errno.ENOSPC, "No space")]
-    get_segments, submit_request = WeightsSynchronizer.get_segments, NetworkClient.submit_request
+    take_segments, submit_request = SegmentPrefetcher.take_segments, NetworkClient.submit_request
 
     async def fail_first(*arguments):
         if failures:
             raise failures.pop()
-        return await get_segments(*arguments)
+        return await take_segments(*arguments)
 
     async def report_twice(client, key, request):
         if isinstance(request, ReportGate):
             await submit_request(client, key, msgspec.structs.replace(request, nonce="first"))
         return await submit_request(client, key, request)
 
-    monkeypatch.setattr(WeightsSynchronizer, "get_segments", fail_first)
+    monkeypatch.setattr(SegmentPrefetcher, "take_segments", fail_first)
     monkeypatch.setattr(NetworkClient, "submit_request", report_twice)
     async with run_network(tmp_path) as network:
         await network.contribute(await network.create_account())
@@ -69,10 +68,7 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
     async with run_network(tmp_path, window_ms=600_000) as network:
         client, state = network.client, await network.create_account()
         challenger = await network.create_account("challenger")
-        monkeypatch.setattr(jobs, "measure_public_loss", lambda *_: 0.185432)
         await network.contribute(state)
-        turn = await network.wait_for_turn(1, lambda turn: turn.audit)
-        assert turn.audit.loss_micros == 185_432
 
         async def challenge_turn(evidence):
             request = OpenChallenge(1, BALANCE, evidence)
@@ -86,12 +82,14 @@ async def test_challenge_is_upheld_only_for_harm_and_the_gate_continues(tmp_path
                         return event
 
         dismissed = await challenge_turn("")
-        assert (dismissed.is_upheld, "no significant harm" in dismissed.explanation) == (
+        assert (dismissed.is_upheld, "found no harm" in dismissed.explanation) == (
             False,
             True,
         )
         with monkeypatch.context() as patch:
-            patch.setattr(jobs, "audit_turn", lambda *_, **__: AuditResult(0.0, True, "Harm.", 0))
+            patch.setattr(jobs, "recheck_harm", lambda *_: Finding(ReasonCode.HARM))
+            assert (await challenge_turn("")).is_upheld is None
+            patch.setattr(jobs, "confirm_harm", jobs.recheck_harm)
             dismissed = await challenge_turn("trigger")
             assert (dismissed.is_upheld, "evidence is invalid" in dismissed.explanation) == (
                 False,
@@ -111,13 +109,3 @@ async def test_other_secret_data_is_refused(tmp_path):
             await run_validator(config)
         (validator,) = (await fetch_network_health(network.operator.invite)).scheduler.validators
         assert "but the ledger commits to" in validator.problem
-
-
-async def test_shard_delay_follows_the_current_parameters(tmp_path, monkeypatch):
-    delay_s = asyncio.Future()
-    monkeypatch.setattr(process, "ShardCoordinator", lambda _, value: delay_s.set_result(value))
-    async with run_network(tmp_path, validator_count=2, has_validator=False) as network:
-        values = {"turn_duration_ms": 8000, "turn_timeout_ms": 60_000, "window_ms": 8000}
-        await network.operator.change_parameters(values, "Longer turns.")
-        async with network.run_validator():
-            assert await asyncio.wait_for(delay_s, TIMEOUT_S) == 2.0

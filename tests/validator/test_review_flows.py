@@ -1,15 +1,14 @@
-"""Challenges, reverts, rotation and sharding, with real replicas, validators and contributors."""
+"""Challenges, reverts, rotation and recipes, with real replicas, validators and contributors."""
 
 import asyncio
-import contextlib
 import json
 import logging
-import threading
+from unittest.mock import Mock, create_autospec
 
-import msgspec
 import pytest
 
 from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.recipes import change_recipe, recalibrate_network
 from mirelay.operator.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
@@ -17,11 +16,12 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.validation.compact_delta import CompactDelta
-from mirelay.validator import jobs, sharding
+from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
 from mirelay.validator.secret_data import get_rotated_path
-from mirelay.validator.sharding import ShardCoordinator
+from mirelay.validator.usage import load_usage
+from mirelay.validator.worker import Worker
 from tests.contributor.network import (
     BALANCE,
     TIMEOUT_S,
@@ -29,6 +29,7 @@ from tests.contributor.network import (
     run_network,
     write_dataset,
 )
+from tests.contributor.scripted import HeldTraining, wait_for_condition
 from tests.support.commands import run_mirelay_process
 
 
@@ -40,19 +41,13 @@ async def wait_for_log(caplog, text, count=1):
 
 @pytest.fixture
 def gate_inputs(monkeypatch):
-    """The secret dataset's hash and the history's weights hashes, for each gate."""
-    inputs, check_submission, encode_delta = [], jobs.check_submission, CompactDelta.__init__
+    """The arguments of each gate: the cache, the calibration, the parent and the child."""
+    inputs, check_submission = [], jobs.check_submission
 
-    def record_parent_hash(delta, parent, child):
-        encode_delta(delta, parent, child)
-        delta.parent_hash = parent.compute_hash()
+    def record_inputs(*arguments):
+        inputs.append(arguments)
+        return check_submission(*arguments)
 
-    def record_inputs(context, history, *arguments):
-        hashes = [*(delta.parent_hash for delta in history.deltas), history.head.compute_hash()]
-        inputs.append((context.secret_data.compute_fingerprint(), hashes))
-        return check_submission(context, history, *arguments)
-
-    monkeypatch.setattr(CompactDelta, "__init__", record_parent_hash)
     monkeypatch.setattr(jobs, "check_submission", record_inputs)
     return inputs
 
@@ -86,7 +81,7 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         (turn,) = await network.contribute(honest)
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version, versions[4].restored_version) == (4, 5, 1)
-        assert gate_inputs[-1][1] == [version.weights_hash for version in versions[:2]]
+        assert gate_inputs[-1][2].weights.compute_hash() == versions[1].weights_hash
         # The undone honest turn is still audited, and keeps its claim to a reward.
         assert (await network.wait_for_turn(3, lambda turn: turn.audit)).audit.reward > 0
 
@@ -103,7 +98,7 @@ async def test_operator_reverts_a_paid_version_and_the_chain_continues(tmp_path,
         (turn, *_) = await network.contribute(state)
         versions = await network.client.get_versions(0)
         assert (turn.parent_version, turn.version) == (3, 4)
-        assert gate_inputs[-1][1] == [version.weights_hash for version in versions[:2]]
+        assert gate_inputs[-1][2].weights.compute_hash() == versions[1].weights_hash
 
 
 async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
@@ -123,45 +118,71 @@ async def test_validator_takes_no_jobs_until_it_has_the_rotated_secret(
         rotation = await rotate_secret_data(tmp_path / "network", new_data)
         assert rotation.copied_paths == (str(path),)
         (turn,) = await network.contribute(state)
-        assert (turn.version, gate_inputs[0][0]) == (1, rotation.secret_data_hash)
+        used_hash = gate_inputs[0][0]._dataset.compute_fingerprint()
+        assert (turn.version, used_hash) == (1, rotation.secret_data_hash)
         with pytest.raises(ConfigError, match="has 100 examples"):
             await rotate_secret_data(tmp_path / "network", write_dataset(new_data, 78, 100))
 
 
-async def test_two_validators_share_a_gate_through_the_leader(tmp_path, monkeypatch, caplog):
-    mappers, create_mapper = [], ShardCoordinator.create_mapper
-    judge_submission = jobs.judge_submission
-    barrier = threading.Barrier(2, timeout=TIMEOUT_S)
+async def test_second_validator_keeps_a_wrong_refusal_from_forfeiting(tmp_path, monkeypatch):
+    finding = Finding(ReasonCode.GROUP_HARM, 2, 1, group=3)
+    monkeypatch.setattr(jobs, "check_submission", lambda *_: finding)
+    async with run_network(tmp_path, validator_count=2) as network:
+        path = NetworkLayout(tmp_path / "network").get_config_path(Role.VALIDATOR, 1)
+        async with run_in_background(run_validator(load_config(path, ValidatorConfig))):
+            await network.contribute(await network.create_account())
+            turn = await network.wait_for_turn(1)
+    assert (turn.settlement.outcome, turn.settlement.forfeited) == (Outcome.ABANDONED, 10)
+    assert f"Validator {1 - turn.refusal.validator_index} found no" in turn.settlement.explanation
+    assert isinstance(turn.refusal.finding.values["class_name"], str)
 
-    def record_mapper(*arguments, **options):
-        mappers.append(create_mapper(*arguments, **options))
-        return mappers[-1]
 
-    def judge_and_wait(*arguments):
-        """Delay the first verdict, so that the second validator joins even on a slow machine."""
-        report = judge_submission(*arguments)
-        barrier.wait()
-        reports.append(report)
-        return report
+async def test_restarted_validator_rebuilds_its_stack_and_detects_copies(
+    tmp_path, monkeypatch, gate_inputs
+):
+    def repeat_first_delta(trainer):
+        _, _, parent, child = gate_inputs[0]
+        weights = trainer.base.weights.copy()
+        weights.parameters += child.weights.parameters - parent.weights.parameters
+        return weights
 
-    reports = []
-    monkeypatch.setattr(ShardCoordinator, "create_mapper", record_mapper)
-    monkeypatch.setattr(sharding, "_EXCHANGE_TIMEOUT_S", TIMEOUT_S)
-    monkeypatch.setattr(jobs, "judge_submission", judge_and_wait)
-    caplog.set_level(logging.INFO, "mirelay.validator")
-    async with contextlib.AsyncExitStack() as stack:
-        network = await stack.enter_async_context(
-            run_network(tmp_path, validator_count=2, has_validator=False)
-        )
-        for index in range(2):
-            path = NetworkLayout(tmp_path / "network").get_config_path(Role.VALIDATOR, index)
-            config = msgspec.structs.replace(load_config(path, ValidatorConfig), shard_delay_ms=0)
-            await stack.enter_async_context(run_in_background(run_validator(config)))
-        await wait_for_log(caplog, "Ready for jobs", 2)
-        await network.contribute(await network.create_account())
-        turn = await network.wait_for_turn(1)
-    assert turn.settlement.outcome is Outcome.PAID
-    assert turn.audit.validator_index != turn.gate_validator_index
-    assert reports[0].explanation == reports[1].explanation
-    local_count = sum(mapper.local_example_count for mapper in mappers)
-    assert mappers[0].example_count <= local_count < 2 * mappers[0].example_count
+    async with run_network(tmp_path, has_validator=False) as network:
+        state = await network.create_account(balance=4 * BALANCE)
+        async with network.run_validator():
+            await network.contribute(state, turn_count=2)
+        rebuilt = create_autospec(Worker.set_copy_detector, side_effect=Worker.set_copy_detector)
+        monkeypatch.setattr(Worker, "set_copy_detector", rebuilt)
+        monkeypatch.setattr(jobs, "score_turn", Mock(wraps=jobs.score_turn))
+        async with network.run_validator():
+            await wait_for_condition(lambda: rebuilt.called)
+            await network.contribute(state)
+            await network.wait_for_turn(3)
+            options = network.create_options(create_weights=repeat_first_delta)
+            await network.contribute(state, options)
+            turn = await network.wait_for_turn(4)
+        hashes = [version.weights_hash for version in await network.client.get_versions(0)]
+    assert jobs.score_turn.call_args.args[2] == hashes
+    assert turn.refusal.finding.code == "copied_delta"
+    usage = load_usage(network.validator_config.data_directory)
+    assert min(usage.cpu_s, usage.peak_rss_bytes, usage.forward_count) > 0
+
+
+async def test_turn_keeps_the_recipe_and_the_calibration_of_its_assignment(tmp_path, gate_inputs):
+    async with run_network(tmp_path) as network:
+        state, operator, training = await network.create_account(), network.operator, HeldTraining()
+        values = {"batch_size": "16", "learning_rate": "0.0005"}
+        with pytest.raises(ConfigError, match="recalibrate batch_size=16"):
+            await change_recipe(operator, {"batch_size": "16"}, "")
+        paths = dict.fromkeys(("training_data", "secret_data"), tmp_path / "training.json")
+        with pytest.raises(ConfigError, match="but the ledger commits to"):
+            await recalibrate_network(operator, values, "", **paths)
+        paths["secret_data"] = tmp_path / "secret.json"
+        await recalibrate_network(operator, values, "", step_count=12, **paths)
+        options = network.create_options(before_step=training)
+        async with run_in_background(network.contribute(state, options, turn_count=2)) as task:
+            await training.is_started.wait()
+            await change_recipe(operator, {"learning_rate": "0.00025"}, "")
+            training.is_released.set()
+            await task
+    rates = [(item.step_count, item.learning_rate) for _, item, _, _ in gate_inputs]
+    assert rates == [(12, 0.0005), (12, 0.00025)]
