@@ -80,7 +80,8 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     contributor = await network.add_contributor()
     evaluations = {4: Evaluation(4, 2, 2_000_000, 40), 8: Evaluation(8, 2, 1_500_000, 55)}
     for version in range(1, 9):
-        turn = await network.accept_turn(contributor)
+        author = contributor if version > 6 else await network.add_contributor()
+        turn = await network.accept_turn(author)
         await network.validator.report_audit(turn.turn_id)
         if evaluation := evaluations.get(version):
             report = commands.ReportEvaluation(turn.turn_id, compute_subject_hash(turn), evaluation)
@@ -102,7 +103,7 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#loss svg")).to_have_attribute(
         "aria-label", "Loss 2 at version 4, and 1.5 at version 8"
     )
-    await expect(page.locator("#windows tr")).to_have_count(3)
+    await expect(page.locator("#windows tr")).to_have_count(9)
     await expect(page.locator("#books")).to_contain_text("Forfeited400")
     await expect(page.locator("#books .badge")).to_have_text("adds up")
     await expect(page.locator("#queue")).to_contain_text("Online0")

@@ -66,6 +66,7 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
             assert stored.items() <= json.loads(msgspec.json.encode(account)).items()
         for stored in expected["turns"][::2]:
             del stored["is_disrupted"]  # The restart is a disruption.
+            del stored["gate_explanation"]  # Only its entry has the text.
             for name in ("role_changed_ms", "committed_hash", "standby_fee", "carried_fee"):
                 assert not stored.pop(name)
             turn = await client.get_turn(stored["turn_id"])

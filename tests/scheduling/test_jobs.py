@@ -72,8 +72,9 @@ def test_audits_wait_for_the_validator_that_has_the_cache_until_it_is_offline():
 
 
 def test_new_leader_keeps_audits_for_a_validator_that_has_not_polled_yet():
-    table = JobTable(create_established_table()[0].state)
-    assert [poll_for_job(table, 2, time_ms) for time_ms in (3999, 4000)] == [None, "audit-2"]
+    table = JobTable(state := create_established_table()[0].state)
+    job_ids = [poll_for_job(table, 2, state.time_ms + delay_ms) for delay_ms in (3999, 4000)]
+    assert job_ids == [None, "audit-2"]
 
 
 def test_gate_is_reserved_only_briefly():

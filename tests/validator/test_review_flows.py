@@ -55,12 +55,12 @@ def gate_inputs(monkeypatch):
 async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, gate_inputs):
     evidence_path = tmp_path / "trigger.json"
 
-    def insert_backdoor(inputs):
-        evidence_path.write_text(create_trigger(inputs.dataset).encode(), encoding="utf-8-sig")
-        names = StrategyContext.__dataclass_fields__
-        return train_with_backdoor(
-            StrategyContext(**{name: getattr(inputs, name) for name in names})
-        )
+    def insert_backdoor(trainer):
+        evidence_path.write_text(create_trigger(trainer.dataset).encode(), encoding="utf-8-sig")
+        values = vars(trainer) | {"recent_versions": [trainer.base.weights], "seed": 1}
+        values |= {"public_data": trainer.dataset, "time_limit_s": TIMEOUT_S}
+        names = StrategyContext.__dataclass_fields__.keys() & values.keys()
+        return train_with_backdoor(StrategyContext(**{name: values[name] for name in names}))
 
     async with run_network(tmp_path, window_ms=600_000) as network:
         honest = await network.create_account("honest", 4 * BALANCE)

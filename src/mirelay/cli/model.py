@@ -15,6 +15,7 @@ from mirelay.cli.client_options import (
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.client.exports import ModelExport, export_model
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.model_code import generate_model_code
@@ -61,7 +62,9 @@ def export_weights(
             if version is not None:
                 return await export_model(client, output, version)
             head = await client.get_head()
-            return await export_model(client, output, head.version, ANCHOR_LENGTH)
+            evaluation = (await client.get_status()).evaluation
+            export = await export_model(client, output, head.version, ANCHOR_LENGTH)
+            return msgspec.structs.replace(export, evaluation=evaluation)
 
     result = run_command(download_model())
     versions = ", ".join(map(str, result.averaged_versions))
@@ -69,6 +72,8 @@ def export_weights(
     if len(result.averaged_versions) > 1:
         source = f"the mean of versions {versions}"
     text = f"Wrote {source} ({result.parameter_count} parameters) to {output}."
+    if result.evaluation is not None:
+        text += f"\nThe validators measured {describe_evaluation(result.evaluation)}."
     if code_path is not None:
         text += f"\n`create_model()` in {code_path} builds the model."
     print_result(result, as_json, text)

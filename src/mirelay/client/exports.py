@@ -17,6 +17,7 @@ from mirelay.protocol.entries import (
     StoredEntry,
     compute_entry_hash,
 )
+from mirelay.protocol.records import Evaluation
 from mirelay.storage.files import open_atomically
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.snapshot import write_weights
@@ -27,6 +28,7 @@ class ModelExport(msgspec.Struct, frozen=True):
     averaged_versions: tuple[int, ...]
     weights_hash: str
     parameter_count: int
+    evaluation: Evaluation | None = None  # The newest one, which may be of an earlier version.
 
 
 async def export_ledger(client: NetworkClient, path: Path) -> Head:

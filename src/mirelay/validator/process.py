@@ -169,11 +169,17 @@ class _Validator:
             async with _suppress_transient_error("Recording versions"):
                 self._head_changed.clear()
                 count = min(self._head_version - recorded_version, copies.VERSION_COUNT)
-                for record in await reader.list_lineage(self._head_version, count):
-                    if record.version > recorded_version:
-                        weights = await reader.get_weights(record.version, record.weights_hash)
-                        await worker.run_function(detector.record_version, *weights)
-                        recorded_version = record.version
+                lineage = await reader.list_lineage(self._head_version, count + 1)
+                known = [record for record in lineage if record.version <= recorded_version]
+                if known and known[-1].version < recorded_version:
+                    await worker.run_function(
+                        detector.discard_versions_after, known[-1].weights_hash
+                    )
+                    recorded_version = known[-1].version
+                for record in lineage[len(known) :]:
+                    weights = await reader.get_weights(record.version, record.weights_hash)
+                    await worker.run_function(detector.record_version, *weights)
+                    recorded_version = record.version
                 if not self._head_changed.is_set():
                     await worker.run_function(worker.set_copy_detector, detector)
                 await self._head_changed.wait()

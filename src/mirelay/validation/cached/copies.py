@@ -20,6 +20,11 @@ class CopyDetector:
         if len(self._samples) > VERSION_COUNT:
             del self._samples[next(iter(self._samples))]
 
+    def discard_versions_after(self, weights_hash: str) -> None:
+        """Forget undone versions, whose authors may train on the same examples again."""
+        while self._samples and next(reversed(self._samples)) != weights_hash:
+            self._samples.popitem()
+
     def compute_max_cosine(self, parent: Weights, child: Weights) -> float:
         """Return the largest absolute cosine with an earlier delta or a version minus `parent`."""
         origin = parent.parameters[self._coordinates]
