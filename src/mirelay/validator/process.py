@@ -23,6 +23,7 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.backend_selection import select_evaluation_backend
+from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
 from mirelay.validation.cached import copies
 from mirelay.validation.cached.output_cache import HashedWeights
@@ -46,6 +47,7 @@ _logger = logging.getLogger(__name__)
 async def run_validator(config: ValidatorConfig, observer: Observer | None = None) -> None:
     """Run until cancelled. All state is a cache, so the data directory may be erased."""
     key = load_key(config.signing_key_file)
+    retain_freed_memory()
     with (
         lock_directory(config.data_directory),
         ThreadPoolExecutor(1, "gate") as gate_executor,

@@ -108,28 +108,31 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
         return [min_fee]
     end = (ledger.get_turn_events("turn_submitted", turn_id) or [closed])[0]
     held_ms = end.time_ms - promotions[0].time_ms - (terms["lease_ms"] if is_expiry else 0)
+    if closed["reason_code"] == "refused":
+        held_ms = end.time_ms - promotions[0]["due_ms"]
     price = terms["expiry_fee"] * held_ms // (terms["turn_duration_ms"] // terms["pipeline_depth"])
     return [min(max(price, min_fee), terms["deposit"])]
 
 
 def _is_awaited(ledger: LedgerView, closed: Event) -> bool:
-    """Return whether a successor or a ticket existed when the holder's turn closed."""
-    event_types = ("ticket_issued", "ticket_cancelled", "turn_assigned", "turn_closed")
+    """Return whether another pending turn or a ticket existed when the turn closed."""
+    exit_types = ("version_accepted", "turn_refused", "turn_closed")
+    event_types = ("ticket_issued", "ticket_cancelled", "turn_assigned", *exit_types)
     events = [event for event_type in event_types for event in ledger.get_events(event_type)]
     queued_ids: set[str] = set()
-    successor_ids: set[int] = set()
+    pending_ids: set[int] = set()
     for event in sorted(events, key=lambda event: event.position):
-        if event.position >= closed.position:
+        if event.position > closed.position:
             break
         if event["type"] == "ticket_issued":
             queued_ids.add(event["account_id"])
-        elif event["type"] == "turn_closed":
-            successor_ids.discard(event["turn_id"])
+        elif event["type"] in exit_types:
+            pending_ids.discard(event["turn_id"])
         else:
             queued_ids.discard(event["account_id"])
-            if event.fields.get("turn_id", 0) > closed["turn_id"]:
-                successor_ids.add(event["turn_id"])
-    return bool(queued_ids or successor_ids)
+            if event["type"] == "turn_assigned":
+                pending_ids.add(event["turn_id"])
+    return bool(queued_ids or pending_ids)
 
 
 def _iterate_settlements(ledger: LedgerView) -> Iterator[tuple[Event, Event]]:
