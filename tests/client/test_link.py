@@ -19,7 +19,7 @@ def test_rate_follows_a_change_of_link():
 async def test_limit_delays_the_next_chunk_and_bounds_the_reported_rate():
     meter = RateMeter()
     meter.max_bytes_per_s = 100_000
-    meter.reset_rate(1e9)
+    meter.discard_samples()
     assert (meter.bytes_per_s, meter.limit_chunk_bytes(1 << 20)) == (100_000, 50_000)
     start_time = await meter.wait_for_allowance()
     for _ in range(2):

@@ -24,9 +24,9 @@ class RateMeter:
     def is_measured(self) -> bool:
         return bool(self._samples)
 
-    def reset_rate(self, bytes_per_s: float | None) -> None:
-        """Discard the samples, and assume `bytes_per_s` until the next one."""
-        self.bytes_per_s = bytes_per_s and min(bytes_per_s, self.max_bytes_per_s or math.inf)
+    def discard_samples(self) -> None:
+        """Assume the limit, if there is one, until the next sample."""
+        self.bytes_per_s = self.max_bytes_per_s
         self._samples.clear()
 
     def record_transfer(self, byte_count: int, duration_s: float) -> None:

@@ -215,7 +215,8 @@ class ContributorCore:
             is_permitted = machine.can_replace_version(self._held_version)
         else:
             is_permitted = self._is_called and self.is_available
-        if is_permitted and self._held_version != reply.head_version:
+        # The practice steps of the preparation leave no memory for the head.
+        if is_permitted and self._is_prepared and self._held_version != reply.head_version:
             self._running.start_effect(effects.ObtainVersion(reply.head_version))
 
     def _plan_bookkeeping(self, reply: PresenceReply) -> None:

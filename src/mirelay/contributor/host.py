@@ -58,7 +58,6 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
-        self._byte_share = 1.0
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
@@ -133,10 +132,10 @@ class Contributor(Worker):
     async def finish_session(self) -> Weights:
         return await self.run_computation(self.trainer.finish_session)
 
-    async def encode_result(self, turn: Turn) -> EncodedTurn:
+    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         trained = await self.finish_session()
         return await self.run_computation(
-            lambda: self.trainer.encode_result(turn.turn_id, trained, self._byte_share)
+            lambda: self.trainer.encode_result(turn.turn_id, trained, byte_share)
         )
 
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
@@ -173,7 +172,7 @@ class Contributor(Worker):
             effects.MeasureUplink: lambda: self._measure_uplink(effect.max_bytes),
             effects.RunStep: self.run_step,
             effects.RebaseSession: self.rebase_session,
-            effects.EncodeResult: lambda: self._encode_share(effect),
+            effects.EncodeResult: lambda: self.encode_result(effect.turn, effect.byte_share),
             effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),
             effects.UploadResult: lambda: self.upload_result(effect.result),
             effects.SubmitResult: lambda: self.submit_result(effect.turn, effect.result),
@@ -203,12 +202,7 @@ class Contributor(Worker):
 
     async def _measure_uplink(self, max_bytes: int) -> float | None:
         await measure_uplink(self.client, self.client.leader_id or 0, max_bytes)
-        uplink = self.client.link.uplink
-        return uplink.bytes_per_s or uplink.max_bytes_per_s
-
-    async def _encode_share(self, effect: effects.EncodeResult) -> EncodedTurn:
-        self._byte_share = effect.byte_share
-        return await self.encode_result(effect.turn)
+        return self.client.link.uplink.bytes_per_s
 
     async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         def save_result() -> None:

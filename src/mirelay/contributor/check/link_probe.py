@@ -41,7 +41,7 @@ async def measure_uplink(
         await client.send_upload_probe(replica_id, os.urandom(byte_count))
 
     uplink = client.link.uplink
-    uplink.reset_rate(None)
+    uplink.discard_samples()
     await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
 
 

@@ -19,7 +19,7 @@ from mirelay.simulation.protocol_cheaters.idlers import IdleMember
 class UncheckedHolder(IdleMember):
     """Submits the parent unchanged, which the stock client's self-check would prevent."""
 
-    async def encode_result(self, turn: Turn) -> EncodedTurn:
+    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         head, terms = self.follower.head, await self.client.get_parameters(turn.parameters_revision)
         result, _ = await asyncio.to_thread(
             create_encoded_turn, turn.turn_id, head, head.weights, terms.bits_per_parameter, b""
@@ -30,10 +30,10 @@ class UncheckedHolder(IdleMember):
 class AcceptedCopier(UncheckedHolder):
     """Downloads the segments of the newest accepted turn, and uploads them as her own."""
 
-    async def encode_result(self, turn: Turn) -> EncodedTurn:
+    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         source = await self.fetch_source(turn)
         if not source.segments:
-            return await super().encode_result(turn)
+            return await super().encode_result(turn, byte_share)
         segments = await self.follower.synchronizer.get_segments(source.version, source.segments)
         return EncodedTurn(
             turn.turn_id, turn.parent_hash, tuple(segments), source.weights_hash, b""
@@ -47,13 +47,13 @@ class AcceptedCopier(UncheckedHolder):
 class InFlightCopier(AcceptedCopier):
     """Names the stored segments of the previous holder, and uploads nothing."""
 
-    async def encode_result(self, turn: Turn) -> EncodedTurn:
+    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         source = await self.fetch_source(turn)
         if not source.segments:
-            return await super().encode_result(turn)
+            return await super().encode_result(turn, byte_share)
         request = SubmitTurn(turn.turn_id, source.segments, source.weights_hash)
         await self.client.submit_request(self.key, request)
-        return await IdleMember.encode_result(self, turn)
+        return await IdleMember.encode_result(self, turn, byte_share)
 
 
 class HalfEffortMember(Contributor):

@@ -40,7 +40,7 @@ class IdleMember(Contributor):
     async def rebase_session(self) -> None:
         pass
 
-    async def encode_result(self, turn: Turn) -> EncodedTurn:
+    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         await self.hold_turn(turn)
         await _wait_for_cancellation()
 
