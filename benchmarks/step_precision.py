@@ -10,7 +10,7 @@ import numpy as np
 from step import load_workload
 
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
-from mirelay.tasks.backend_selection import _practice_training
+from mirelay.tasks.backend_selection import _compute_rounding_norm, _practice_training
 
 BACKENDS = [Backend(), Backend(precision="bfloat16")]
 STEP_COUNT = 600
@@ -52,7 +52,8 @@ def report_errors(name, data_path, seed):
             compute_losses(parent, backend) - compute_losses(child, backend)
             for backend in (REFERENCE_BACKEND, *BACKENDS)
         )
-        print(f"rate factor {factor}: deviation {expected.std():.1e}", end="")
+        delta_norm = np.linalg.norm(child.parameters - parent.parameters)
+        print(f"delta over rounding {delta_norm / _compute_rounding_norm(parent):.2f}", end="")
         for backend, actual in zip(BACKENDS, differences, strict=True):
             errors = (actual - expected) / expected.std()
             bias = errors.mean() * TEST_EXAMPLE_COUNT**0.5

@@ -25,6 +25,11 @@ DEVICES = list_devices()
 BFLOAT16 = Backend(precision="bfloat16")
 
 
+@pytest.fixture(autouse=True)
+def assume_fast_bfloat16(monkeypatch):
+    monkeypatch.setattr(backend_selection, "_has_fast_bfloat16", lambda: True)
+
+
 def create_runner(transform_losses=lambda losses: losses):
     """`transform_losses` applies on all backends but the reference."""
 
@@ -39,9 +44,10 @@ def create_runner(transform_losses=lambda losses: losses):
 
 
 def select_by_durations(monkeypatch, runner, durations):
-    times = itertools.accumulate(durations.get(runner.training_backend, 4) for _ in iter(int, 1))
+    times = itertools.accumulate(
+        durations.get(runner.training_backend, 4) for _ in itertools.count()
+    )
     monkeypatch.setattr(backend_selection, "time", SimpleNamespace(perf_counter=times.__next__))
-    monkeypatch.setattr(backend_selection, "_has_fast_bfloat16", lambda: True)
     select_training_backend(runner, runner.create_initial_weights(0), DATASET)
     return runner.training_backend
 
@@ -78,6 +84,18 @@ def test_evaluation_backend_with_the_error_of_bfloat16_is_skipped(caplog):
         select_evaluation_backend(runner, runner.create_initial_weights(0), DATASET)
     assert runner.evaluation_backend == REFERENCE_BACKEND
     assert "cpu in float32: its relative error" in caplog.text
+
+
+@pytest.mark.parametrize(("delta_norm", "expected"), [(1e-4, "float32"), (0.1, "bfloat16")])
+def test_bfloat16_evaluates_only_deltas_above_its_rounding(monkeypatch, delta_norm, expected):
+    runner = create_runner()
+    times = itertools.accumulate(
+        1 + (runner.evaluation_backend != BFLOAT16) for _ in itertools.count()
+    )
+    monkeypatch.setattr(backend_selection, "time", SimpleNamespace(perf_counter=times.__next__))
+    weights = runner.create_initial_weights(0)
+    select_evaluation_backend(runner, weights, DATASET, delta_norm=delta_norm)
+    assert runner.evaluation_backend.precision == expected
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """Chooses the fastest backend whose practice results agree with the reference backend's."""
 
-import dataclasses
 import functools
 import logging
 import math
@@ -14,6 +13,7 @@ import numpy as np
 import torch
 from torch import Generator, Tensor, nn
 from torch.overrides import TorchFunctionMode
+from torch.utils.dlpack import from_dlpack
 
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.backend_environment import (
@@ -27,14 +27,16 @@ from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
 from mirelay.weights.model_weights import Weights
 
 # Limits on the relative error of the losses and of the gradient (journal/step-backends.md).
-_MAX_TRAINING_ERROR = 0.1
-_MAX_EVALUATION_ERROR = 1e-5
+_MAX_TRAINING_ERRORS = {"float32": 0.01, "bfloat16": 0.1}
+_MAX_EVALUATION_ERRORS = {"float32": 1e-5, "bfloat16": 0.01}
+_MIN_DELTA_RATIO = 0.5  # Of a delta's norm to the norm of bfloat16's rounding errors.
 
 _MIN_SPEEDUP = 1.05  # A smaller gain may be noise.
 _ROUND_COUNT = 4
 _ROUND_TIMEOUT_S = 15.0  # A backend whose steps took this long in total is not timed again.
 _GRADIENT_SAMPLE_SIZE = 4096  # Per tensor.
 _PROBE_MATRIX_SIZE = 256
+_ROUNDING_BLOCK_SIZE = 1 << 20
 
 _DROPOUT_ARGUMENTS = {
     "scaled_dot_product_attention": (4, "dropout_p"),
@@ -48,23 +50,23 @@ _Practice = Callable[[Backend], tuple[float, Sequence[Tensor]]]  # Returns secon
 
 def select_training_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
     """Set `runner.training_backend`. `weights` must not be at a minimum of the loss."""
-    candidates = [Backend(device) for device in list_devices()]
-    if _read_choice(PRECISION_VARIABLE) == AUTOMATIC:
-        candidates += [
-            dataclasses.replace(candidate, precision="bfloat16")
-            for candidate in candidates
-            if candidate.device != "cpu" or _has_fast_bfloat16()
-        ]
+    candidates = _list_candidates(is_bfloat16_allowed=True)
     practice = functools.partial(_practice_training, runner, weights, dataset)
-    runner.training_backend = _select_backend(candidates, practice, _MAX_TRAINING_ERROR)
+    runner.training_backend = _select_backend(candidates, practice, _MAX_TRAINING_ERRORS)
     _logger.info("Training on %s", runner.training_backend)
 
 
-def select_evaluation_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
-    """Set `runner.evaluation_backend`, in float32: bfloat16 would round a small delta away."""
-    candidates = [Backend(device) for device in list_devices()]
+def select_evaluation_backend(
+    runner: ModelRunner, weights: Weights, dataset: Dataset, *, delta_norm: float = 0.0
+) -> None:
+    """Set `runner.evaluation_backend`, for comparisons of weights that differ by `delta_norm`.
+
+    bfloat16 would hide a delta that is much smaller than its rounding of `weights`, so the default
+    selects float32. Never compare results of two backends.
+    """
+    candidates = _list_candidates(delta_norm > _MIN_DELTA_RATIO * _compute_rounding_norm(weights))
     practice = functools.partial(_practice_evaluation, runner, weights, dataset)
-    runner.evaluation_backend = _select_backend(candidates, practice, _MAX_EVALUATION_ERROR)
+    runner.evaluation_backend = _select_backend(candidates, practice, _MAX_EVALUATION_ERRORS)
     _logger.info("Evaluating on %s", runner.evaluation_backend)
 
 
@@ -90,14 +92,33 @@ def _read_choice(variable: str) -> str:
     return value
 
 
-def _select_backend(candidates: list[Backend], practice: _Practice, max_error: float) -> Backend:
+def _list_candidates(is_bfloat16_allowed: bool) -> list[Backend]:
+    devices = list_devices()
+    candidates = [Backend(device) for device in devices]
+    if _read_choice(PRECISION_VARIABLE) == AUTOMATIC and is_bfloat16_allowed:
+        candidates += [
+            Backend(device, "bfloat16")
+            for device in devices
+            if device != "cpu" or _has_fast_bfloat16()
+        ]
+    return candidates
+
+
+def _compute_rounding_norm(weights: Weights) -> float:
+    blocks = from_dlpack(weights.parameters).split(_ROUNDING_BLOCK_SIZE)  # type: ignore[no-untyped-call]
+    return math.hypot(*(float(block.dist(block.bfloat16().float())) for block in blocks))
+
+
+def _select_backend(
+    candidates: list[Backend], practice: _Practice, max_errors: dict[str, float]
+) -> Backend:
     duration_s, expected = practice(REFERENCE_BACKEND)
     durations = {REFERENCE_BACKEND: [duration_s]} if candidates[0].device == "cpu" else {}
     failures = []
     for backend in candidates:
         try:
             duration_s, results = practice(backend)
-            _check_results(results, expected, max_error)
+            _check_results(results, expected, max_errors[backend.precision])
             durations[backend] = [duration_s]
         except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
             failures.append(f"the task cannot run on {backend}: {error}")
