@@ -44,20 +44,20 @@ def derive_weight_limits(
     def derive_tensor_limit(name: str, is_matrix: bool) -> float:
         """Vectors vary more with the data than matrices, and the warm-up may miss a rare tensor."""
         norm = extrapolate_maximum(lambda turn: turn.tensor_norms[name], _NORM_EXPONENT)
-        return max((2 if is_matrix else 4) * norm, 0.01 * max_norm)
+        return _round_limit(max((2 if is_matrix else 4) * norm, 0.01 * max_norm))
 
     def derive_scale_range(name: str) -> Interval:
         """The range is tighter below zero, because only shrinking a layer does damage."""
         shrinkage = extrapolate_maximum(lambda turn: -min(_list_scale_changes(turn, name)), 1)
         growth = extrapolate_maximum(lambda turn: max(_list_scale_changes(turn, name)), 1)
-        return Interval(-2 * shrinkage - 0.5 * growth - 0.01, 3 * growth + 0.03)
+        return Interval(*map(_round_limit, (-2 * shrinkage - 0.5 * growth - 0.01, 3 * growth + 0.03)))
 
     def derive_buffer_limit(name: str, is_counter: bool) -> float:
         """A buffer that training leaves constant, such as a mask, must stay constant."""
         change = extrapolate_maximum(
             lambda turn: turn.buffer_changes[name], 1 if is_counter else 0.5
         )
-        return 1.5 * change + 1 if change else 0.0
+        return _round_limit(1.5 * change + 1) if change else 0.0
 
     max_norm = extrapolate_maximum(lambda turn: turn.norm, _NORM_EXPONENT)
     specs = weights.manifest.get_specs(TensorRole.PARAMETER)
@@ -109,3 +109,8 @@ def _derive_harm_limits(turns: Sequence[MeasuredTurn]) -> HarmLimits:
 
 def _list_scale_changes(turn: MeasuredTurn, name: str) -> tuple[float, ...]:
     return 0.0, *turn.scale_changes.get(name, ())
+
+
+def _round_limit(value: float) -> float:
+    """A calibration has three limits per tensor, and must fit in one request."""
+    return float(f"{value:.3g}")
