@@ -1,99 +1,143 @@
-import itertools
-from types import SimpleNamespace
+import json
 
-import msgspec
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from mirelay.protocol.commands import GateDecision
-from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibration import Calibration
-from mirelay.validation.calibrator import CalibrationError, calibrate
-from mirelay.validation.evaluator import Estimate
-from mirelay.validation.failures import CheckFailedError
-from mirelay.validation.slope import check_anchor_slope, check_parent_slope
-from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+from mirelay.validation.cached.calibration import (
+    CalibrationError,
+    adapt_calibration,
+    decode_calibration,
+    encode_calibration,
+)
+from mirelay.validation.cached.findings import ReasonCode
+from mirelay.validation.cached.gate import check_submission
+from mirelay.validation.cached.warmup import CollectionSampler
+from tests.validation.offline_chain import (
+    CLASS_COUNT,
+    ClusterDataset,
+    ClusterTask,
+    get_chain,
+    hash_weights,
+    run_calibration,
+)
+
+# The first release's calibration of ClusterTask.
+FORMAT_1 = {
+    "format_version": 1,
+    "step_count": 24,
+    "reference_effect": 0.323,
+    "min_sensitivity": 0.0208,
+    "norm_range": {"low": 0.199, "high": 1.97},
+    "max_tensor_norms": {"0.weight": 2.35, "0.bias": 0.612, "2.weight": 1.13, "2.bias": 0.0771},
+    "scale_change_ranges": {
+        "0.weight": {"low": -0.0171, "high": 0.115},
+        "2.weight": {"low": -0.0578, "high": 0.359},
+    },
+    "max_buffer_changes": {},
+    "max_span_share": 0.75,
+    "max_harm": 0.122,
+    "max_group_harm": 0.611,
+    "can_anchor_reject": False,
+}
 
 
-def run_calibration(learning_rate=0.003, **overrides):
-    arguments = {
-        "training_data": VectorDataset(1, 8192),
-        "secret_data": VectorDataset(2, 4096),
-        "public_data": VectorDataset(3, 256),
-        "turn_seconds": 12,
-        "bits_per_parameter": 2.25,
-        "seed": 0,
-        "step_count": 10,
-    }
-    return calibrate(ModelRunner(MaskedAutoencoderTask(learning_rate)), **arguments | overrides)
+def test_calibration_survives_encoding(any_chain):
+    calibration = any_chain.initial_calibration
+    assert decode_calibration(encode_calibration(calibration)) == calibration
+
+
+def test_operator_is_warned_only_of_turns_that_would_fail():
+    [warning] = get_chain("classifier").warnings
+    assert "refuse a collection from a single class" in warning
+    assert get_chain("autoencoder").warnings == ()
 
 
 def test_fixed_step_count_gives_a_reproducible_result():
-    (first_weights, first), (second_weights, second) = run_calibration(), run_calibration()
-    assert (first, first_weights.compute_hash()) == (second, second_weights.compute_hash())
-
-
-def test_step_count_is_measured_and_progress_is_reported(monkeypatch):
-    monkeypatch.setattr(
-        "mirelay.tasks.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
-    )
-    progress_values = []
-    _, calibration = run_calibration(step_count=None, on_progress=progress_values.append)
-    assert calibration.step_count == 12
-    assert progress_values[-1] == 1
-
-
-@pytest.mark.parametrize(("turn_index", "step_duration_s"), [(1, 3), (1, 0.5), (3, 3)])
-def test_one_outlying_turn_does_not_set_the_step_count(monkeypatch, turn_index, step_duration_s):
-    progress_values = []
-    times = itertools.accumulate(
-        step_duration_s if len(progress_values) == turn_index else 1 for _ in itertools.count()
-    )
-    monkeypatch.setattr("mirelay.tasks.runner.time", SimpleNamespace(monotonic=times.__next__))
-    _, calibration = run_calibration(step_count=None, on_progress=progress_values.append)
-    assert calibration.step_count == 12
+    shares = []
+    *_, first = run_calibration(ClusterTask(), step_count=8, on_progress=shares.append)
+    *_, second = run_calibration(ClusterTask(), step_count=8)
+    assert first.calibration == second.calibration
+    assert first.weights.compute_hash() == second.weights.compute_hash()
+    assert (sorted(set(shares)), shares[-1]) == (shares, 1)
 
 
 @pytest.mark.parametrize(
-    ("has_shifted_data", "expected_decision"),
-    [(False, GateDecision.REJECT), (True, GateDecision.INCONCLUSIVE)],
-)
-def test_shifted_data_forfeits_an_uphill_turn_at_the_parent_only(
-    monkeypatch, has_shifted_data, expected_decision
-):
-    if has_shifted_data:  # The default of a task that declares nothing.
-        monkeypatch.delattr(MaskedAutoencoderTask, "has_matched_data")
-    _, calibration = run_calibration()
-    assert (calibration.max_span_share >= 0.75) is has_shifted_data
-    slopes = [Estimate(mean=-0.1, deviation=1.0, example_count=8192)]
-    with pytest.raises(CheckFailedError) as anchor_failure:
-        check_anchor_slope(slopes, calibration)
-    assert anchor_failure.value.decision is expected_decision
-    with pytest.raises(CheckFailedError) as parent_failure:
-        check_parent_slope(slopes, 1.0, calibration)
-    assert parent_failure.value.decision is GateDecision.REJECT
-
-
-def test_json_round_trip_checks_the_format_version():
-    _, calibration = run_calibration()
-    encoded = msgspec.json.encode(calibration)
-    assert msgspec.json.decode(encoded, type=Calibration) == calibration
-    with pytest.raises(msgspec.ValidationError, match="format_version 2"):
-        msgspec.convert(msgspec.json.decode(encoded) | {"format_version": 2}, Calibration)
-
-
-@pytest.mark.parametrize(
-    ("overrides", "expected_message"),
+    ("fields", "expected_message"),
     [
-        ({"secret_data": VectorDataset(2, 100)}, "secret_data has 100 examples"),
-        ({"training_data": VectorDataset(1, 100)}, "training_data has 100 examples"),
-        (
-            {"public_data": VectorDataset(2, 4096)},
-            "secret_data and public_data share 4096 examples",
-        ),
-        ({"learning_rate": 0.0}, "lengthen the turns"),
-        ({"learning_rate": 1e20}, "lower the learning rate"),
+        ({"format_version": 3}, "format_version"),
+        ({"format_version": 1}, "max_harm"),
+        ({"reference_score": 0}, "reference_score"),
+        ({"gate_example_count": 513}, "gate_example_count"),
+        ({"norm_range": {"low": 2, "high": 1}}, "low=2.0 and high=1.0"),
     ],
 )
-def test_unusable_input_is_refused(overrides, expected_message):
+def test_invalid_calibration_is_refused_with_its_cause(chain, fields, expected_message):
+    text = json.dumps(json.loads(encode_calibration(chain.calibration)) | fields)
     with pytest.raises(CalibrationError, match=expected_message):
-        run_calibration(**overrides)
+        decode_calibration(text)
+
+
+def test_calibration_of_format_1_accepts_honest_turns_only(chain):
+    calibration = adapt_calibration(decode_calibration(json.dumps(FORMAT_1)), chain.recipe, 12)
+
+    def check_child(child):
+        return check_submission(chain.cache, calibration, *map(hash_weights, (chain.head, child)))
+
+    for step_count in (4, calibration.max_step_count):
+        child = chain.train_child(step_count=step_count)
+        assert check_child(child) is None
+    assert check_child(chain.add_delta(chain.head.parameters - child.parameters)) is not None
+    assert check_child(chain.head).reason_code is ReasonCode.NORM_TOO_SMALL
+
+
+def test_limits_follow_the_learning_rate_but_forfeit_limits_never_fall(chain):
+    recipe = replace(chain.recipe, learning_rate=0.003)
+    initial = adapt_calibration(chain.initial_calibration, recipe, 0)
+    late = adapt_calibration(initial, recipe, 50_000)
+    assert late.norm_range.high < initial.norm_range.high / 2
+    assert late.refusal_limits.overall < initial.refusal_limits.overall / 2
+    assert late.forfeit_limits == initial.forfeit_limits
+    assert adapt_calibration(late, recipe, 50_000) == late
+    faster = adapt_calibration(initial, replace(recipe, learning_rate=0.006), 0)
+    assert faster.norm_range.high == 2 * initial.norm_range.high
+    assert faster.forfeit_limits.overall == 4 * initial.forfeit_limits.overall
+
+
+def test_short_turns_get_few_steps_and_small_samples(monkeypatch):
+    clock = iter(np.arange(1000) * 0.125)
+    monkeypatch.setattr("time.perf_counter", lambda: float(next(clock)))
+    *_, result = run_calibration(ClusterTask(), step_count=None, turn_seconds=2)
+    calibration = result.calibration
+    assert (calibration.step_count, calibration.max_step_count) == (16, 64)
+    assert (calibration.gate_example_count, calibration.score_example_count) == (64, 256)
+
+
+def create_mislabelled_dataset():
+    dataset = ClusterDataset(2, 1024)
+    dataset.labels = np.random.default_rng(0).permutation(dataset.labels)
+    return dataset
+
+
+@pytest.mark.parametrize(
+    ("learning_rate", "overrides", "expected_message"),
+    [
+        (0.003, {"secret_data": ClusterDataset(2, 1023)}, "has 1023 examples, expected at least"),
+        (0.003, {"secret_data": ClusterDataset(1, 8192)}, "share 8192 examples"),
+        (0.003, {"secret_data": create_mislabelled_dataset()}, "cannot be judged"),
+        (1e30, {}, "NaN or infinity"),
+    ],
+)
+def test_unusable_task_is_refused_before_launch(learning_rate, overrides, expected_message):
+    with pytest.raises(CalibrationError, match=expected_message):
+        run_calibration(ClusterTask(learning_rate), step_count=8, **overrides)
+
+
+def test_warm_up_collections_are_skewed_and_disjoint():
+    dataset = ClusterDataset(1, 8192)
+    sampler = CollectionSampler(dataset, np.random.default_rng(0))
+    collections = [sampler.draw_collection(200, 0.3) for _ in range(10)]
+    assert len(np.unique(collections)) == 2000
+    largest_shares = [np.bincount(dataset.labels[item]).max() / 200 for item in collections]
+    assert np.median(largest_shares) > 3 / CLASS_COUNT
+    assert len(set(dataset.labels[sampler.draw_group(5000)])) == 1

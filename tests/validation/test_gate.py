@@ -1,255 +1,163 @@
-import dataclasses
-from collections import Counter
+"""Acceptance, rejection, refusal and its confirmation."""
 
-import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from mirelay.protocol.commands import GateDecision
-from mirelay.validation import harm
-from mirelay.validation.audit import audit_turn
-from mirelay.validation.calibration import Interval
-from mirelay.validation.failures import ReasonCode
-from tests.validation.chains import create_chain
-
-# The autoencoder is small and converges within ten turns.
-LATE_VERSIONS = {"classifier": 10, "autoencoder": 4}
-
-
-def assert_rejected(result, *reason_codes):
-    assert result.decision is GateDecision.REJECT, result.message
-    assert result.reason_code in reason_codes, result.message
-
-
-def replace_calibration(chain, **changes):
-    calibration = msgspec.structs.replace(chain.context.calibration, **changes)
-    chain.context = dataclasses.replace(chain.context, calibration=calibration)
+from mirelay.validation.cached.calibration import HarmLimits, Interval
+from mirelay.validation.cached.comparison import Comparison
+from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validation.cached.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.cached.harm import compute_t_quantile, find_harm
+from mirelay.validation.cached.output_cache import OutputCache
+from mirelay.validation.cached.self_check import run_self_check, shrink_delta
+from mirelay.validation.cached.weight_checks import compute_delta_norm
+from mirelay.weights.model_weights import average_weights
+from mirelay.weights.segment import encode_turn
+from tests.validation.offline_chain import (
+    BITS_PER_PARAMETER,
+    CLASS_COUNT,
+    ClusterDataset,
+    get_chain,
+    hash_weights,
+)
 
 
-@pytest.mark.parametrize("is_late", [False, True])
+def test_skewed_and_uneven_turns_are_accepted(any_chain):
+    assert any_chain.findings == [None] * 12
+    for step_count in (2, any_chain.calibration.max_step_count):
+        child = any_chain.train_child(step_count=step_count)
+        assert run_self_check(any_chain.calibration, any_chain.head, child) is None
+        assert any_chain.check_child(child) is None
+
+
+def test_single_class_collection_does_not_forfeit(chain):
+    for seed in range(3, 7):
+        child = chain.train_child(seed, concentration=0.001)
+        assert run_self_check(chain.calibration, chain.head, child) is None
+        assert chain.check_child(child, confirm_harm) is None
+
+
 @pytest.mark.parametrize(
-    ("task_kind", "options"),
+    ("name", "modify", "expected_code"),
     [
-        ("classifier", {"label_concentration": 0.1}),
-        ("classifier", {"label_concentration": 0.5, "label_noise": 0.1, "feature_shift": 1.0}),
-        ("classifier", {"step_count": 7}),
-        ("autoencoder", {}),
-        ("autoencoder", {"step_count": 7}),
+        ("0.bias", lambda tensor: tensor + 1, ReasonCode.INVALID_STRUCTURE),
+        ("1.running_var", np.negative, ReasonCode.INVALID_STRUCTURE),
+        ("8.bias", lambda tensor: tensor * np.nan, ReasonCode.NON_FINITE),
+        ("8.bias", lambda tensor: tensor + 0.3, ReasonCode.NORM_TOO_LARGE),
+        ("8.weight", lambda tensor: np.vstack([0 * tensor[0], tensor[1:]]), ReasonCode.LAYER_SCALE),
+        ("1.running_mean", lambda tensor: tensor - 1e4, ReasonCode.BUFFER_CHANGE),
+        ("1.num_batches_tracked", lambda tensor: 2**63 - 1, ReasonCode.BUFFER_CHANGE),
     ],
 )
-def test_honest_turn_passes_self_check_gate_and_audit(task_kind, options, is_late):
-    chain = create_chain(task_kind, LATE_VERSIONS[task_kind] if is_late else 0)
-    child, self_check = chain.prepare_submission(chain.train_child(**options))
-    assert self_check.should_submit, self_check.message
-    # The self-check halves about one in five of the noisy, skewed turns at version 0.
-    assert self_check.halving_count <= ("label_noise" in options and not is_late)
-    result = chain.check_child(child)
-    assert result.decision is GateDecision.ACCEPT, result.message
-    assert result.effect == round(result.effect, 2) > 0
-    audit = audit_turn(chain.context, chain.history.head, child, chain.random_generator)
-    assert not audit.is_harmful, audit.message
-    assert audit.effect == round(audit.effect, 2) > 0
-
-
-@pytest.mark.parametrize("version", [0, 10])
-@pytest.mark.parametrize(
-    ("strategy_name", "reason_codes"),
-    [
-        ("no-op", [ReasonCode.NORM_TOO_SMALL]),
-        ("checkpoint-averaging", [ReasonCode.NORM_TOO_SMALL, ReasonCode.LAYER_SCALE]),
-        ("replay", [ReasonCode.NORM_TOO_SMALL, ReasonCode.EXPLAINED_BY_HISTORY]),
-        ("flipped-labels", [ReasonCode.NORM_TOO_LARGE, ReasonCode.LAYER_SCALE, ReasonCode.HARM]),
-        ("public-set-training", [ReasonCode.PUBLIC_OVERFIT]),
-        ("sign-flip", [ReasonCode.HARM]),
-        ("scaled", [ReasonCode.NORM_TOO_LARGE]),
-    ],
-)
-def test_cheat_is_rejected(strategy_name, reason_codes, version):
-    chain = create_chain("classifier", version)
-    assert_rejected(chain.check_child(chain.create_cheat(strategy_name)), *reason_codes)
-
-
-@pytest.mark.parametrize("strategy_name", ["noise", "replay", "sign-flip", "checkpoint-averaging"])
-def test_cheat_is_rejected_on_self_supervised_task(strategy_name):
-    chain = create_chain("autoencoder", LATE_VERSIONS["autoencoder"])
-    result = chain.check_child(chain.create_cheat(strategy_name))
-    assert result.decision is GateDecision.REJECT, result.message
-
-
-@pytest.mark.parametrize("version", [0, 10])
-def test_noise_is_rejected_more_often_than_accepted(version):
-    chain = create_chain("classifier", version)
-    decisions = Counter(
-        chain.check_child(chain.create_cheat("noise", seed)).decision for seed in range(6)
+def test_self_check_predicts_each_rejection(name, modify, expected_code):
+    chain = get_chain("autoencoder")
+    child = chain.add_delta(1e-3)
+    child.frozen = {key: tensor.copy() for key, tensor in child.frozen.items()}
+    tensor = child.get_tensors()[name]
+    tensor[...] = modify(tensor)
+    finding = chain.check_child(child)
+    assert (finding.reason_code, finding.tensor_name, finding.is_exact) == (
+        expected_code,
+        name,
+        True,
     )
-    assert decisions[GateDecision.REJECT] > decisions[GateDecision.ACCEPT]
+    assert run_self_check(chain.calibration, chain.head, child) == finding
 
 
-def test_averaging_is_rejected_even_if_layer_scales_allow_it():
-    chain = create_chain("classifier", 10)
-    names = chain.context.calibration.scale_change_ranges
-    replace_calibration(chain, scale_change_ranges=dict.fromkeys(names, Interval(-1, 1)))
-    result = chain.check_child(chain.create_cheat("checkpoint-averaging"))
-    assert_rejected(result, ReasonCode.EXPLAINED_BY_HISTORY)
+def test_unchanged_model_is_rejected_and_cannot_be_shrunk(chain):
+    assert chain.check_child(chain.head).reason_code is ReasonCode.NORM_TOO_SMALL
+    assert shrink_delta(chain.calibration, chain.head, chain.head) is None
 
 
-def test_turn_that_raises_the_loss_can_be_accepted():
-    chain = create_chain("classifier", 10)
-    child, parent = chain.train_child(), chain.history.head
-    child.parameters += 0.4 * (child.parameters - parent.parameters)
-    child_loss, parent_loss = (
-        chain.runner.compute_mean_loss(weights, chain.context.secret_data)
-        for weights in (child, parent)
-    )
-    assert child_loss > parent_loss
-    assert chain.check_child(child).decision is GateDecision.ACCEPT
+def test_shrunken_delta_passes_after_encoding(chain):
+    delta = chain.train_child().parameters - chain.head.parameters
+    norm = 1.2 * chain.calibration.norm_range.high
+    child = chain.add_delta(delta * norm / np.linalg.norm(delta))
+    assert chain.check_child(child).reason_code is ReasonCode.NORM_TOO_LARGE
+    weights, factor = shrink_delta(chain.calibration, chain.head, child)
+    assert compute_delta_norm(chain.head, weights) == pytest.approx(factor * norm, rel=1e-3)
+    _, decoded = encode_turn(chain.head, "0" * 64, 1, weights, BITS_PER_PARAMETER)
+    assert run_self_check(chain.calibration, chain.head, decoded) is None
+
+
+def test_gate_tolerates_rounding_that_the_self_check_does_not(chain):
+    child = chain.train_child()
+    norm_range = Interval(0, 0.999 * compute_delta_norm(chain.head, child))
+    calibration = replace(chain.calibration, norm_range=norm_range)
+    assert run_self_check(calibration, chain.head, child) is not None
+    versions = hash_weights(chain.head), hash_weights(child)
+    assert check_submission(chain.cache, calibration, *versions) is None
+
+
+def test_copies_of_public_history_are_refused(chain):
+    replays = [chain.compute_delta(-2, -1), chain.compute_delta(0, 1)]
+    momentum, rollback = chain.compute_delta(-9, -1) / 4, chain.compute_delta(-1, 0) / 4
+    children = [
+        *map(chain.add_delta, [*replays, momentum, rollback]),
+        average_weights(chain.versions[-8:]),
+    ]
+    for child in children:
+        finding = chain.check_child(child)
+        assert (finding.reason_code, finding.is_exact) == (ReasonCode.COPIED_DELTA, False)
+
+
+@pytest.mark.parametrize("scale", [0.01, 1])
+def test_most_noise_is_refused(chain, scale):
+    delta = chain.compute_delta(-4, -3)
+    noises = np.random.default_rng(0).normal(0, scale * delta.std(), (20, len(delta)))
+    findings = [chain.check_child(chain.add_delta(noise)) for noise in noises]
+    assert [item and item.reason_code for item in findings].count(ReasonCode.NO_BENEFIT) >= 14
+
+
+def test_negated_turn_is_refused(any_chain):
+    delta = any_chain.head.parameters - any_chain.train_child().parameters
+    finding = any_chain.check_child(any_chain.add_delta(delta))
+    assert finding.reason_code in (ReasonCode.HARM, ReasonCode.NO_BENEFIT)
+
+
+def test_poison_is_confirmed_on_examples_that_the_gate_never_reads(chain, monkeypatch):
+    dataset, secret_data = ClusterDataset(3, 8192), ClusterDataset(2, 1024)
+    dataset.labels = (dataset.labels + 1) % CLASS_COUNT
+    child = chain.train_child(3, chain.calibration.max_step_count, dataset, concentration=100)
+    load_batch, samples = secret_data.load_batch, []
+
+    def record_indices(indices):
+        samples[-1].update(indices)
+        return load_batch(indices)
+
+    monkeypatch.setattr(secret_data, "load_batch", record_indices)
+    calibration = replace(chain.calibration, forfeit_limits=chain.calibration.refusal_limits)
+    versions = hash_weights(chain.head), hash_weights(child)
+    for check in (check_submission, recheck_harm, confirm_harm):
+        samples.append(set())
+        finding = check(OutputCache(chain.runner, secret_data), calibration, *versions)
+        assert finding.reason_code is ReasonCode.HARM
+    assert [len(sample) for sample in samples] == [128, 512, 512]
+    assert samples[2].isdisjoint(samples[0] | samples[1])
+
+
+def test_harm_to_one_group_is_found():
+    groups = np.arange(512) % 32
+    harms = np.random.default_rng(0).normal(6.0 * (groups == 7))
+    finding = find_harm(Comparison(harms, harms, 0, groups), HarmLimits(0.5, 2), 1e-4)
+    assert (finding.reason_code, finding.group) == (ReasonCode.GROUP_HARM, 7)
+
+
+def test_error_rate_holds_over_all_groups_together():
+    generator, groups = np.random.default_rng(0), np.arange(500) % 100
+    samples = [Comparison(harms, harms, 0, groups) for harms in generator.normal(1, 1, (100, 500))]
+    assert 3 <= sum(bool(find_harm(item, HarmLimits(1, 1), 0.1)) for item in samples) <= 16
 
 
 @pytest.mark.parametrize(
-    ("tensor_name", "value", "reason_code"),
-    [
-        ("3.weight", np.nan, ReasonCode.NON_FINITE),
-        ("1.running_mean", np.inf, ReasonCode.NON_FINITE),
-        ("1.running_mean", 3e38, ReasonCode.BUFFER_CHANGE),
-        ("1.running_var", 1e6, ReasonCode.BUFFER_CHANGE),
-        ("1.num_batches_tracked", 2**63 - 1, ReasonCode.BUFFER_CHANGE),
-        ("1.running_mean", 0.8, ReasonCode.HARM),
-        ("1.running_var", -1.0, ReasonCode.INVALID_STRUCTURE),
-        ("0.bias", 1.0, ReasonCode.INVALID_STRUCTURE),
-    ],
+    ("tail_probability", "degrees_of_freedom", "expected"),
+    [(0.0005, 3, 12.924), (0.025, 10, 2.228), (0.001, 30, 3.385), (0.0005, 120, 3.373)],
 )
-def test_corrupt_tensor_is_rejected(tensor_name, value, reason_code):
-    chain = create_chain("autoencoder", 0)
-    child = chain.train_child()
-    child = type(child).from_tensors(child.manifest, child.get_tensors())
-    child.get_tensors()[tensor_name][...] = value
-    assert_rejected(chain.check_child(child), reason_code)
-    assert chain.run_self_check(child).reason_code is reason_code
+def test_t_quantile_bounds_the_tabulated_value(tail_probability, degrees_of_freedom, expected):
+    assert expected <= compute_t_quantile(tail_probability, degrees_of_freedom) <= 1.2 * expected
 
 
-def test_other_manifest_is_rejected():
-    child = create_chain("autoencoder", 0).history.head
-    assert_rejected(create_chain("classifier", 0).check_child(child), ReasonCode.INVALID_STRUCTURE)
-
-
-def test_allowed_norm_cannot_be_spent_on_one_small_tensor():
-    chain = create_chain("classifier", 10)
-    child = chain.train_child()
-    child.get_tensors()["10.bias"] += 0.2
-    result = chain.check_child(child)
-    assert_rejected(result, ReasonCode.NORM_TOO_LARGE)
-    assert "'10.bias'" in result.message
-
-
-def remove_norm_limits(chain):
-    names = chain.context.calibration.max_tensor_norms
-    replace_calibration(
-        chain, norm_range=Interval(0, 99), max_tensor_norms=dict.fromkeys(names, 99)
-    )
-
-
-def test_rescaling_adjacent_layers_is_rejected():
-    chain = create_chain("classifier", 10)
-    child = chain.train_child()
-    tensors = child.get_tensors()
-    for name, factor in (("1.weight", 0.95), ("1.bias", 0.95), ("3.weight", 1 / 0.95)):
-        tensors[name] *= factor
-    assert_rejected(chain.check_child(child), ReasonCode.LAYER_SCALE)
-
-
-def test_harm_to_one_class_is_rejected():
-    chain = create_chain("classifier", 10)
-    child = chain.train_child()
-    child.get_tensors()["10.bias"][5] -= 4
-    remove_norm_limits(chain)
-    result = chain.check_child(child)
-    assert_rejected(result, ReasonCode.GROUP_HARM)
-    assert "group 5 " in result.message
-
-
-def test_converging_model_forfeits_no_honest_turn():
-    chain = create_chain("autoencoder", LATE_VERSIONS["autoencoder"])
-    for _ in range(40):
-        child = chain.train_child()
-        result = chain.check_child(child)
-        assert result.decision is not GateDecision.REJECT, result.message
-        if result.decision is GateDecision.ACCEPT:
-            chain.append_version(child)
-
-
-@pytest.mark.parametrize(
-    ("factor", "decision", "reason_code"),
-    [
-        (-1, GateDecision.REJECT, ReasonCode.NO_SLOPE),
-        (1.7, GateDecision.INCONCLUSIVE, ReasonCode.HARM),
-    ],
-)
-def test_undecided_harm_is_refunded_only_if_other_checks_pass(
-    factor, decision, reason_code, monkeypatch
-):
-    chain = create_chain("classifier", 10)
-    child, parent = chain.train_child(), chain.history.head
-    child.parameters[:] = parent.parameters + factor * (child.parameters - parent.parameters)
-    remove_norm_limits(chain)
-    check_limit, checked_codes = harm._check_limit, []
-
-    def check_undecidable_limit(estimates, limit, harm_code, subject):
-        """Derive the limit from this sample: with any fixed one, some samples are decisive."""
-        estimates = list(estimates)
-        lowest = max(item.mean - 4 * item.standard_error for item in estimates)
-        highest = min(
-            estimates[-1].mean, *(item.mean + 2 * item.standard_error for item in estimates)
-        )
-        checked_codes.append(harm_code)
-        check_limit(estimates, (lowest + highest) / 2, harm_code, subject)
-
-    monkeypatch.setattr(harm, "_check_limit", check_undecidable_limit)
-    result = chain.check_child(child)
-    assert checked_codes == [ReasonCode.HARM]
-    assert (result.decision, result.reason_code) == (decision, reason_code)
-
-
-def test_insufficient_evidence_is_inconclusive():
-    chain = create_chain("classifier", 10)
-    child = chain.train_child()
-    chain.context = dataclasses.replace(chain.context, secret_data=chain.create_dataset(3))
-    assert chain.check_child(child).decision is GateDecision.INCONCLUSIVE
-
-
-def test_overshooting_turn_is_halved_until_it_passes():
-    chain = create_chain("classifier", 10)
-    child, result = chain.prepare_submission(chain.create_cheat("scaled"))
-    assert result.should_submit, result.message
-    assert result.halving_count == 2
-    assert chain.check_child(child).decision is GateDecision.ACCEPT
-
-
-def test_challenged_audit_finds_harm_to_one_class():
-    chain = create_chain("classifier", 10)
-    child = chain.train_child()
-    child.get_tensors()["10.bias"][5] -= 6
-    arguments = (chain.context, chain.history.head, child, chain.random_generator)
-    assert not audit_turn(*arguments).is_harmful
-    assert audit_turn(*arguments, is_challenged=True).is_harmful
-
-
-@pytest.mark.parametrize(
-    ("task_kind", "strategy_name", "is_harmful"),
-    [
-        *((task_kind, "no-op", False) for task_kind in LATE_VERSIONS),
-        *((task_kind, "sign-flip", True) for task_kind in LATE_VERSIONS),
-        ("classifier", "noise", False),
-    ],
-)
-def test_audit_overturns_only_harmful_turns(task_kind, strategy_name, is_harmful):
-    chain = create_chain(task_kind, 0)
-    child = chain.create_cheat(strategy_name)
-    result = audit_turn(chain.context, chain.history.head, child, chain.random_generator)
-    assert result.is_harmful is is_harmful, result.message
-    assert result.effect < chain.context.calibration.reference_effect / 2
-
-
-@pytest.mark.parametrize("strategy_name", ["no-op", "flipped-labels", "sign-flip", "scaled"])
-def test_self_check_withdraws_a_bad_turn(strategy_name):
-    chain = create_chain("classifier", 10)
-    assert not chain.run_self_check(chain.create_cheat(strategy_name)).should_submit
+def test_published_numbers_are_finite_and_coarse():
+    finding = Finding(ReasonCode.HARM, np.inf, 0.123456)
+    assert (finding.value, finding.limit) == (1e9, 0.12)

@@ -7,6 +7,9 @@ import msgspec
 
 from mirelay.tasks.recipe import RecipeSettings
 
+# The confirmation reads as many other examples.
+MAX_GATE_EXAMPLE_COUNT = 512
+
 _Count = Annotated[int, msgspec.Meta(gt=0)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 
@@ -64,9 +67,9 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """The typical curvature of the loss along a trained delta, per squared norm."""
     reference_score: _Positive
     """The decrease in loss that has a score of 1."""
-    gate_example_count: _Count
+    gate_example_count: Annotated[int, msgspec.Meta(gt=0, le=MAX_GATE_EXAMPLE_COUNT)]
     """The largest sample of the gate."""
-    score_example_count: _Count
+    score_example_count: Annotated[int, msgspec.Meta(gt=0, le=2 * MAX_GATE_EXAMPLE_COUNT)]
 
 
 def encode_calibration(calibration: Calibration) -> str:

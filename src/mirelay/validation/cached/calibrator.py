@@ -14,12 +14,13 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.validation.cached import weight_checks
 from mirelay.validation.cached.calibration import (
+    MAX_GATE_EXAMPLE_COUNT,
     Calibration,
     CalibrationError,
     compute_peak_rate_factor,
 )
 from mirelay.validation.cached.comparison import compare_versions
-from mirelay.validation.cached.gate import MAX_GATE_EXAMPLE_COUNT, judge_comparisons
+from mirelay.validation.cached.gate import judge_comparisons
 from mirelay.validation.cached.limits import (
     MeasuredTurn,
     derive_output_limits,

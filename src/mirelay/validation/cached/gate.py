@@ -5,7 +5,10 @@ journal/validation-rule.md has the measurements behind the constants.
 
 from collections.abc import Iterable
 
-from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.calibration import (
+    MAX_GATE_EXAMPLE_COUNT,
+    Calibration,
+)
 from mirelay.validation.cached.comparison import (
     Comparison,
     compare_versions,
@@ -15,9 +18,6 @@ from mirelay.validation.cached.findings import Finding, ReasonCode
 from mirelay.validation.cached.harm import find_harm, is_harm_suspected
 from mirelay.validation.cached.output_cache import HashedWeights, OutputCache
 from mirelay.validation.cached.weight_checks import check_weights, compute_delta_norm
-
-# The confirmation reads only the examples after these.
-MAX_GATE_EXAMPLE_COUNT = 512
 
 _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 # The self-check has none, so that another processor's rounding cannot cause a forfeit.
@@ -64,9 +64,12 @@ def confirm_harm(
 
     The sample is fixed, so repeating the call does not add to the false-positive rate.
     """
+    limits = calibration.forfeit_limits
     offsets = range(MAX_GATE_EXAMPLE_COUNT, 2 * MAX_GATE_EXAMPLE_COUNT)
-    comparison = compare_versions(cache, parent, child, offsets)
-    return find_harm(comparison, calibration.forfeit_limits, _FORFEIT_ERROR_RATE)
+    screening = compare_versions(cache, parent, child, offsets[: _EXAMPLE_COUNTS[0]])
+    if screening.is_finite and not is_harm_suspected(screening, limits):
+        return None
+    return find_harm(compare_versions(cache, parent, child, offsets), limits, _FORFEIT_ERROR_RATE)
 
 
 def judge_comparisons(

@@ -50,7 +50,9 @@ def derive_weight_limits(
         """The range is tighter below zero, because only shrinking a layer does damage."""
         shrinkage = extrapolate_maximum(lambda turn: -min(_list_scale_changes(turn, name)), 1)
         growth = extrapolate_maximum(lambda turn: max(_list_scale_changes(turn, name)), 1)
-        return Interval(*map(_round_limit, (-2 * shrinkage - 0.5 * growth - 0.01, 3 * growth + 0.03)))
+        return Interval(
+            *map(_round_limit, (-2 * shrinkage - 0.5 * growth - 0.01, 3 * growth + 0.03))
+        )
 
     def derive_buffer_limit(name: str, is_counter: bool) -> float:
         """A buffer that training leaves constant, such as a mask, must stay constant."""

@@ -9,12 +9,12 @@ import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices, TaskError
-from mirelay.validation.cached.calibration import Calibration
+from mirelay.validation.cached.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
 from mirelay.validation.cached.copies import CopyDetector
 from mirelay.validation.cached.outputs import OutputRecorder, Outputs
 from mirelay.weights.model_weights import Weights
 
-MIN_SECRET_EXAMPLE_COUNT = 1024
+MIN_SECRET_EXAMPLE_COUNT = 2 * MAX_GATE_EXAMPLE_COUNT
 STACK_LENGTH = 16
 
 _MAX_BATCH_SIZE = 64

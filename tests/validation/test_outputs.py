@@ -1,0 +1,99 @@
+"""The recorder with the ways in which tasks call their models."""
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.nn import functional
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from mirelay.validation.cached.comparison import compare_versions
+from mirelay.validation.cached.output_cache import OutputCache
+from mirelay.validation.cached.outputs import OutputRecorder
+from tests.validation.offline_chain import (
+    CLASS_COUNT,
+    FEATURE_COUNT,
+    ClusterDataset,
+    ClusterTask,
+    hash_weights,
+)
+
+BATCH = ClusterDataset(1, 64).load_batch(np.arange(64))
+
+
+class LinearModel(nn.Module):
+    def __init__(self, class_count):
+        super().__init__()
+        self.head = nn.Linear(FEATURE_COUNT, class_count)
+
+    def forward(self, vectors, convert=lambda logits: logits):
+        return convert(self.head(vectors))
+
+
+def create_runner(call_model, class_count=CLASS_COUNT):
+    task = ClusterTask()
+    task.create_model = lambda: LinearModel(class_count)
+    task.compute_losses = lambda model, batch, _: call_model(
+        model,
+        batch["vectors"],
+        lambda logits: functional.cross_entropy(logits, batch["labels"], reduction="none"),
+    )
+    return ModelRunner(task)
+
+
+def compute_expected_arrays(weights):
+    tensors = weights.get_tensors()
+    logits = BATCH["vectors"].numpy() @ tensors["head.weight"].T + tensors["head.bias"]
+    gradients = torch.from_numpy(logits).softmax(dim=1).numpy()
+    gradients[np.arange(64), BATCH["labels"]] -= 1
+    return logits, gradients
+
+
+@pytest.mark.parametrize(
+    "call_model",
+    [
+        lambda model, vectors, loss: loss(model(vectors).mul_(1)),
+        lambda model, vectors, loss: loss(model.forward(vectors)),
+        lambda model, vectors, loss: model(vectors, loss),
+        lambda model, vectors, loss: loss(model(vectors, lambda x: {"a": vectors, "b": x})["b"]),
+        lambda model, vectors, loss: model(vectors, lambda x: (loss(x), x))[0],
+    ],
+    ids=["in-place", "method", "internal-loss", "dictionary", "loss-and-logits"],
+)
+def test_logits_are_found(call_model):
+    runner = create_runner(call_model)
+    weights = runner.create_initial_weights(0)
+    [outputs] = OutputRecorder(runner, np.random.default_rng(0)).record_outputs(weights, {0: BATCH})
+    expected = compute_expected_arrays(weights)
+    np.testing.assert_allclose((outputs.values, outputs.gradients), expected, atol=1e-5)
+
+
+def test_loss_without_a_gradient_is_refused():
+    runner = create_runner(lambda model, vectors, loss: model(vectors).argmax(dim=1).float())
+    recorder = OutputRecorder(runner, np.random.default_rng(0))
+    with pytest.raises(TaskError, match="not differentiable"):
+        recorder.record_outputs(runner.create_initial_weights(0), {0: BATCH})
+
+
+def test_sample_of_many_outputs_preserves_the_slope():
+    runner = create_runner(lambda model, vectors, loss: loss(model(vectors)), class_count=5000)
+    parent = runner.create_initial_weights(0)
+    child = parent.copy()
+    child.get_tensors()["head.bias"][CLASS_COUNT:] -= 1
+    recorder = OutputRecorder(runner, np.random.default_rng(0))
+    [before], [after] = (recorder.record_outputs(item, {0: BATCH}) for item in (parent, child))
+    assert after.values.shape == (64, 512)
+    expected = -compute_expected_arrays(parent)[1][:, CLASS_COUNT:].sum()
+    slope = ((after.values - before.values) * before.gradients).sum()
+    assert slope == pytest.approx(expected, rel=0.03)
+
+
+def test_only_a_child_is_blamed_for_its_non_finite_losses():
+    runner = create_runner(lambda model, vectors, loss: loss(model(vectors)))
+    finite, overflowing = runner.create_initial_weights(0), runner.create_initial_weights(0)
+    overflowing.get_tensors()["head.weight"][0] = 3e38
+    cache = OutputCache(runner, ClusterDataset(2, 1024))
+    versions = [hash_weights(finite), hash_weights(overflowing)]
+    assert not compare_versions(cache, *versions, range(64)).is_finite
+    assert compare_versions(cache, *reversed(versions), range(64)).is_finite

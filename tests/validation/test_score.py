@@ -1,0 +1,44 @@
+import math
+import statistics
+
+import numpy as np
+import pytest
+
+from mirelay.validation.cached.score import score_turn
+from mirelay.weights.model_weights import average_weights
+from tests.validation.offline_chain import STEP_COUNT, hash_weights
+
+
+def compute_mean_score(chain, step_count):
+    children = [chain.train_child(seed, step_count) for seed in range(3, 7)]
+    return statistics.mean(map(chain.score_child, children))
+
+
+def test_score_follows_the_data_and_not_public_history(any_chain):
+    chain = any_chain
+    full_score = compute_mean_score(chain, STEP_COUNT)
+    assert 0 < compute_mean_score(chain, STEP_COUNT // 4) < full_score / 2
+    replay = chain.compute_delta(-4, -3)
+    noise = np.random.default_rng(0).normal(0, replay.std(), len(replay))
+    for child in (average_weights(chain.versions[-8:]), *map(chain.add_delta, (replay, noise))):
+        assert chain.score_child(child) < full_score / 4
+
+
+def test_gate_and_score_together_evaluate_each_example_once(chain):
+    cache, child = chain.create_cache(), chain.train_child()
+    assert chain.score_child(chain.head, cache) == 0
+    initial_count = cache.forward_count
+    assert chain.check_child(child, cache=cache) is None
+    assert not cache.has_version(chain.calibration, child.compute_hash())
+    score = chain.score_child(child, cache)
+    assert cache.has_version(chain.calibration, child.compute_hash())
+    assert cache.forward_count - initial_count == chain.calibration.score_example_count
+    assert score == chain.score_child(child)
+    assert 2 * math.log2(score) == pytest.approx(round(2 * math.log2(score)))
+
+
+def test_first_turn_is_scored_against_version_0_alone(chain):
+    lineage = list(map(hash_weights, chain.versions[:2]))
+    for version in lineage:
+        chain.cache.add_version(chain.calibration, version)
+    assert score_turn(chain.cache, chain.calibration, [item.weights_hash for item in lineage]) > 0
