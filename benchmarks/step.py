@@ -6,6 +6,7 @@ OMP_NUM_THREADS=4 python benchmarks/step.py large-classification large-masked-ph
 
 import argparse
 import contextlib
+import functools
 import math
 import operator
 import statistics
@@ -129,9 +130,9 @@ def remove_kernel(function):
     return mock.patch.dict(cpu_kernels._REPLACEMENTS, {function: function})
 
 
-def compare_changes(name):
+def compare_changes(name, precision):
     """Print the step's duration without each change, over its duration with all of them."""
-    with start_session(*load_workload(name), Backend(precision="bfloat16")) as session:
+    with start_session(*load_workload(name), Backend(precision=precision)) as session:
         removals = {
             "linear": remove_kernel(torch.nn.functional.linear),
             "attention": remove_kernel(torch.nn.functional.scaled_dot_product_attention),
@@ -169,7 +170,12 @@ def report_selection(name):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="+", choices=WORKLOADS)
-    reports = {"backends": compare_backends, "changes": compare_changes, "choice": report_selection}
+    reports = {
+        "backends": compare_backends,
+        "changes": functools.partial(compare_changes, precision="bfloat16"),
+        "float32-changes": functools.partial(compare_changes, precision="float32"),
+        "choice": report_selection,
+    }
     parser.add_argument("--report", choices=reports, default="backends")
     parser.add_argument("--retain-memory", action="store_true", help="Affects all backends.")
     arguments = parser.parse_args()

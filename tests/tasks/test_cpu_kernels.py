@@ -43,12 +43,11 @@ def assert_equal_to_torch(function, shapes, precision):
         assert actual.dist(expected) <= TOLERANCES[precision] * expected.norm()
 
 
-@pytest.mark.parametrize("precision", TOLERANCES)
 @pytest.mark.parametrize("batch_shape", [(1,), (3, 90)])
 @pytest.mark.parametrize("weight_shape", [(8, 24), (24, 8), (8, 8), (1, 8), (8, 1)])
-def test_linear_layer_equals_torch(precision, batch_shape, weight_shape):
+def test_linear_layer_equals_torch(batch_shape, weight_shape):
     shapes = [(*batch_shape, weight_shape[1]), weight_shape, weight_shape[:1]]
-    assert_equal_to_torch(lambda *inputs: functional.linear(*inputs).mul_(2), shapes, precision)
+    assert_equal_to_torch(lambda *inputs: functional.linear(*inputs).mul_(2), shapes, "float32")
 
 
 @pytest.mark.parametrize("precision", TOLERANCES)

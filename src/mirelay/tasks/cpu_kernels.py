@@ -1,6 +1,5 @@
 """Replaces the CPU kernels that are far below the roofline (journal/step-kernels.md)."""
 
-import functools
 import math
 from typing import Any
 
@@ -26,27 +25,18 @@ class CpuKernelMode(TorchFunctionMode):
 
 
 def _apply_linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
-    dtype = _get_compute_dtype(input)
+    """In bfloat16, torch's own kernel already runs on oneDNN."""
     if not (
-        _has_onednn_kernel(dtype)
+        _get_compute_dtype(input) is weight.dtype is torch.float32
+        and IS_ONEDNN_AVAILABLE
         and is_dense_matrix(input)
         and is_dense_matrix(weight)
-        and (input.dtype is weight.dtype or torch.is_autocast_enabled("cpu"))
         and (bias is None or bias.shape == weight.shape[:1])
         and input.numel() * len(weight) >= _MIN_PRODUCT_SIZE
     ):
         return functional.linear(input, weight, bias)
-    bias = None if bias is None else bias.to(dtype).contiguous()
-    rows = input.to(dtype).flatten(0, -2).contiguous()
-    return _multiply(rows, weight.to(dtype).contiguous(), bias).view(*input.shape[:-1], -1)
-
-
-@functools.cache
-def _has_onednn_kernel(dtype: torch.dtype) -> bool:
-    return IS_ONEDNN_AVAILABLE and (
-        dtype is torch.float32
-        or (dtype is torch.bfloat16 and torch.ops.mkldnn._is_mkldnn_bf16_supported())
-    )
+    rows, bias = input.flatten(0, -2).contiguous(), None if bias is None else bias.contiguous()
+    return _multiply(rows, weight.contiguous(), bias).view(*input.shape[:-1], -1)
 
 
 def _multiply(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
@@ -75,8 +65,6 @@ class _OnednnLinear(torch.autograd.Function):
 
 
 def _compute_weight_gradient(gradient: Tensor, input: Tensor) -> Tensor:
-    if input.dtype is torch.bfloat16:
-        return gradient.T @ input
     # The operator copies a transposed first operand, so that is the smaller one.
     if gradient.numel() <= input.numel():
         return _multiply(gradient.T, input.T)

@@ -66,6 +66,9 @@ def _create_loader(node: Any) -> _Loader | None:
     match None if node is None else node.name():
         case "torch::autograd::AccumulateGrad":
             return functools.partial(_get_unmodified_tensor, node.variable, node.variable._version)
+        case "TBackward0" if (source := node.next_functions[0][0]).name() == "ToCopyBackward0":
+            if load := _create_loader(source):
+                return lambda: load().t()
         case "GeluBackward0":
             return lambda: functional.gelu(node._saved_self, approximate=node._saved_approximate)
         case "NativeLayerNormBackward0":
