@@ -2,7 +2,6 @@
 
 import functools
 import math
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -32,8 +31,8 @@ def optimize_small_tensors(monkeypatch):
     monkeypatch.setattr("mirelay.tasks.cpu_kernels._MIN_PRODUCT_SIZE", 0)
     monkeypatch.setattr("mirelay.tasks.recomputation._MIN_RECOMPUTED_SIZE", 0)
     monkeypatch.setattr("mirelay.tasks.recomputation._MAX_STORED_BYTES", 500)
-    monkeypatch.setattr("mirelay.tasks.session._MIN_LARGE_PARAMETER_COUNT", 0)
     monkeypatch.setattr("mirelay.tasks.linear_kernels.CPU_CAPABILITIES", ("AVX2", "AVX512"))
+    monkeypatch.setattr("mirelay.tasks.session._MIN_RECOMPUTING_PARAMETER_COUNT", 0)
 
 
 class SequenceDataset:
@@ -249,30 +248,3 @@ def test_large_gradients_are_freed_during_the_backward_pass(name, backend):
     runner.training_backend = backend
     train_turn(runner, runner.create_initial_weights(0))
     assert gradient_counts == [0, 0, 0]
-
-
-class LateExecutor:
-    """Calls the function at the latest possible time, which is when its future is awaited."""
-
-    def submit(self, function, *arguments):
-        call_once = functools.cache(functools.partial(function, *arguments))
-        return SimpleNamespace(exception=call_once, result=call_once)
-
-
-@pytest.mark.parametrize("name", ["perceptron", "batch_norm", "write_in_training"])
-@pytest.mark.parametrize("is_rebased", [False, True])
-@pytest.mark.parametrize("min_large_count", [0, math.inf])
-def test_reader_sees_the_weights_as_they_were_submitted(
-    name, is_rebased, min_large_count, monkeypatch
-):
-    monkeypatch.setattr("mirelay.tasks.session._MIN_LARGE_PARAMETER_COUNT", min_large_count)
-    runner = ModelRunner(RegressionTask(MODELS[name]))
-    runner.training_backend = Backend(precision="bfloat16")
-    parent = runner.create_initial_weights(0)
-    with runner.start_session(parent, SequenceDataset(), INDICES, seed=0) as session:
-        future = session.submit_reader(LateExecutor(), lambda weights: weights.compute_hash())
-        if is_rebased:
-            session.rebase(parent, runner.create_initial_weights(1), alpha=1)
-        session.run_step()
-        assert session.get_live_weights().compute_hash() != parent.compute_hash()
-    assert future.result() == parent.compute_hash()

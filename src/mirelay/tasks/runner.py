@@ -33,7 +33,7 @@ from mirelay.tasks.task import (
     TaskError,
     TrainingLossTask,
 )
-from mirelay.tasks.write_guard import ParameterWriteGuard, refuse_write
+from mirelay.tasks.write_guard import ParameterWriteGuard
 from mirelay.weights.model_weights import Weights
 
 Losses = NDArray[np.float64]
@@ -159,7 +159,7 @@ class ModelRunner:
         results = []
         with self._models.borrow_model(backend) as model, bind_weights(model, weights):
             model.eval()
-            guard = ParameterWriteGuard(model, refuse_write)
+            guard = ParameterWriteGuard(model)
             for batch in batches:
                 with torch.no_grad(), guard, backend.use_kernels(), backend.use_precision():
                     result = function(model, move_tensors(batch, backend.device))

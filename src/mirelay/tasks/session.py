@@ -2,9 +2,8 @@
 
 import functools
 from collections.abc import Callable
-from concurrent.futures import CancelledError, Executor, Future
-from contextlib import AbstractContextManager, ExitStack, suppress
-from typing import Any, Self, TypeVar
+from contextlib import AbstractContextManager, ExitStack, nullcontext
+from typing import Self
 
 import numpy as np
 import torch
@@ -24,18 +23,16 @@ from mirelay.tasks.model_state import (
 from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.recomputation import recompute_cheap_tensors
 from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
-from mirelay.tasks.write_guard import ParameterWriteGuard
 from mirelay.weights.model_weights import Weights
 
 OptimizerFactory = Callable[[nn.Module], Optimizer]
-_Result = TypeVar("_Result")
 
 # The gradient of a smaller tensor is not worth an additional call of the optimizer.
 _MIN_EARLY_UPDATE_SIZE = 1 << 18
 _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all parameters.
 
 # For a smaller model, time is scarcer than memory.
-_MIN_LARGE_PARAMETER_COUNT = 1 << 26
+_MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
 
 class TrainingSession:
@@ -58,9 +55,8 @@ class TrainingSession:
         self.step_count = 0
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
-        self._is_large = parent.manifest.parameter_count >= _MIN_LARGE_PARAMETER_COUNT
-        self._is_recomputing = backend.is_optimized and self._is_large
-        self._reader: Future[Any] | None = None
+        is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
+        self._is_recomputing = backend.is_optimized and is_large
         self._generator = torch.Generator().manual_seed(seed)
         self._random_state = GlobalRandomState(seed + 1, backend.device)
         with ExitStack() as resources:
@@ -120,13 +116,11 @@ class TrainingSession:
         weights, _ = self._get_state()
         for version in (old, new):
             check_manifest(version, weights.manifest)
-        self._wait_for_reader()
         rebase_model(self._model, old, new, alpha)
 
     def get_live_weights(self) -> Weights:
         """Return the weights without a copy. They are valid until the next step or rebase."""
         weights, _ = self._get_state()
-        self._wait_for_reader()
         refresh_weights(self._model, weights)
         check_frozen_parameters(self._model, weights)
         return weights
@@ -143,19 +137,6 @@ class TrainingSession:
         check_frozen_parameters(self._model, snapshot)
         return snapshot
 
-    def submit_reader(
-        self, executor: Executor, read_weights: Callable[[Weights], _Result]
-    ) -> Future[_Result]:
-        """Call `read_weights` with the current weights in `executor`, while training continues.
-
-        It must not modify or keep them. A large model is not copied: the next change to its
-        weights, usually after the next forward pass, waits until the call has ended.
-        """
-        if not self._is_large:
-            return executor.submit(read_weights, self.take_snapshot())
-        self._reader = reader = executor.submit(read_weights, self.get_live_weights())
-        return reader
-
     def close(self) -> None:
         """Free the optimizer state. Weights that the session has returned stay valid."""
         self._state = None
@@ -163,22 +144,9 @@ class TrainingSession:
 
     def _run_forward_pass(self, batch: Batch) -> Tensor:
         batch = move_tensors(batch, self._backend.device)
-        with ExitStack() as stack:
-            stack.enter_context(self._backend.use_precision())
-            if self._is_recomputing:
-                stack.enter_context(recompute_cheap_tensors())
-            if self._reader is not None and self._backend.device == "cpu":
-                stack.callback(self._wait_for_reader)
-                stack.enter_context(
-                    ParameterWriteGuard(self._model, lambda *_: self._wait_for_reader())
-                )
+        recomputation = recompute_cheap_tensors() if self._is_recomputing else nullcontext()
+        with self._backend.use_precision(), recomputation:
             return self._compute_losses(self._model, batch, self._generator)
-
-    def _wait_for_reader(self) -> None:
-        if self._reader is not None:
-            with suppress(CancelledError):
-                self._reader.exception()  # The caller of `submit_reader` handles an error.
-            self._reader = None
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
         if self._state is None:

@@ -1,7 +1,6 @@
-"""Reports an in-place write to a parameter before it takes effect."""
+"""Refuses an in-place write to a parameter before it takes effect."""
 
 import functools
-from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -14,10 +13,8 @@ from mirelay.tasks.task import TaskError
 class ParameterWriteGuard(TorchDispatchMode):
     """Compares storages, so it also covers writes through `data`, `detach`, views and `out`."""
 
-    def __init__(self, model: nn.Module, on_write: Callable[[str, object], None]) -> None:
-        """`on_write` receives the name of the parameter and the operator."""
+    def __init__(self, model: nn.Module) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._on_write = on_write
         self._names_by_address = {
             parameter.untyped_storage().data_ptr(): name
             for name, parameter in model.named_parameters()
@@ -41,15 +38,11 @@ class ParameterWriteGuard(TorchDispatchMode):
 
     def _check_write(self, tensor: Tensor, operator: object) -> None:
         if name := self._names_by_address.get(tensor.untyped_storage().data_ptr()):
-            self._on_write(name, operator)
-
-
-def refuse_write(name: str, operator: object) -> None:
-    raise TaskError(
-        f"the model would have changed its parameter {name!r} with {operator} during "
-        "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
-        "model.training is true"
-    )
+            raise TaskError(
+                f"the model would have changed its parameter {name!r} with {operator} during "
+                "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
+                "model.training is true"
+            )
 
 
 @functools.cache
