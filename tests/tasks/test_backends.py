@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from torch.utils.checkpoint import checkpoint
 
 from mirelay.tasks import backend_selection
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
@@ -76,6 +77,18 @@ def test_float32_can_be_forced(monkeypatch):
 def test_fast_backend_with_a_wrong_result_is_skipped(monkeypatch, transform_losses):
     runner = create_runner(transform_losses)
     assert select_by_durations(monkeypatch, runner, {BFLOAT16: 1}) == REFERENCE_BACKEND
+
+
+def test_model_with_dropout_in_a_checkpoint_passes_the_check(monkeypatch):
+    class DropoutTask(MaskedAutoencoderTask):
+        def compute_losses(self, model, batch, generator):
+            losses = super().compute_losses(model, batch, generator)
+            layers = torch.nn.Sequential(
+                torch.nn.Dropout(), torch.nn.ZeroPad1d((0, 1)), torch.nn.Softplus()
+            )
+            return checkpoint(layers, losses, use_reentrant=False)[:-1]
+
+    assert select_by_durations(monkeypatch, ModelRunner(DropoutTask()), {BFLOAT16: 1}) == BFLOAT16
 
 
 def test_evaluation_backend_with_the_error_of_bfloat16_is_skipped(caplog):

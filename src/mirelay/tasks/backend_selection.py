@@ -160,8 +160,7 @@ def _practice_training(
     gradients: dict[int, Tensor] = {}
 
     def record_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
-        with _DropoutSuppression():
-            losses.append(compute_training_losses(model, batch, generator))
+        losses.append(compute_training_losses(model, batch, generator))
         return losses[0]
 
     runner.training_backend = backend
@@ -174,7 +173,8 @@ def _practice_training(
         create_optimizer=lambda model: _GradientSampler(model, gradients),
     ) as session:
         start_time = time.perf_counter()
-        session.run_step()
+        with _DropoutSuppression():
+            session.run_step()
         duration_s = time.perf_counter() - start_time
     gradient = torch.cat([gradients[index] for index in sorted(gradients)])
     return duration_s, [losses[0].detach().cpu().double(), gradient]
