@@ -33,4 +33,4 @@ class CheckFailedError(Exception):
 
     @property
     def decision(self) -> GateDecision:
-        return GateDecision.REJECT if self.is_conclusive else GateDecision.INCONCLUSIVE
+        return GateDecision.REJECT if self.is_conclusive else GateDecision.REFUSE
