@@ -44,10 +44,8 @@ TURN_S = 4
 PARAMETERS = {
     "lease_ms": 3000,
     "turn_timeout_ms": 20_000,
-    "call_timeout_ms": 24_000,
     "gate_timeout_ms": 60_000,
-    "is_provisional_start_enabled": False,
-    "standby_policy": "never",
+    "pipeline_depth": 1,
 }
 ROW_COUNT = 16_384  # 2.1M parameters.
 DEPOSIT = 400
@@ -186,12 +184,10 @@ async def run_holders(operator, calls, directory, trainings):
 async def accept_turns(validator):
     async with validator.client:
         while True:
-            if job := await validator.client.poll_job():
+            if job := await validator.client.poll_job(kinds=(JobKind.GATE, JobKind.AUDIT)):
                 turn_id, subject_hash = job.turn.turn_id, compute_subject_hash(job.turn)
-                gate = commands.ReportGate(
-                    turn_id, subject_hash, commands.GateDecision.ACCEPT, "ok", "", 0
-                )
-                audit = commands.ReportAudit(turn_id, subject_hash, False, "", 100_000)
+                gate = commands.ReportGate(turn_id, subject_hash)
+                audit = commands.ReportAudit(turn_id, subject_hash, 1_000_000)
                 await validator.send_request(gate if job.kind is JobKind.GATE else audit)
 
 

@@ -9,7 +9,6 @@ from mirelay.protocol.network import (
     Member,
     Parameters,
     Role,
-    StandbyPolicy,
     TaskSpecification,
 )
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
@@ -20,13 +19,10 @@ PARAMETERS = Parameters(
     turn_duration_ms=300,
     turn_timeout_ms=5000,
     lease_ms=1600,
-    call_timeout_ms=1000,
     gate_timeout_ms=2000,
     window_ms=2000,
     max_upload_bytes=1000,
-    reference_effect_micros=100_000,
-    call_count=2,
-    standby_policy=StandbyPolicy.NEVER,
+    pipeline_depth=1,
 )
 
 

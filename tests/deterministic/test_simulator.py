@@ -20,12 +20,14 @@ EXPECTED_VIOLATIONS = {
     "ignore_disruptions": "honest_loss",
     "ignore_failed_repairs": "no_progress",
     "pay_before_window_closes": "early_payment",
+    "forfeit_on_one_test": "honest_loss",
+    "confirm_own_findings": "wrong_forfeit",
     "start_window_at_proposal": "short_window",
     "refund_rejected_turns": "wrong_settlement",
     "accept_sibling_versions": "lineage",
-    "release_all_keys": "leaked_key",
-    "ignore_commitments": "wrong_role",
-    "carry_fees_repeatedly": "wrong_standby_fee",
+    "promote_during_gate": "invariant",
+    "charge_time_as_successor": "wrong_settlement",
+    "ignore_pipeline_depth": "wrong_role",
     "snapshot_inventory_names": "unnamed_blob",
     "ignore_restored_names": "unnamed_blob",
     "collect_restored_blobs": "collected_blob",
@@ -44,8 +46,13 @@ def test_random_fault_schedules_keep_every_promise():
         *(name.replace("inject_", "fault.") for name in faults),
         *(f"moment.{moment}" for moment in MOMENTS),
         *(f"outcome.{outcome}" for outcome in Outcome),
-        *("provisional.continued", "provisional.discarded", "stream.replaced"),
         *(f"role.{role}" for role in TurnRole),
+        *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),
+        *(
+            f"contributor_{kind}.{phase}"
+            for kind in ("crash", "stop")
+            for phase in ("training", "delivering")
+        ),
         *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
         *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
     ]

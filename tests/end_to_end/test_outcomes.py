@@ -1,4 +1,4 @@
-"""Each outcome of a turn, on a real replica. test_late_holder.py covers `superseded`."""
+"""Each outcome of a turn, on a real replica."""
 
 import pytest
 
@@ -6,6 +6,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Outcome
+from tests.support.findings import HARM
 from tests.support.models import POOL_FUNDING
 from tests.support.networks import INITIAL_BALANCE, list_events
 
@@ -85,15 +86,35 @@ async def test_rejected_turn_forfeits_its_deposit_and_only_accepted_segments_are
     assert (turn.version, [response.body]) == (1, (await holder.encode_delta(turn))[0])
 
 
-async def test_harmful_audit_overturns_the_turn_and_voids_its_successor(start_network):
+async def test_refused_turn_forfeits_only_if_its_harm_is_confirmed(start_network):
     network = await start_network()
+    for finding, outcome, amount in (
+        (HARM, Outcome.REJECTED, DEPOSIT),
+        (None, Outcome.ABANDONED, WITHDRAWAL_FEE),
+    ):
+        holder = await network.add_contributor()
+        turn = await holder.start_turn()
+        await holder.submit_turn(turn)
+        await network.validator.report_gate(turn.turn_id, GateDecision.REFUSE)
+        await network.validator.report_confirmation(turn.turn_id, finding)
+        settlement = await network.wait_for_settlement(turn.turn_id)
+        assert (settlement.outcome, settlement.forfeited) == (outcome, amount)
+    await network.audit_ledger()
+
+
+async def test_overturned_turn_voids_its_successor(start_network):
+    network = await start_network(window_ms=UNREACHED_WINDOW_MS)
     cheater, successor = await network.add_contributor(), await network.add_contributor()
     turn = await network.accept_turn(cheater)
     next_turn = await successor.start_turn()
-    await network.validator.report_audit(turn.turn_id, is_harmful=True)
+    await network.validator.report_audit(turn.turn_id)
+    challenger = await network.add_contributor()
+    await challenger.send_request(commands.OpenChallenge(turn.turn_id, BOND))
+    await network.validator.report_challenge(1, is_upheld=True)
     await check_settlement(network, cheater, turn.turn_id, Outcome.OVERTURNED, forfeited=DEPOSIT)
     await check_settlement(network, successor, next_turn.turn_id, Outcome.VOIDED)
 
+    await network.operator.change_parameters({"window_ms": 1000}, "")
     next_turn = await network.pay_turn(successor)
     assert (next_turn.parent_version, next_turn.parent_hash) == (2, turn.parent_hash)
     await network.check_weights(0)

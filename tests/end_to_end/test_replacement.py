@@ -25,6 +25,7 @@ from mirelay.storage.keys import load_key
 from mirelay.validator.connection import create_validator_client
 from tests.support.actors import ScriptedValidator
 from tests.support.commands import run_mirelay_process
+from tests.support.findings import EXCESS_NORM
 from tests.support.networks import WRITE_COUNTER_FILE, list_events
 from tests.support.waiting import TIMEOUT_S, wait_until
 
@@ -182,9 +183,7 @@ async def test_replaced_validator_is_refused_and_its_successor_decides(start_net
         await old_validator.client.poll_job()
     await network.synchronize()
     subject_hash = compute_subject_hash(await network.client.get_turn(turn.turn_id))
-    verdict = commands.ReportGate(
-        turn.turn_id, subject_hash, commands.GateDecision.REJECT, "old", "", 0
-    )
+    verdict = commands.ReportGate(turn.turn_id, subject_hash, EXCESS_NORM)
     with pytest.raises(RequestError) as refusal:
         await network.client.submit_request(old_validator.key, verdict)
     assert refusal.value.code is ErrorCode.UNAUTHORIZED

@@ -9,7 +9,7 @@ from mirelay.protocol.errors import ErrorCode
 from tests.ledger.driver import (
     CHALLENGER,
     HOLDER,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     LedgerDriver,
     create_submission,
@@ -33,7 +33,7 @@ def restored():
     ("key", "submission", "expected_code"),
     [
         (HOLDER, SUBMISSION, None),
-        (STANDBY, SUBMISSION, ErrorCode.STATE_CONFLICT),
+        (SUCCESSOR, SUBMISSION, ErrorCode.STATE_CONFLICT),
         (HOLDER, replace(SUBMISSION, segments=OTHER_SUBMISSION.segments), ErrorCode.STATE_CONFLICT),
         (HOLDER, replace(SUBMISSION, weights_hash="1" * 64), ErrorCode.STATE_CONFLICT),
     ],
@@ -49,28 +49,35 @@ def test_gate_verdict_applies_only_to_its_submission(
     assert getattr(first_event, "code", None) is expected_code
 
 
-@pytest.mark.parametrize("is_harmful", [False, True])
-def test_audit_applies_only_to_its_turn(driver, restored, is_harmful):
-    lost_entry = driver.report_audit(driver.complete_turn(HOLDER), is_harmful=is_harmful)
-    turn = restored.state.turns[restored.complete_turn(STANDBY)]
+def test_confirmation_applies_only_to_its_turn(driver, restored):
+    for ledger, key in ((driver, HOLDER), (restored, SUCCESSOR)):
+        ledger.submit_turn(key, ledger.start_turn(key))
+        ledger.report_gate(1, GateDecision.REFUSE)
+    lost_entry = driver.report_confirmation(1)
+    assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
+
+
+def test_audit_applies_only_to_its_turn(driver, restored):
+    lost_entry = driver.report_audit(driver.complete_turn(HOLDER))
+    turn = restored.state.turns[restored.complete_turn(SUCCESSOR)]
     assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
     assert restored.state.turns[1] == turn
 
 
-@pytest.mark.parametrize("is_upheld", [False, True])
+@pytest.mark.parametrize("is_supported", [False, True])
 @pytest.mark.parametrize(
     ("key", "evidence", "expected_code"),
     [
         (CHALLENGER, "", None),
         (CHALLENGER, "trigger", ErrorCode.STATE_CONFLICT),
-        (STANDBY, "", ErrorCode.STATE_CONFLICT),
+        (SUCCESSOR, "", ErrorCode.STATE_CONFLICT),
     ],
 )
 def test_challenge_verdict_applies_only_to_its_challenge(
-    driver, restored, is_upheld, key, evidence, expected_code
+    driver, restored, is_supported, key, evidence, expected_code
 ):
     challenge_id = driver.start_challenge(driver.complete_turn())
-    lost_entry = driver.report_challenge(challenge_id, is_upheld=is_upheld)
+    lost_entry = driver.report_first_test(challenge_id, is_supported=is_supported)
     restored.send(key, commands.OpenChallenge(restored.complete_turn(), 1000, evidence))
     first_event = restored.apply(*lost_entry.commands).events[0]
     assert getattr(first_event, "code", None) is expected_code

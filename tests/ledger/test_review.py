@@ -16,14 +16,14 @@ from tests.ledger.driver import (
     INITIAL_POOL,
     MAX_REWARD,
     OPERATOR,
-    REFERENCE_EFFECT,
-    STANDBY,
+    SUCCESSOR,
     UNREGISTERED,
     WINDOW_MS,
     create_genesis,
     get_events,
     get_refusal_code,
 )
+from tests.support.findings import FULL_SCORE
 
 PAID_IN_FULL = (Outcome.PAID, MAX_REWARD, DEPOSIT, 0)
 OVERTURNED = (Outcome.OVERTURNED, 0, 0, DEPOSIT)
@@ -76,55 +76,56 @@ def test_challenge_is_refused_when_the_window_has_closed(driver):
 def test_turn_is_audited_once(driver):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id)
-    entry = driver.report_audit(turn_id, is_harmful=True)
+    entry = driver.report_audit(turn_id)
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
 
 
-@pytest.mark.parametrize(
-    ("effect", "reward"), [(-REFERENCE_EFFECT, 0), (REFERENCE_EFFECT // 8, 50)]
-)
-def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, effect, reward):
+@pytest.mark.parametrize(("score", "reward"), [(0, 0), (FULL_SCORE // 2, 50)])
+def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward):
     turn_id = driver.complete_turn()
-    driver.report_audit(turn_id, effect)
+    driver.report_audit(turn_id, score)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(turn_id) == (Outcome.PAID, reward, DEPOSIT, 0)
     assert driver.get_books().reward_pool == INITIAL_POOL - reward
 
 
 @pytest.mark.parametrize(
-    ("recent_effects", "effect", "expected_reward"),
+    ("recent_scores", "score", "expected_reward"),
     [
         pytest.param([], 10**9, 100, id="capped"),
-        pytest.param([20_000] * 9, 7500, 50, id="relative to recent turns"),
-        pytest.param([8000] * 8 + [10**9] * 24, 6000, 100, id="three quarters cannot raise it"),
-        pytest.param([-5] * 9, 500, 20, id="quartile has a lower bound"),
-        pytest.param([10**9] * 9, 10_000, 50, id="quartile has an upper bound"),
+        pytest.param([1000] * 3, 250_000, 25, id="too few scores"),
+        pytest.param([20_000] * 9, 20_000, 50, id="relative to recent turns"),
+        pytest.param([20_000] * 9, 5000, 12, id="proportional"),
+        pytest.param([8000] * 25 + [10**9] * 7, 8000, 50, id="a fifth cannot raise it"),
+        pytest.param([8000] * 8 + [0] * 24, 8000, 50, id="three quarters cannot lower it"),
+        pytest.param([0] * 9, 61, 25, id="lower bound"),
+        pytest.param([10**9] * 9, 500_000, 50, id="upper bound"),
     ],
 )
-def test_pay_formula(recent_effects, effect, expected_reward):
-    assert compute_reward(create_genesis().parameters, recent_effects, effect) == expected_reward
+def test_pay_formula(recent_scores, score, expected_reward):
+    assert compute_reward(create_genesis().parameters, recent_scores, score) == expected_reward
 
 
 def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
     turn_id = driver.complete_turn()
-    driver.report_audit(turn_id, 10 * REFERENCE_EFFECT)
+    driver.report_audit(turn_id, 10 * FULL_SCORE)
     driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
-    driver.report_audit(driver.complete_turn(), REFERENCE_EFFECT)
+    driver.report_audit(driver.complete_turn(), FULL_SCORE)
     driver.advance_time(WINDOW_MS)
-    assert list(driver.state.recent_effects_micros) == [REFERENCE_EFFECT]
+    assert driver.state.get_recent_scores(driver.state.turns[2]) == (FULL_SCORE,)
 
 
-def test_audit_uses_the_effects_of_paid_turns(driver):
-    for key in (HOLDER, STANDBY):
-        driver.report_audit(driver.complete_turn(key), REFERENCE_EFFECT // 8)
+def test_audit_uses_the_scores_of_paid_turns(driver):
+    for _ in range(5):
+        driver.report_audit(driver.complete_turn(), FULL_SCORE // 10)
         driver.advance_time(WINDOW_MS)
-    assert [turn.audit.reward for turn in driver.state.turns.values()] == [50, 100]
+    assert [turn.audit.reward for turn in driver.state.turns.values()] == [10, 10, 10, 10, 50]
 
 
 def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
-    driver.complete_turn(STANDBY)
+    driver.complete_turn(SUCCESSOR)
     turn_id = driver.complete_turn(HOLDER)
-    driver.report_audit(turn_id, is_harmful=True)
+    driver.overturn_turn(turn_id)
     head = driver.state.head
     assert driver.get_settlement(turn_id) == OVERTURNED
     assert (head.version, head.parent_version, head.restored_version) == (3, 2, 1)
@@ -132,9 +133,9 @@ def test_promise_3_overturn_appends_a_version_that_restores_the_parent(driver):
 
 
 def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
-    bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
+    bad_id, later_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
     pending_id = driver.start_turn(CHALLENGER)
-    driver.report_audit(bad_id, is_harmful=True)
+    driver.overturn_turn(bad_id)
     driver.report_audit(later_id)
     driver.advance_time(WINDOW_MS)
     assert driver.get_settlement(later_id) == PAID_IN_FULL
@@ -143,29 +144,29 @@ def test_later_turns_keep_their_pay_and_pending_turns_are_voided(driver):
 
 
 def test_overturning_an_undone_turn_restores_nothing(driver):
-    first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(STANDBY)
-    driver.report_audit(first_id, is_harmful=True)
+    first_id, second_id = driver.complete_turn(HOLDER), driver.complete_turn(SUCCESSOR)
+    driver.overturn_turn(first_id)
     driver.complete_turn(CHALLENGER)
-    entry = driver.report_audit(second_id, is_harmful=True)
+    entry = driver.overturn_turn(second_id)
     assert driver.get_settlement(second_id) == OVERTURNED
     assert not get_events(entry, events.VersionAccepted)
     assert get_lineage(driver) == [4, 0]
 
 
 def test_restore_never_names_another_restore(driver):
-    for key in (HOLDER, STANDBY):
-        driver.report_audit(driver.complete_turn(key), is_harmful=True)
+    for key in (HOLDER, SUCCESSOR):
+        driver.overturn_turn(driver.complete_turn(key))
     assert [item.restored_version for item in driver.state.versions] == [None, None, 0, None, 0]
 
 
 def test_upheld_challenge_earns_less_than_the_deposit_and_returns_other_bonds(driver):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id)
-    other_id = driver.start_challenge(turn_id, STANDBY)
+    other_id = driver.start_challenge(turn_id, SUCCESSOR)
     driver.report_challenge(driver.start_challenge(turn_id, CHALLENGER), is_upheld=True)
     assert driver.get_settlement(turn_id) == OVERTURNED
     assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE + DEPOSIT // 2
-    assert driver.get_balance(STANDBY) == INITIAL_BALANCE
+    assert driver.get_balance(SUCCESSOR) == INITIAL_BALANCE
     assert get_lineage(driver) == [0]
     entry = driver.report_challenge(other_id, is_upheld=True)
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
@@ -182,10 +183,10 @@ def test_challenge_award_does_not_make_sponsored_credits_withdrawable(driver):
 def test_bond_doubles_and_never_exceeds_max_bond(driver):
     turn_id = driver.complete_turn()
     driver.start_challenge(turn_id)
-    entry = driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND - 1))
+    entry = driver.send(SUCCESSOR, commands.OpenChallenge(turn_id, 2 * BOND - 1))
     assert get_refusal_code(entry) is ErrorCode.INSUFFICIENT_FUNDS
-    driver.send(STANDBY, commands.OpenChallenge(turn_id, 2 * BOND))
-    assert driver.get_balance(STANDBY) == INITIAL_BALANCE - 2 * BOND
+    driver.send(SUCCESSOR, commands.OpenChallenge(turn_id, 2 * BOND))
+    assert driver.get_balance(SUCCESSOR) == INITIAL_BALANCE - 2 * BOND
 
 
 def test_challenge_backlog_is_logarithmic_in_the_funds_and_spam_loses_every_bond(driver):
@@ -226,7 +227,7 @@ def test_sponsored_credits_cannot_back_a_bond(driver):
 
 
 def test_operator_revert_moves_no_credits_and_requires_a_surviving_turn(driver):
-    for key in (HOLDER, STANDBY):
+    for key in (HOLDER, SUCCESSOR):
         driver.complete_turn(key)
     entry = driver.send(OPERATOR, commands.RevertVersion(2, ""))
     assert not get_events(entry, events.Transfer)

@@ -20,17 +20,17 @@ from mirelay.ledger.verification import verify_ledger
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.network import Role, StandbyPolicy
+from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome, PayoutBatch
 from mirelay.simulation.checker.books import check_outcome_amounts
+from mirelay.simulation.checker.forfeits import check_forfeits
 from mirelay.simulation.checker.ledger_view import LedgerView
-from mirelay.simulation.checker.standbys import check_standby_fees
+from mirelay.simulation.checker.pipeline import check_roles
 from tests.ledger.driver import (
     BOND,
     CONTRIBUTORS,
     DEPOSIT,
     OPERATOR,
-    REFERENCE_EFFECT,
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
@@ -38,6 +38,7 @@ from tests.ledger.driver import (
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
+from tests.support.findings import FULL_SCORE, HARM
 
 KEYS = st.sampled_from(CONTRIBUTORS)
 KEYS_BY_ACCOUNT = {key.public_key: key for key in CONTRIBUTORS}
@@ -53,7 +54,7 @@ class LedgerMachine(RuleBasedStateMachine):
         self.coverage = coverage
         self.driver = None
 
-    @initialize(standby_policy=st.sampled_from(StandbyPolicy), max_audit_backlog=st.integers(2, 4))
+    @initialize(pipeline_depth=st.sampled_from([1, 2, 4]), max_audit_backlog=st.integers(2, 4))
     def create_ledger(self, **parameters):
         self.driver = LedgerDriver.create_funded(**parameters)
         self.oracle = PromiseOracle(self.driver.entries[0])
@@ -137,18 +138,18 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
             self.driver.report_gate(turn.turn_id, decision)
 
-    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans(), is_harmful=st.booleans())
-    def review_new_version(self, key, challenger, is_upheld, is_harmful):
+    @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans())
+    def review_new_version(self, key, challenger, is_upheld):
         """Single steps overturn so few turns that some seeds overturn none."""
         self.finish_first_pending_turn(key, GateDecision.ACCEPT)
         if (turn_id := self.driver.state.head.turn_id) is not None:
             self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND))
             self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
-            self.driver.report_audit(turn_id, is_harmful=is_harmful)
+            self.driver.report_audit(turn_id)
 
     @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
     def contest_head(self, keys, is_disrupted):
-        """Single steps rarely reach a standby, a disruption or a rejection."""
+        """Single steps rarely reach a successor, a disruption or a rejection."""
         for key in keys[:3]:
             self.driver.assign_turn(key)
         for turn in self.driver.state.pending_turns[:is_disrupted]:
@@ -156,40 +157,13 @@ class LedgerMachine(RuleBasedStateMachine):
         self.finish_first_pending_turn(keys[0], GateDecision.REJECT)
         self.finish_first_pending_turn(keys[1], GateDecision.ACCEPT)
 
-    @rule(
-        keys=st.permutations(CONTRIBUTORS),
-        elapsed_ms=st.sampled_from([100, 1000]),
-        is_spot_checked=st.booleans(),
-        step_count=st.integers(0, 3),
-    )
-    def supersede_standby(self, keys, elapsed_ms, is_spot_checked, step_count):
-        """Leaves the standby at any step up to the submission of her spot check."""
-        driver = self.driver
-        for key in keys[:2]:
-            driver.assign_turn(key)
-        driver.advance_time(elapsed_ms)
-        self.finish_first_pending_turn(keys[0], GateDecision.ACCEPT)
-        for turn in driver.state.unfinished_turns:
-            turn_id, key = turn.turn_id, KEYS_BY_ACCOUNT[turn.account_id]
-            steps = [
-                driver.sign(
-                    key, commands.CommitResult(turn_id, compute_hash(f"weights {turn_id}"))
-                ),
-                commands.ResolveCommitment(turn_id, is_spot_checked),
-                driver.sign(key, create_submission(turn_id)),
-            ]
-            for command in steps[:step_count]:
-                driver.apply(command)
-
     @requires_turn
-    @rule(offset=OFFSETS, order=st.permutations(range(7)), count=st.integers(1, 5))
+    @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
         turn_id, key = self.select_turn(offset)
         candidates = [
             self.driver.sign(key, create_submission(turn_id)),
             self.driver.sign(key, commands.WithdrawTurn(turn_id)),
-            self.driver.sign(key, commands.CommitResult(turn_id, compute_hash("other weights"))),
-            commands.ResolveCommitment(turn_id, is_spot_checked=False),
             commands.ExpireTurn(turn_id, ()),
             commands.VoidTurn(turn_id, ()),
             commands.RecordDisruption(turn_id),
@@ -202,9 +176,9 @@ class LedgerMachine(RuleBasedStateMachine):
         self.driver.report_gate(self.select_turn(offset)[0], decision)
 
     @requires_turn
-    @rule(offset=OFFSETS, effect=st.integers(-1000, REFERENCE_EFFECT), is_harmful=st.booleans())
-    def report_audit(self, offset, effect, is_harmful):
-        self.driver.report_audit(self.select_turn(offset)[0], effect, is_harmful=is_harmful)
+    @rule(offset=OFFSETS, score=st.integers(0, FULL_SCORE))
+    def report_audit(self, offset, score):
+        self.driver.report_audit(self.select_turn(offset)[0], score)
 
     @requires_turn
     @rule(offset=OFFSETS, key=KEYS)
@@ -216,6 +190,26 @@ class LedgerMachine(RuleBasedStateMachine):
     def report_challenge(self, offset, is_upheld):
         challenge_id = self.driver.state.last_challenge_id - offset
         self.driver.report_challenge(challenge_id, is_upheld=is_upheld)
+
+    @precondition(lambda machine: machine.driver.state.last_challenge_id)
+    @rule()
+    def support_challenge(self):
+        self.driver.report_first_test(self.driver.state.last_challenge_id, is_supported=True)
+
+    @rule(finding=st.sampled_from([None, HARM]), index=st.integers(0, 1))
+    def report_confirmations(self, finding, index):
+        for item in list(self.driver.state.open_challenges.values()):
+            self.driver.report_confirmation(item.turn_id, finding, index, item.challenge_id)
+        for turn in self.driver.state.open_turns:
+            self.driver.report_confirmation(turn.turn_id, finding, index)
+
+    @rule(keys=st.permutations(CONTRIBUTORS))
+    def evaluate_new_versions(self, keys):
+        self.driver.change_recipe()
+        for key in keys:
+            self.finish_first_pending_turn(key, GateDecision.ACCEPT)
+            if version := self.driver.state.head.version:
+                self.driver.report_evaluation(version)
 
     @rule(elapsed_ms=st.sampled_from([1, TURN_TIMEOUT_MS, WINDOW_MS - 1, WINDOW_MS]))
     def advance_time(self, elapsed_ms):
@@ -272,10 +266,12 @@ class LedgerMachine(RuleBasedStateMachine):
             driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms)
             books = driver.get_books()
             assert (books.locked, books.reserved_rewards, driver.state.tickets) == (0, 0, {})
-        for turn in driver.state.unfinished_turns:
+        for turn in driver.state.pending_turns:
             driver.apply(commands.VoidTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):
             driver.report_challenge(challenge_id, is_upheld=False)
+        for challenge in list(driver.state.open_challenges.values()):
+            driver.report_confirmation(challenge.turn_id, None, 1, challenge.challenge_id)
         for turn in driver.state.unaudited_turns:
             driver.report_audit(turn.turn_id)
         driver.advance_time(WINDOW_MS)
@@ -284,7 +280,8 @@ class LedgerMachine(RuleBasedStateMachine):
         lines = driver.export_lines()
         assert verify_ledger(lines).ledger_hash == driver.entries[-1].hash
         view = LedgerView([json.loads(line) for line in lines])
-        assert [*check_outcome_amounts(view, None), *check_standby_fees(view, None)] == []
+        assert [*check_outcome_amounts(view, None), *check_roles(view, None)] == []
+        assert list(check_forfeits(view, None)) == []
         self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
 
 

@@ -1,6 +1,7 @@
 import pytest
 
 from mirelay.protocol import commands
+from mirelay.protocol.api import JobKind
 from mirelay.protocol.errors import RequestError
 from mirelay.scheduling.jobs import JobTable
 from tests.deterministic.network_definition import OPERATOR_KEY
@@ -32,11 +33,10 @@ def test_gate_precedes_audit_and_challenge():
     assert job_ids == ["gate-2", "audit-1", "challenge-1", None]
 
 
-def test_audit_waits_for_a_second_validator_for_half_a_gate_timeout():
+def test_first_audit_goes_to_a_validator_that_does_not_gate():
     table = create_job_table(is_accepted=True)
     table.record_poll(1, None, 0)
-    assert poll_for_job(table, 0, 999) is None
-    assert poll_for_job(table, 0, 1000) == "audit-1"
+    assert [poll_for_job(table, index, 0) for index in range(2)] == [None, "audit-1"]
 
 
 def test_challenges_of_one_turn_run_in_order_so_that_a_copy_cannot_take_the_award():
@@ -49,23 +49,53 @@ def test_challenges_of_one_turn_run_in_order_so_that_a_copy_cannot_take_the_awar
     assert job_ids == ["audit-1", "challenge-1", None]
 
 
-def test_idle_validators_join_a_gate_once_and_only_after_it_is_sharded():
-    table = create_job_table(is_accepted=False)
-    assert [poll_for_job(table, index, 0) for index in range(2)] == ["gate-1", None]
-    assert table.share_gate("gate-1", "seed", 0) is not None
-    assert table.share_gate("gate-1", "other seed", 0) is None
-    assert table.share_gate("gate-2", "seed", 0) is None
-    assert [table.take_job(index, 0).seed for index in (1, 2)] == ["seed", "seed"]
-    assert table.record_poll(1, "gate-1", 10) is not None
-    assert poll_for_job(table, 1, 20) is None
+def create_established_table():
+    """Validator 0 gates, 1 audits and 2 is idle. Turns 2 and 3 await their audit."""
+    harness = Harness(gate_timeout_ms=60_000)
+    for account_id in [*harness.accounts, harness.accounts[0]]:
+        harness.accept_turn(harness.assign_turn(account_id))
+        harness.apply_request(account_id, commands.JoinQueue())
+        harness.poll_presence(account_id, has_head=False)
+    harness.report_audit(harness.state.turns[1])
+    table = JobTable(harness.state)
+    for index in range(3):
+        table.record_poll(index, None, 0)
+    return harness, table
 
 
-def test_successor_of_a_failed_validator_continues_the_sharded_gate():
-    table = create_job_table(is_accepted=False, gate_timeout_ms=60_000)
-    poll_for_job(table, 0, 0)
-    table.share_gate("gate-1", "seed", 0)
-    table.record_poll(1, None, 4000)
-    assert table.take_job(1, 4000).seed == "seed"
+def test_audits_wait_for_the_validator_that_has_the_cache_until_it_is_offline():
+    _, table = create_established_table()
+    assert poll_for_job(table, 1, 0) == "audit-2"
+    table.record_poll(1, "audit-2", 50_000)
+    assert [poll_for_job(table, index, 53_999) for index in (0, 2)] == [None, None]
+    assert [poll_for_job(table, index, 54_000) for index in (0, 2, 3)] == [None, "audit-2", None]
+
+
+def test_new_leader_keeps_audits_for_a_validator_that_has_not_polled_yet():
+    table = JobTable(create_established_table()[0].state)
+    assert [poll_for_job(table, 2, time_ms) for time_ms in (3999, 4000)] == [None, "audit-2"]
+
+
+def test_gate_is_reserved_only_briefly():
+    harness, table = create_established_table()
+    harness.submit_turn(harness.assign_turn(harness.accounts[1]))
+    assert [poll_for_job(table, 2, time_ms) for time_ms in (0, 249, 250)] == [None, None, "gate-4"]
+
+
+def test_confirmation_goes_to_the_idle_validator():
+    harness, table = create_established_table()
+    harness.submit_turn(turn := harness.assign_turn(harness.accounts[1]))
+    harness.report_gate(turn, commands.GateDecision.REFUSE)
+    job_ids = [poll_for_job(table, index, 0) for index in range(3)]
+    assert job_ids == [None, "audit-2", "confirmation-4"]
+
+
+def test_poll_for_gates_keeps_the_claim_on_an_audit():
+    table = create_job_table(is_accepted=True)
+    assert poll_for_job(table, 0, 0) == "audit-1"
+    table.record_poll(0, None, 10, [JobKind.GATE])
+    assert table.take_job(0, 10, [JobKind.GATE]) is None
+    assert table.record_poll(0, "audit-1", 20) is not None
 
 
 def test_validator_with_the_old_secret_is_refused_and_counts_as_offline():

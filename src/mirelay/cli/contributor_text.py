@@ -10,6 +10,7 @@ from mirelay.contributor.terms import (
     describe_missing_deposit,
     describe_outdated_client,
 )
+from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
@@ -34,10 +35,12 @@ def format_turn(turn: Turn, time_ms: int | None = None) -> str:
 
 
 def _format_receipt(receipt: TurnReceipt, time_ms: int | None) -> str:
-    lines = [f"Turn {receipt.turn_id} {receipt.status}: {receipt.reason}"]
+    lines = [f"Turn {receipt.turn_id} {receipt.status}: {receipt.summary}"]
+    lines.append(f"  Reason:   {receipt.reason}")
     lines += [f"  Evidence: {item}" for item in receipt.evidence]
     lines.append(f"  Amount:   {_format_amounts(receipt)}")
     lines.append(f"  Release:  {_format_release(receipt, time_ms)}")
+    lines.append(f"  Next:     {receipt.advice}")
     if sys.stdout.isatty():  # A log file keeps one line per item.
         lines = [wrap_text(line, "", _RECEIPT_INDENT) for line in lines]
     return "\n".join(lines)
@@ -89,8 +92,8 @@ def format_status(status: AccountStatus) -> str:
         lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
-    if account.owed_fee:
-        lines.append(f"Your next paid turn includes standby fees of {account.owed_fee} credits.")
+    if status.evaluation is not None:
+        lines.append(f"Model:   {describe_evaluation(status.evaluation)}")
     if status.parameters.min_client_version > CLIENT_VERSION:
         lines.append(describe_outdated_client(status.parameters.min_client_version))
     has_open_turn = not all(receipt.is_final for receipt in status.receipts)
@@ -102,7 +105,7 @@ def format_status(status: AccountStatus) -> str:
 def format_statement(statement: Statement) -> str:
     rows = [
         (" ", statement.vouchers, "Vouchers"),
-        ("+", statement.rewards, "Rewards, with standby fees"),
+        ("+", statement.rewards, "Rewards"),
         ("+", statement.challenge_awards, "Challenge awards"),
         ("-", statement.forfeited_deposits, "Lost deposits and fees"),
         ("-", statement.forfeited_bonds, "Lost challenge bonds"),

@@ -11,7 +11,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.receipts import Statement, TurnReceipt
-from mirelay.protocol.records import Withdrawal
+from mirelay.protocol.records import Evaluation, Withdrawal
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
@@ -24,6 +24,7 @@ class AccountStatus(Message, frozen=True):
     network_name: str
     network_id: str
     version: int
+    evaluation: Evaluation | None
     time_ms: int
     pause_reason: str | None
     close_reason: str | None
@@ -95,6 +96,7 @@ async def _fetch_status(
         network_name=genesis.name,
         network_id=client.network_id,
         version=status.version,
+        evaluation=status.evaluation,
         # An idle ledger has no new entries, so only the leader's clock gives a countdown.
         time_ms=max(status.time_ms, overview.scheduler.time_ms if overview.scheduler else 0),
         pause_reason=status.pause_reason,

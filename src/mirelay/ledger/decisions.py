@@ -5,9 +5,10 @@ from typing import assert_never
 from mirelay.ledger.rules import (
     administration,
     assignment,
+    confirmations,
     credits,
+    evaluations,
     review,
-    standbys,
     tickets,
     turns,
     verdicts,
@@ -40,8 +41,6 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return turns.record_disruption(state, command)
         case commands.RecordColdStart():
             return credits.hold_payouts()
-        case commands.ResolveCommitment():
-            return standbys.resolve_commitment(state, command)
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
@@ -83,9 +82,6 @@ def _decide_contributor_request(
             return tickets.leave_queue(state, account_id)
         case commands.SubmitTurn():
             return turns.submit_turn(state, account_id, request)
-        case commands.CommitResult():
-            turn = turns.get_timely_turn(state, account_id, request.turn_id)
-            return standbys.commit_result(state, turn, request.weights_hash)
         case commands.WithdrawTurn():
             return turns.withdraw_turn(state, account_id, request)
         case commands.WithdrawCredits():
@@ -108,7 +104,11 @@ def _decide_validator_request(
         case commands.ReportAudit():
             return review.report_audit(state, validator.index, request)
         case commands.ReportChallenge():
-            return review.report_challenge(state, request)
+            return review.report_challenge(state, validator.index, request)
+        case commands.ReportConfirmation():
+            return confirmations.report_confirmation(state, validator.index, request)
+        case commands.ReportEvaluation():
+            return evaluations.report_evaluation(state, request)
         case _:
             assert_never(request)
 
@@ -125,6 +125,8 @@ def _decide_operator_request(
             return administration.set_paused(state, request)
         case commands.ChangeParameters():
             return administration.change_parameters(state, request)
+        case commands.ChangeRecipe():
+            return administration.change_recipe(state, request)
         case commands.ActivateRules():
             return administration.activate_rules(state, request.rules_version)
         case commands.SetExcluded():

@@ -1,23 +1,24 @@
 """The ledger's state. Events are the only thing that changes it."""
 
+from itertools import takewhile
 from typing import Self, assert_never
 
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
-from mirelay.ledger.convergence import VerdictWindow
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.paging import PagedList, PagedMap
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
-from mirelay.protocol.network import Genesis, Member, Parameters, Role
+from mirelay.protocol.evaluations import is_evaluated_version
+from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.records import (
-    INCONCLUSIVE_REASON_CODE,
     Challenge,
     Closure,
+    Evaluation,
     Outcome,
     PayoutBatch,
     Receipt,
@@ -25,7 +26,6 @@ from mirelay.protocol.records import (
     Submission,
     Ticket,
     Turn,
-    TurnRole,
     TurnState,
     Version,
     Withdrawal,
@@ -40,6 +40,7 @@ class LedgerState(Struct, kw_only=True):
     genesis_body: bytes
     rules_version: int  # The active one. For a turn that exists, use its own.
     parameter_history: list[Parameters]  # Indexed by revision.
+    recipe_history: PagedList[RecipeRecord] = field(default_factory=PagedList)  # Likewise.
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
     index: int = 1
@@ -48,7 +49,6 @@ class LedgerState(Struct, kw_only=True):
     closure: Closure | None = None
     # The operator's explanation, by account.
     exclusions: PagedMap[str, str] = field(default_factory=PagedMap)
-    recent_verdicts: VerdictWindow = field(default_factory=VerdictWindow)
     balances: Balances = field(default_factory=Balances)
     # Its keys are the registered accounts.
     account_turn_ids: PagedMap[str, tuple[int, ...]] = field(default_factory=PagedMap)
@@ -59,8 +59,6 @@ class LedgerState(Struct, kw_only=True):
     agreed_deposits: PagedMap[str, int] = field(default_factory=PagedMap)
     tickets: PagedMap[str, Ticket] = field(default_factory=PagedMap)
     last_ticket_number: int = 0
-    # By account: standby fees that no turn carries now.
-    owed_fees: PagedMap[str, int] = field(default_factory=PagedMap)
     turns: PagedMap[int, Turn] = field(default_factory=PagedMap)
     _open_turn_ids: list[int] = field(default_factory=list)
     versions: PagedList[Version] = field(default_factory=PagedList)
@@ -68,7 +66,11 @@ class LedgerState(Struct, kw_only=True):
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
     # Of paid turns only, so that a turn that is overturned never moves anyone's pay.
-    recent_effects_micros: list[int] = field(default_factory=list)
+    # A calibration defines the unit of scores, so the key is the revision that introduced it.
+    _recent_scores_micros: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
+    evaluations: list[Evaluation] = field(default_factory=list)
+    unevaluated_version: int | None = None
     receipts: PagedMap[str, Receipt] = field(default_factory=PagedMap)
 
     @classmethod
@@ -83,6 +85,8 @@ class LedgerState(Struct, kw_only=True):
             members={(member.role, member.index): member for member in genesis.members},
             secret_data_hashes=[genesis.task.secret_data_hash],
         )
+        task = genesis.task
+        state.recipe_history.append(RecipeRecord(task.recipe_json, task.calibration_json))
         state.versions.append(Version(0, None, genesis.weights_hash))
         state.public_blob_hashes.update((blob.hash, None) for blob in genesis.blobs)
         return state
@@ -97,6 +101,10 @@ class LedgerState(Struct, kw_only=True):
         return len(self.parameter_history) - 1
 
     @property
+    def recipe_revision(self) -> int:
+        return len(self.recipe_history) - 1
+
+    @property
     def head(self) -> Version:
         return self.versions[-1]
 
@@ -109,14 +117,10 @@ class LedgerState(Struct, kw_only=True):
         return [self.turns[turn_id] for turn_id in self._open_turn_ids]
 
     @property
-    def unfinished_turns(self) -> list[Turn]:
-        """The pending turns and the superseded ones. An account has at most one."""
-        return [turn for turn in self.open_turns if turn.state is not TurnState.ACCEPTED]
-
-    @property
     def pending_turns(self) -> list[Turn]:
-        """The turns that compete to become the head's child. The first one has priority."""
-        return [turn for turn in self.unfinished_turns if not turn.is_superseded]
+        """The holder, then her successors. Every other open turn is older than these."""
+        newest_turns = map(self.turns.__getitem__, reversed(self._open_turn_ids))
+        return list(takewhile(_is_pending, newest_turns))[::-1]
 
     @property
     def unaudited_turns(self) -> list[Turn]:
@@ -135,6 +139,17 @@ class LedgerState(Struct, kw_only=True):
         """Return the parameters under which `turn` was assigned."""
         return self.parameter_history[turn.parameters_revision]
 
+    def get_recent_scores(self, turn: Turn) -> tuple[int, ...]:
+        """Return the scores of the latest paid turns that had the calibration of `turn`."""
+        return self._recent_scores_micros.get(self._find_calibration_revision(turn), ())
+
+    def _find_calibration_revision(self, turn: Turn) -> int:
+        history, revision = self.recipe_history, turn.recipe_revision
+        calibration_json = history[revision].calibration_json
+        while revision and history[revision - 1].calibration_json == calibration_json:
+            revision -= 1
+        return revision
+
     def get_open_turn(self, turn_id: int, expected_state: TurnState) -> Turn:
         """Return the turn, or refuse the command. This check fences a late holder."""
         turn = self.get_turn(turn_id)
@@ -151,8 +166,10 @@ class LedgerState(Struct, kw_only=True):
             )
         return turn
 
-    def find_unfinished_turn(self, account_id: str) -> Turn | None:
-        return next((turn for turn in self.unfinished_turns if turn.account_id == account_id), None)
+    def find_pending_turn(self, account_id: str) -> Turn | None:
+        """Only an account's newest turn can be pending."""
+        turn_ids = self.account_turn_ids.get(account_id)
+        return turn if turn_ids and _is_pending(turn := self.turns[turn_ids[-1]]) else None
 
     def list_recent_turns(self, account_id: str, max_count: int) -> list[Turn]:
         """Return the account's newest turns, oldest first."""
@@ -167,6 +184,11 @@ class LedgerState(Struct, kw_only=True):
     def is_operator_or_validator(self, public_key: str) -> bool:
         is_operator = public_key == self.genesis.operator_key
         return is_operator or self.find_member(Role.VALIDATOR, public_key) is not None
+
+    def get_open_challenge(self, challenge_id: int) -> Challenge:
+        if challenge_id not in self.open_challenges:
+            raise RequestError(ErrorCode.STATE_CONFLICT, f"Challenge {challenge_id} is not open.")
+        return self.open_challenges[challenge_id]
 
     def get_challenges(self, turn_id: int) -> list[Challenge]:
         return [item for item in self.open_challenges.values() if item.turn_id == turn_id]
@@ -192,9 +214,11 @@ class LedgerState(Struct, kw_only=True):
             case events.MemberReplaced(member=member):
                 self.members[member.role, member.index] = member
             case events.PauseChanged():
-                self._change_pause(event)
+                self.pause_reason = event.explanation if event.is_paused else None
             case events.ParametersChanged():
                 self.parameter_history.append(event.parameters)
+            case events.RecipeChanged():
+                self.recipe_history.append(event.record)
             case events.ExclusionChanged():
                 self._change_exclusion(event)
             case events.NetworkClosed():
@@ -224,10 +248,6 @@ class LedgerState(Struct, kw_only=True):
                 self._open_turn(event)
             case events.RoleChanged():
                 self._change_role(event)
-            case events.ResultCommitted():
-                self._update_turn(
-                    event.turn_id, committed_hash=event.weights_hash, deadline_ms=event.deadline_ms
-                )
             case events.TurnDisrupted():
                 self._update_turn(event.turn_id, is_disrupted=True)
             case events.TurnSubmitted():
@@ -235,10 +255,20 @@ class LedgerState(Struct, kw_only=True):
                 self._update_turn(event.turn_id, state=TurnState.SUBMITTED, submission=submission)
             case events.VersionAccepted():
                 self._append_version(event)
+            case events.TurnRefused():
+                self._update_turn(event.turn_id, state=TurnState.REFUSED, refusal=event.suspicion)
+            case events.ConfirmationReported():
+                pass  # The next event closes the turn or the challenge.
+            case events.ModelEvaluated():
+                self.evaluations.append(event.evaluation)
+                self.unevaluated_version = None
             case events.TurnAudited():
                 self._update_turn(event.turn_id, audit=event.audit)
             case events.ChallengeOpened(challenge=challenge):
                 self._open_challenge(challenge)
+            case events.ChallengeSupported(challenge_id=challenge_id):
+                challenge = self.open_challenges[challenge_id]
+                self.open_challenges[challenge_id] = replace(challenge, support=event.suspicion)
             case events.ChallengeClosed():
                 self._close_challenge(event)
             case events.TurnClosed():
@@ -255,11 +285,6 @@ class LedgerState(Struct, kw_only=True):
             for turn_id in self._open_turn_ids:
                 self._update_turn(turn_id, rules_version=rules_version)
         self.rules_version = rules_version
-
-    def _change_pause(self, event: events.PauseChanged) -> None:
-        self.pause_reason = event.explanation if event.is_paused else None
-        if not event.is_paused:
-            self.recent_verdicts = VerdictWindow()
 
     def _change_exclusion(self, event: events.ExclusionChanged) -> None:
         if event.is_excluded:
@@ -300,33 +325,23 @@ class LedgerState(Struct, kw_only=True):
             deposit=event.deposit,
             sponsored_deposit=event.sponsored_deposit,
             ticket_number=self.tickets.pop(event.account_id).number,
-            role=TurnRole.STANDBY if event.is_standby else TurnRole.HOLDER,
-            carried_fee=event.carried_fee,
             assigned_ms=self.time_ms,
-            deadline_ms=event.deadline_ms,
             parameters_revision=self.parameters_revision,
+            recipe_revision=self.recipe_revision,
             rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)
-        self._add_owed_fee(event.account_id, -event.carried_fee)
-
-    def _add_owed_fee(self, account_id: str, amount: int) -> None:
-        if total := self.owed_fees.pop(account_id, 0) + amount:
-            self.owed_fees[account_id] = total
 
     def _change_role(self, event: events.RoleChanged) -> None:
-        # Disruptions are public, so an earlier one would make a false commitment risk-free.
-        is_disrupted = (
-            self.turns[event.turn_id].is_disrupted and event.role is not TurnRole.SPOT_CHECK
-        )
         self._update_turn(
             event.turn_id,
             role=event.role,
-            role_changed_ms=self.time_ms,
+            parent_version=self.head.version,
+            parent_hash=self.head.weights_hash,
+            promoted_ms=self.time_ms,
+            due_ms=event.due_ms,
             deadline_ms=event.deadline_ms,
-            standby_fee=event.standby_fee,
-            is_disrupted=is_disrupted,
         )
 
     def _append_version(self, event: events.VersionAccepted) -> None:
@@ -335,12 +350,10 @@ class LedgerState(Struct, kw_only=True):
         submission = None
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
-            self.recent_verdicts.record_accepted()
             self._update_turn(
                 event.turn_id,
                 state=TurnState.ACCEPTED,
                 gate_validator_index=event.validator_index,
-                gate_explanation=event.explanation,
                 version=event.version,
                 accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
@@ -353,10 +366,15 @@ class LedgerState(Struct, kw_only=True):
                 turn_id=event.turn_id,
                 segments=submission.segments if submission else (),
                 restored_version=event.restored_version,
-                effect_micros=event.effect_micros,
             )
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)
+        if (restored := event.restored_version) is not None:
+            self.evaluations = [item for item in self.evaluations if item.version <= restored]
+            if (self.unevaluated_version or 0) > restored:
+                self.unevaluated_version = None
+        elif is_evaluated_version(event.version):
+            self.unevaluated_version = event.version
 
     def _close_turn(self, event: events.TurnClosed) -> None:
         if event.turn_id not in self._open_turn_ids:
@@ -371,13 +389,13 @@ class LedgerState(Struct, kw_only=True):
             forfeited=event.forfeited,
             time_ms=self.time_ms,
             ledger_index=self.index,
-            owed_fee=event.owed_fee,
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
-        self._add_owed_fee(turn.account_id, event.owed_fee)
-        if event.outcome is Outcome.PAID and turn.audit is not None:
-            self.recent_effects_micros.append(turn.audit.effect_micros)
-            del self.recent_effects_micros[:-PAY_HISTORY_LENGTH]
-        if event.outcome is Outcome.ABANDONED and event.reason_code == INCONCLUSIVE_REASON_CODE:
-            self.recent_verdicts.record_inconclusive(turn.account_id)
+        if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
+            scores = (*self.get_recent_scores(turn), turn.audit.score_micros)[-PAY_HISTORY_LENGTH:]
+            self._recent_scores_micros[self._find_calibration_revision(turn)] = scores
+
+
+def _is_pending(turn: Turn) -> bool:
+    return turn.state in (TurnState.TRAINING, TurnState.SUBMITTED)

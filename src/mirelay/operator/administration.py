@@ -33,6 +33,7 @@ from mirelay.operator.parameter_rules import (
 from mirelay.protocol.commands import (
     ActivateRules,
     ChangeParameters,
+    ChangeRecipe,
     CloseNetwork,
     FundPool,
     OperatorRequest,
@@ -43,7 +44,7 @@ from mirelay.protocol.commands import (
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
-from mirelay.protocol.network import Parameters
+from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION, require_known_rules
 from mirelay.protocol.signing import SigningKey
@@ -64,12 +65,13 @@ class ParameterChange(msgspec.Struct, frozen=True):
     current: Parameters
     receipt: Receipt | None  # None if nothing differs.
 
-    @property
-    def differences(self) -> dict[str, tuple[object, object]]:
-        """The previous and the current value of each key that changed."""
-        previous = asdict(self.previous)
-        items = asdict(self.current).items()
-        return {key: (previous[key], value) for key, value in items if value != previous[key]}
+
+def find_differences(
+    previous: msgspec.Struct, current: msgspec.Struct
+) -> dict[str, tuple[object, object]]:
+    """Return the previous and the current value of each field that changed."""
+    old, new = asdict(previous), asdict(current)
+    return {key: (old[key], value) for key, value in new.items() if value != old[key]}
 
 
 class Operator:
@@ -185,6 +187,9 @@ class Operator:
         return ParameterChange(
             request.revision, previous, parameters, await self._submit_request(request)
         )
+
+    async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
+        return await self._submit_request(ChangeRecipe(revision, record, explanation))
 
     async def activate_rules(self) -> Receipt:
         """Switch to this release's rules. The leader refuses until every process has them."""

@@ -6,54 +6,65 @@ import msgspec
 
 from mirelay.protocol.types import Message
 
+_EXACT_FINDING_TEMPLATES = {
+    "invalid_segment": "The segments cannot be decoded: {detail}",
+    "hash_mismatch": "The segments decode to {actual_hash}, which is not the declared hash.",
+    "invalid_structure": "The submitted tensors are not those of the model.",
+    "non_finite": "The submitted weights are not all finite.",
+    "norm_too_small": "The change has a norm of {value}, and the minimum is {limit}.",
+    "norm_too_large": "The change to {tensor_name} has a norm of {value}, above {limit}.",
+    "layer_scale": "The scale of {tensor_name} changed by {value}, and the limit is {limit}.",
+    "buffer_change": "The buffer {tensor_name} changed by {value}, and the limit is {limit}.",
+}
+# Part of the rules. These checks read only public data, so a contributor can run them herself.
+EXACT_FINDING_CODES = frozenset(_EXACT_FINDING_TEMPLATES)
+
 _TEMPLATES = {
+    **_EXACT_FINDING_TEMPLATES,
     "quotation": "{text}",
     "operator_paused": "The operator paused the network.",
     "operator_resumed": "The operator resumed the network.",
     "operator_closed": "The operator closed the network.",
-    "converged": "The model appears to have converged: {inconclusive_count} of the last "
-    "{verdict_count} verdicts, on turns of {account_count} accounts, were inconclusive.",
     "verdict_overdue": "The network is closed, and no verdict arrived within {timeout_ms} ms.",
-    "checks_passed": "The audit passed, and the challenge window closed without an upheld "
+    "checks_passed": "The turn was accepted, and the challenge window closed without an upheld "
     "challenge.",
-    "gate_inconclusive": "The gate was inconclusive, so the turn counts as withdrawn.",
+    "copied_delta": "The change repeats an earlier one: their cosine is {value}, and the limit is "
+    "{limit}.",
+    "non_finite_loss": "The submitted model's loss is not finite on held-out examples.",
+    "harm": "The loss on held-out examples rose by {value}, and the limit is {limit}.",
+    "group_harm": 'The loss on held-out examples of class "{class_name}" rose by {value}, and the '
+    "limit is {limit}.",
+    "no_benefit": "The change does not point toward a lower loss on held-out examples: its slope "
+    "is {value}, and {limit} is required.",
+    "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
+    "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
+    "{converted_percent}%, and {limit_percent}% overturns a turn.",
+    "invalid_evidence": "The evidence is invalid: {detail}",
+    "no_harm": "The test found no harm on held-out examples.",
+    "confirmed": "Validator {validator_index} confirmed harm on other examples.",
+    "not_confirmed": "Validator {validator_index} found no clear harm on other examples.",
+    "no_confirmation": "No validator repeated the test within {timeout_ms} ms.",
     "challenge_upheld": "Challenge {challenge_id} was upheld.",
     "turn_overturned": "Turn {turn_id} was overturned.",
     "parent_reverted": "Parent version {version} was reverted.",
-    "withdrawn_stopped": "The holder stopped before submitting.",
+    "rules_upgraded": "The network was upgraded during the turn.",
+    "withdrawn_stopped": "The contributor stopped before submitting.",
     "withdrawn_self_check": "The holder withdrew because the turn failed her self-check.",
     "withdrawn_out_of_time": "The holder withdrew because too little time was left to train.",
     "network_fault": "A network fault overlapped the turn.",
     "no_submission": "No submission arrived within {timeout_ms} ms.",
-    "no_commitment": "No commitment arrived within {timeout_ms} ms.",
     "no_heartbeat": "No heartbeat arrived for {timeout_ms} ms.",
     "no_verdict": "No validator gave a verdict within {timeout_ms} ms.",
     "outage": "A leader change or an outage overlapped the turn.",
     "no_polls": "A period without any polls overlapped the turn.",
     "replica_lost": "The loss of a replica overlapped the turn.",
-    "superseded": "Another turn became version {version}.",
-    "spot_check_not_drawn": "No spot check was drawn.",
-    "spot_check_failed": "The spot check failed.",
-    "spot_check_passed": "The spot check found no fault.",
-    "fee_expiry": "The fee is the price of one turn.",
-    "fee_overtime": "The fee is the price of one turn plus {overtime_ms} ms of overtime.",
-    "fee_reduced": "The reduced fee applies.",
-    "fee_disrupted": "The fee is reduced because of a network fault.",
-    "fee_after_failure": "The fee is the price of the chain time used, because the account's "
-    "previous turn {turn_id} was {outcome}.",
-    "fee_first_turn": "The fee is the price of the chain time used, because the account has no "
-    "accepted turn.",
-    "fee_quota_used": "The fee is the price of the chain time used, because the account has no "
-    "accepted turn, and {discounted_count} of the network's last {turn_count} turns had the "
-    "reduced fee.",
-    "fee_standby": "The reduced fee applies to a standby.",
-    "fee_missed_spot_check": "The fee is that of a missed spot check.",
-    "fee_waived": "No fee applies, because the turn was superseded after {standby_ms} ms.",
+    "fee_minimum": "The minimum fee applies.",
+    "fee_held": "The fee is the price of {held_ms} ms as the holder.",
 }
 
 
 class Reason(Message, frozen=True, omit_defaults=True):
-    """One sentence of an explanation."""
+    """One sentence of an explanation. A value with a fraction is a decimal string."""
 
     code: str
     values: dict[str, int | str] = msgspec.field(default_factory=dict)
@@ -73,7 +84,7 @@ def describe_reasons(reasons: Iterable[Reason]) -> str:
 
 def _describe_reason(reason: Reason) -> str:
     try:
-        return _TEMPLATES[reason.code].format_map(reason.values)
+        return _TEMPLATES[reason.code].format_map({"tensor_name": "the model", **reason.values})
     except KeyError:  # The code belongs to retired rules.
         values = "".join(f", {name}={value}" for name, value in reason.values.items())
         return f"{reason.code}{values}."

@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
-from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Turn, TurnRole, TurnState
-from mirelay.protocol.types import Message
+from mirelay.protocol.reasons import describe_reasons
+from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
+from mirelay.protocol.summaries import summarize_turn
+from mirelay.protocol.types import MICROS_PER_UNIT, Message
 
 
 class TurnReceipt(Message, frozen=True):
@@ -12,10 +14,12 @@ class TurnReceipt(Message, frozen=True):
     turn_id: int
     status: str  # The outcome of a closed turn, and otherwise its state.
     is_final: bool
+    summary: str  # What happened, in one plain sentence.
+    advice: str  # What the contributor can do next.
     reason: str
     evidence: tuple[str, ...]
     deposit: int
-    reward: int | None  # None until the audit has set it. It includes earlier standby fees.
+    reward: int | None  # None until the audit has set it.
     refunded: int
     forfeited: int
     # Ledger time. Before acceptance it is unknown. An open audit or challenge postpones it.
@@ -40,11 +44,14 @@ class Statement(Message, frozen=True):
 
 def create_turn_receipt(turn: Turn) -> TurnReceipt:
     settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
+    summary, advice = summarize_turn(turn)
     if settlement is None:
         return TurnReceipt(
             turn_id=turn.turn_id,
             status=turn.state.value,
             is_final=False,
+            summary=summary,
+            advice=advice,
             reason=_describe_open_turn(turn),
             evidence=evidence,
             deposit=turn.deposit,
@@ -57,6 +64,8 @@ def create_turn_receipt(turn: Turn) -> TurnReceipt:
         turn_id=turn.turn_id,
         status=settlement.outcome.value,
         is_final=True,
+        summary=summary,
+        advice=advice,
         reason=settlement.explanation,
         evidence=evidence,
         deposit=turn.deposit,
@@ -71,7 +80,9 @@ def _describe_open_turn(turn: Turn) -> str:
     if turn.state is TurnState.TRAINING:
         return _describe_training_turn(turn)
     if turn.state is TurnState.SUBMITTED:
-        return f"The submission awaits the {'spot check' if turn.is_superseded else 'gate'}."
+        return "The submission awaits the gate."
+    if turn.state is TurnState.REFUSED:
+        return "The refusal awaits a second test, on other examples."
     conditions = ["the challenge window"]
     if turn.audit is None:
         conditions.append("the audit")
@@ -81,39 +92,33 @@ def _describe_open_turn(turn: Turn) -> str:
 
 
 def _describe_training_turn(turn: Turn) -> str:
-    deadline = f"by ledger time {turn.deadline_ms / 1000:.1f} s"
-    if turn.role is TurnRole.HOLDER:
-        return f"The submission is due {deadline}."
-    if turn.role is TurnRole.SPOT_CHECK:
-        return f"The result was drawn for a spot check, and its submission is due {deadline}."
-    if turn.committed_hash is None:
-        return f"The turn's role is {turn.role}, and the commitment is due {deadline}."
-    if turn.role is TurnRole.STANDBY:
-        return "The standby's result awaits the outcome of the holder's turn."
-    return "The turn is superseded, and awaits the draw of a spot check."
+    if turn.deadline_ms is None:
+        return "The turn trains as a successor until the turns before it have ended."
+    return f"The submission is due by ledger time {turn.deadline_ms / 1000:.1f} s."
 
 
 def _describe_evidence(turn: Turn) -> Iterator[str]:
-    if turn.carried_fee:
-        yield f"Carries standby fees of {turn.carried_fee} from earlier turns."
-    if turn.committed_hash is not None:
-        yield f"Committed to weights {turn.committed_hash[:16]} as a standby."
     if (submission := turn.submission) is not None:
         held_s = (submission.time_ms - turn.assigned_ms) / 1000
         yield (
             f"Submitted weights {submission.weights_hash[:16]} on version {turn.parent_version}, "
             f"{held_s:.1f} s after assignment."
         )
-    if turn.gate_explanation is not None:
-        yield f"Gate, by validator {turn.gate_validator_index}: {turn.gate_explanation}"
-    if turn.audit is not None:
-        yield f"Audit, by validator {turn.audit.validator_index}: {turn.audit.explanation}"
+    if (refusal := turn.refusal) is not None:
+        finding = describe_reasons([refusal.finding])
+        yield f"Refused by validator {refusal.validator_index}: {finding}"
+    if turn.version is not None:
+        yield f"Accepted as version {turn.version} by validator {turn.gate_validator_index}."
+    if (audit := turn.audit) is not None and audit.score_micros is not None:
+        score = audit.score_micros / MICROS_PER_UNIT
+        yield f"Scored {score:g} by validator {audit.validator_index}, which sets the reward."
     if turn.dismissed_challenge_count:
         yield f"Dismissed challenges: {turn.dismissed_challenge_count}."
     if (settlement := turn.settlement) is not None:
         held_s = (settlement.time_ms - turn.assigned_ms) / 1000
         yield f"Closed by ledger entry {settlement.ledger_index}, {held_s:.1f} s after assignment."
-        if settlement.outcome.is_no_fault and settlement.reason_code != NETWORK_CLOSED_REASON_CODE:
+        if (
+            settlement.outcome is Outcome.VOIDED
+            and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
+        ):
             yield "That entry issued a ticket with priority, unless the account was excluded."
-        if settlement.owed_fee:
-            yield f"The account's next reward includes standby fees of {settlement.owed_fee}."

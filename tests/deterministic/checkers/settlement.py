@@ -20,7 +20,8 @@ class _Turn:
 class SettlementChecker:
     def __init__(self, parameters):
         self.open_turns = {}
-        self.honest_ids = set()  # Accounts that lose only the fee of an inconclusive gate.
+        self.honest_ids = set()  # Accounts that lose only the fee of a refusal.
+        self.stopped_turn_ids = set()  # Their owners stopped before the result was finished.
         self._parameters = parameters
         self._amounts = Counter()
         # What each account must hold, derived from outcomes and not from transfers.
@@ -58,9 +59,8 @@ class SettlementChecker:
             case events.Transfer():
                 self._apply_transfer(event)
             case events.TurnAssigned():
-                reserved_reward = self._parameters.max_reward + event.carried_fee
                 self.open_turns[event.turn_id] = _Turn(
-                    event.account_id, self._parameters.deposit, reserved_reward
+                    event.account_id, self._parameters.deposit, self._parameters.max_reward
                 )
                 self._entitlements[event.account_id] -= self._parameters.deposit
             case events.VersionAccepted() if event.turn_id is not None:
@@ -106,10 +106,12 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
-        if event.forfeited and turn.account_id in self.honest_ids and not _is_inconclusive(event):
+        is_stopped = event.turn_id in self.stopped_turn_ids and event.reason_code == "withdrawn"
+        is_honest = turn.account_id in self.honest_ids and not is_stopped
+        if event.forfeited and is_honest and not _is_unconfirmed(event):
             raise ViolationError("honest_loss", str(event))
         self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward
 
 
-def _is_inconclusive(event):
-    return (event.outcome, event.reason_code) == ("abandoned", "inconclusive")
+def _is_unconfirmed(event):
+    return (event.outcome, event.reason_code) == ("abandoned", "refused")

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands, events
 from mirelay.protocol.network import Role
+from mirelay.protocol.reasons import quote_text
 from mirelay.protocol.records import Challenge
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
 from mirelay.protocol.subjects import compute_subject_hash
@@ -129,7 +130,9 @@ async def test_control_characters_in_user_text_stay_text(start_network):
     await challenger.send_request(commands.WithdrawCredits(1, CONTROL_TEXT))
     await challenger.send_request(commands.OpenChallenge(turn.turn_id, 1000, CONTROL_TEXT))
     challenge = Challenge(1, turn.turn_id, challenger.key.public_key, 100, CONTROL_TEXT)
-    report = commands.ReportChallenge(1, compute_subject_hash(turn, challenge), True, CONTROL_TEXT)
+    subject_hash, finding = compute_subject_hash(turn, challenge), quote_text(CONTROL_TEXT)
+    await network.validator.send_request(commands.ReportChallenge(1, subject_hash, True, finding))
+    report = commands.ReportConfirmation(turn.turn_id, subject_hash, finding, challenge_id=1)
     await network.validator.send_request(report)
     entries = await network.audit_ledger()
     assert list_events(entries, events.CreditsWithdrawn)[0].payout_reference == CONTROL_TEXT

@@ -9,7 +9,7 @@ import click
 from msgspec.structs import asdict
 
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.cli.network import control, credits, members
+from mirelay.cli.network import control, credits, members, recipes
 from mirelay.cli.network.options import directory_option
 from mirelay.cli.network.text import format_estimate, format_health
 from mirelay.operator.administration import Operator
@@ -21,7 +21,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
 
 
-@click.group(commands=[*control.COMMANDS, *credits.COMMANDS, *members.COMMANDS])
+@click.group(commands=[*control.COMMANDS, *credits.COMMANDS, *members.COMMANDS, *recipes.COMMANDS])
 def network() -> None:
     """Create and administer a network."""
 

@@ -8,6 +8,7 @@ from rich.filesize import decimal as format_size
 from mirelay.operator.diagnosis import Finding
 from mirelay.operator.estimates import DailyEstimate
 from mirelay.operator.health import NetworkHealth, ReplicaHealth
+from mirelay.protocol.evaluations import describe_evaluation
 
 
 def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]:
@@ -43,6 +44,8 @@ def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterato
     state = "closed" if is_closed else "paused" if status.is_paused else "running"
     yield ""
     yield f"{status.name}: version {status.version}, {state}"
+    if status.evaluation is not None:
+        yield describe_evaluation(status.evaluation)
     online = f" ({scheduler.online_ticket_count} online)" if scheduler else ""
     yield (
         f"{status.account_count} accounts, {status.ticket_count} tickets{online}, "

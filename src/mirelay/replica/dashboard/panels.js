@@ -58,12 +58,13 @@ function createSum(terms, totalLabel, total) {
   return createTable([], rows.map(([label, amount]) => [label, formatNumber(amount + 0)]), "sums");
 }
 
-export function createFigures({ status, losses }) {
-  const point = losses.at(-1);
+export function createFigures({ status }) {
+  const point = status.evaluation;
   const lossLabel = point ? `Loss of version ${formatNumber(point.version)}` : "Loss";
   const figures = {
     Version: formatNumber(status.version),
-    [lossLabel]: point ? (point.loss_micros / 1e6).toFixed(3) : "–",
+    [lossLabel]: point?.loss_micros == null ? "–" : String(point.loss_micros / 1e6),
+    ...(point?.accuracy_percent == null ? {} : { Accuracy: `${point.accuracy_percent}%` }),
     "In the queue": formatNumber(status.ticket_count),
     Accounts: formatNumber(status.account_count),
   };

@@ -1,0 +1,243 @@
+"""Runs the effects of `ContributorCore` with asyncio. It makes no decision of its own."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import upload_segment
+from mirelay.contributor import effects
+from mirelay.contributor.check.link_probe import measure_uplink
+from mirelay.contributor.check.resources import require_resources
+from mirelay.contributor.core import ContributorCore
+from mirelay.contributor.effect_runner import EffectRunner
+from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.state import Device
+from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
+from mirelay.contributor.tickets import agree_to_deposit, join_queue
+from mirelay.contributor.turn_machine import StopMode
+from mirelay.contributor.work import WorkOptions, fetch_terms
+from mirelay.contributor.worker import Worker
+from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.records import Turn
+from mirelay.weights.model_weights import Weights
+
+_SIGN_OFF_TIMEOUT_S = 3.0
+_STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
+_STOP_CHECK_INTERVAL_S = 0.1
+# The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
+_RECONNECT_INTERVAL_COUNT = 1.25
+
+_logger = logging.getLogger(__name__)
+
+
+class Contributor(Worker):
+    """Takes turns until cancelled. Give `client` a `timeout_s` of `math.inf` to outlast outages.
+
+    `on_receipt` receives each turn after its verdict and, if that is not final, again after its
+    settlement. Subclasses may override the method of any effect.
+    """
+
+    def __init__(
+        self,
+        client: NetworkClient,
+        device: Device,
+        options: WorkOptions,
+        on_receipt: Callable[[Turn], None] = lambda turn: None,
+    ) -> None:
+        super().__init__(client, device, options)
+        self.key = device.directory.load_key()
+        self.core = ContributorCore()
+        self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
+        self._runner = EffectRunner(self.core, self._execute_effect)
+        self._on_receipt = on_receipt
+        self._max_deposit = 0
+        self._byte_share = 1.0
+
+    async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
+        """Return after the verdicts of `turn_count` turns. Payment does not need this process.
+
+        Without `max_deposit`, her last agreement applies, or at first the current deposit.
+        """
+        await self.check_options()
+        self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
+        self.core.remaining_turn_count = turn_count
+        try:
+            await self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
+        finally:
+            with contextlib.suppress(TimeoutError, NetworkUnavailableError, RequestError):
+                async with asyncio.timeout(_SIGN_OFF_TIMEOUT_S):
+                    await self.sign_off()
+
+    async def prepare_stop(self) -> None:
+        """Decline further turns, and return once cancelling `run` would lose no finished result."""
+        core = self.core
+        core.request_stop(StopMode.ORDERLY)
+        self._runner.request_planning()
+        if core.has_undelivered_result:
+            _logger.warning(
+                "Stopping once the result of the turn is delivered. "
+                "Press Ctrl-C again to stop now, which can cost a fee."
+            )
+        while core.has_undelivered_result and core.reply is not None:
+            if self.estimate_time_ms() - core.reply.time_ms > _STOP_REPLY_TIMEOUT_MS:
+                return
+            await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
+
+    async def sign_off(self) -> None:
+        self.core.request_stop(StopMode.IMMEDIATE)
+        await self._runner.run_until(lambda: self.core.is_finished)
+
+    def set_availability(self, is_available: bool) -> None:
+        """An unavailable device keeps its ticket and finishes its turn, but gets no call."""
+        self.core.is_available = is_available
+        self._runner.request_planning()
+
+    def estimate_time_ms(self) -> float:
+        return self.core.estimate_time_ms(1000 * time.monotonic())
+
+    def create_presence(self) -> Presence:
+        return self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
+
+    async def send_poll(self) -> PresenceReply:
+        reply, delay_s = self.core.reply, None
+        if reply is not None and reply.revision is not None:  # A lease is running, or may start.
+            delay_s = _RECONNECT_INTERVAL_COUNT * reply.poll_interval_ms / 1000
+        return await self.client.send_presence(
+            self.key, self.create_presence, reconnect_delay_s=delay_s
+        )
+
+    async def obtain_version(self, version: int) -> None:
+        if self.core.reply is not None and self.core.reply.head is not None:
+            self.follower.synchronizer.add_record(self.core.reply.head)
+        await self.follower.obtain_version(version)
+
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        terms, head = await fetch_terms(self.client, turn), self.follower.head
+        _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
+        return await self.run_computation(lambda: self.trainer.start_session(head, terms))
+
+    async def run_step(self) -> None:
+        await self.run_computation(self.trainer.run_step)
+
+    async def rebase_session(self) -> None:
+        head = self.follower.head
+        await self.run_computation(lambda: self.trainer.rebase_session(head))
+
+    async def finish_session(self) -> Weights:
+        return await self.run_computation(self.trainer.finish_session)
+
+    async def encode_result(self, turn: Turn) -> EncodedTurn:
+        trained = await self.finish_session()
+        return await self.run_computation(
+            lambda: self.trainer.encode_result(turn.turn_id, trained, self._byte_share)
+        )
+
+    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        return await self.run_computation(lambda: self.trainer.check_result(result))
+
+    async def upload_result(self, result: EncodedTurn) -> None:
+        def record_progress(stored_bytes: int) -> None:
+            self.upload_progress = stored_bytes, len(segment)
+
+        for segment in result.segments:
+            await upload_segment(
+                self.client, self.key, result.turn_id, segment, on_progress=record_progress
+            )
+
+    async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
+        request = SubmitTurn(turn.turn_id, result.references, result.weights_hash)
+        await self.client.submit_request(self.key, request)
+
+    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
+        await self.client.submit_request(self.key, WithdrawTurn(turn_id, cause))
+
+    def _execute_effect(self, effect: Any) -> Awaitable[object]:
+        handlers: dict[type[effects.Effect], Callable[[], Awaitable[object]]] = {
+            effects.SendPoll: self.send_poll,
+            effects.ReplaceDeviceId: self._replace_device_id,
+            effects.UpdateUsedExamples: lambda: self.used_examples.update_from_lineage(self.client),
+            effects.RequestTicket: self._request_ticket,
+            effects.PrepareTraining: self._prepare_training,
+            effects.ObtainVersion: lambda: self._replace_head(effect.version),
+            effects.ReportVerdict: lambda: self._report_verdict(effect.turn_id),
+            effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
+            effects.LoadResult: lambda: self._load_result(effect.turn),
+            effects.StartSession: lambda: self.start_session(effect.turn),
+            effects.MeasureUplink: lambda: self._measure_uplink(effect.max_bytes),
+            effects.RunStep: self.run_step,
+            effects.RebaseSession: self.rebase_session,
+            effects.EncodeResult: lambda: self._encode_share(effect),
+            effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),
+            effects.UploadResult: lambda: self.upload_result(effect.result),
+            effects.SubmitResult: lambda: self.submit_result(effect.turn, effect.result),
+            effects.Withdraw: lambda: self._explain_and_withdraw(effect),
+        }
+        return handlers[type(effect)]()
+
+    async def _replace_device_id(self) -> None:
+        self.device.replace_device_id()
+
+    async def _request_ticket(self) -> bool:
+        if self.has_trainer:  # Exhausted data then ends the run before a wait in the queue.
+            await self.load_trainer()
+        return await join_queue(self.client, self.key, self._max_deposit)
+
+    async def _prepare_training(self) -> None:
+        await require_resources(self.client, self.device.directory)
+        await self.load_trainer()
+
+    async def _replace_head(self, version: int) -> str:
+        await self.obtain_version(version)
+        return self.follower.head.weights_hash
+
+    async def _load_result(self, turn: Turn) -> EncodedTurn | None:
+        path = self.device.directory.submission_path
+        return await asyncio.to_thread(load_encoded_turn, path, turn.turn_id, turn.parent_hash)
+
+    async def _measure_uplink(self, max_bytes: int) -> float | None:
+        await measure_uplink(self.client, self.client.leader_id or 0, max_bytes)
+        uplink = self.client.link.uplink
+        return uplink.bytes_per_s or uplink.max_bytes_per_s
+
+    async def _encode_share(self, effect: effects.EncodeResult) -> EncodedTurn:
+        self._byte_share = effect.byte_share
+        return await self.encode_result(effect.turn)
+
+    async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        def save_result() -> None:
+            # Before the submission, which can be accepted while this process is stopped.
+            self.used_examples.add_submission(
+                turn.parent_version + 1, result.weights_hash, result.example_ids
+            )
+            try:
+                save_encoded_turn(self.device.directory.submission_path, result)
+            except OSError as error:
+                _logger.warning("A restart would have to train this turn again: %s", error)
+
+        result = await self.check_result(turn, result)
+        await self.run_computation(save_result)
+        return result
+
+    async def _explain_and_withdraw(self, effect: effects.Withdraw) -> None:
+        _logger.warning("Withdrawing from turn %d. %s", effect.turn.turn_id, effect.explanation)
+        await self.withdraw_turn(effect.turn.turn_id, effect.cause)
+
+    async def _report_verdict(self, turn_id: int) -> Turn:
+        if self.has_trainer:
+            await self.run_computation(self.trainer.discard_turn)
+        self.device.directory.submission_path.unlink(missing_ok=True)
+        self.upload_progress = None
+        self._on_receipt(turn := await self.client.get_turn(turn_id))
+        return turn
+
+    async def _report_settlement(self, turn_id: int) -> Turn:
+        if (turn := await self.client.get_turn(turn_id)).settlement is not None:
+            self._on_receipt(turn)
+        return turn
