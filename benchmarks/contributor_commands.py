@@ -34,7 +34,6 @@ _TINY_SCENARIO = {"task": {"options": dict(TINY_TASK_OPTIONS)}, "step_count": 24
 _EXAMPLE_COUNTS = {
     "training_data": 50_000,
     "secret_data": 200_000,
-    "public_data": 2048,
     "private_data": 1_000_000,
 }
 _REPEAT_COUNT = 9

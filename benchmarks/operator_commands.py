@@ -35,6 +35,7 @@ from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
@@ -133,13 +134,13 @@ def time_command(arguments: list[str], directory: Path) -> None:
 def main(account_count: int, parameter_count: int) -> None:
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
         directory, weights = Path(name), create_weights(parameter_count)
-        paths = {key: directory / key for key in ("training_data", "secret_data", "public_data")}
+        paths = {key: directory / key for key in ("training_data", "secret_data")}
         for key, path in paths.items():
             path.write_text(key)
         specification = NetworkSpecification(
             name="benchmark", task="none", turn_seconds=180, replicas=replicas, **paths
         )
-        model = InitialModel(weights, _Calibration(), "0" * 64)
+        model = InitialModel(weights, RecipeSettings(optimizer="task"), _Calibration(), "0" * 64)
         layout = write_network(specification, model, directory / "network")
         asyncio.run(prefill_ledger(layout, sign_history(layout, weights, account_count)))
         with LocalCluster(layout) as cluster:

@@ -8,7 +8,6 @@ from pathlib import Path
 CHARACTER_COUNTS = {
     "training/text.txt": 200_000,
     "secret/text.txt": 1_000_000,
-    "public.txt": 200_000,
     "test/text.txt": 50_000,
     "contributor-1/text.txt": 100_000,
     "contributor-2/text.txt": 100_000,

@@ -44,7 +44,6 @@ def create_specification(directory, replicas):
         task_options=dict(TINY_TASK_OPTIONS),
         training_data=write_dataset(directory / "training.json", 1, 10 * EXAMPLES_PER_TURN),
         secret_data=write_dataset(directory / "secret.json", 2, 16_384),
-        public_data=write_dataset(directory / "public.json", 3, 2048),
         turn_seconds=60,  # `step_count` ends each turn, so load does not shorten it.
         step_count=STEP_COUNT,
         replicas=replicas,

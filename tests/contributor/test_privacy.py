@@ -54,7 +54,6 @@ def adapt_to_photos(specification):
     seed_ranges = {
         "training_data": range(1000),
         "secret_data": range(1000, 5096),
-        "public_data": range(6000, 6512),
     }
     for key, seeds in seed_ranges.items():
         paths[key] = getattr(specification, key).with_suffix(".safetensors")

@@ -20,6 +20,7 @@ def test_saved_model_is_loaded_only_for_its_task_and_step_count(tmp_path):
         task="synthetic-images",
         task_options=dict(TINY_TASK_OPTIONS),
         step_count=10,
+        recipe={"epoch_limit": 2},
         **paths,
     )
     model, directory = calibrate_model(specification), tmp_path / "model"
@@ -30,10 +31,11 @@ def test_saved_model_is_loaded_only_for_its_task_and_step_count(tmp_path):
 
     loaded = load_initial_model(specification, directory)
     assert loaded.weights.compute_hash() == model.weights.compute_hash()
-    assert loaded.calibration == model.calibration
+    assert (loaded.recipe, loaded.calibration) == (model.recipe, model.calibration)
     assert loaded.secret_data_hash == task.load_dataset(paths["secret_data"]).compute_fingerprint()
     for fields, message in (
         ({"task_options": {**TINY_TASK_OPTIONS, "hidden_size": 64}}, "has other tensors"),
+        ({"recipe": {"epoch_limit": 3}}, "calibrated for recipe.epoch_limit=2"),
         ({"step_count": 11}, "calibrated for step_count=10"),
     ):
         with pytest.raises(ConfigError, match=message):

@@ -13,7 +13,7 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
-from mirelay.validation import calibrator
+from mirelay.validation.cached import calibrator
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
 from tests.support.models import create_handmade_model, create_specification
@@ -40,14 +40,14 @@ def specification(tmp_path):
 
 
 def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
-    specification, tmp_path, monkeypatch
+    specification, tmp_path, monkeypatch, caplog
 ):
-    def skip_warm_up(runner, *, initial_weights, **_):
+    def skip_warm_up(runner, recipe, *, initial_weights, **_):
         specification.task_file.write_text("An edit during calibration is not pinned.")
-        return initial_weights, create_handmade_model().calibration
+        return initial_weights, create_handmade_model().calibration, ("turns would fail",)
 
     def record_genesis(directory, genesis, blob_paths):
-        published.update(genesis=genesis, public_data=task.load_dataset(blob_paths[1]))
+        published.update(genesis=genesis, blob_count=len(blob_paths))
 
     published = {}
     monkeypatch.setattr(calibrator, "calibrate", skip_warm_up)
@@ -61,8 +61,9 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     genesis = published["genesis"]
     assert genesis.weights_hash == pretrained.compute_hash()
     assert genesis.task.source_hash == hashlib.sha256(SOURCE).hexdigest()
-    expected_fingerprint = task.load_dataset(specification.public_data).compute_fingerprint()
-    assert published["public_data"].compute_fingerprint() == expected_fingerprint
+    assert (genesis.task.public_data, published["blob_count"]) == (None, 1)
+    assert "Warning: turns would fail." in caplog.text
+    assert "public_data is neither used nor published" in caplog.text
     config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
     assert config.task_file.read_bytes() == SOURCE
     assert config.secret_data.is_file()
@@ -71,11 +72,11 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     assert names == ["operator", "replica-0", "validator-0"]
 
 
-def test_secret_photo_in_the_public_directory_is_refused(specification, tmp_path, monkeypatch):
+def test_secret_photo_in_the_training_directory_is_refused(specification, tmp_path, monkeypatch):
     monkeypatch.setattr(calibrator, "MIN_SECRET_EXAMPLE_COUNT", 4)
-    monkeypatch.setattr(calibrator, "MIN_PUBLIC_EXAMPLE_COUNT", 4)
-    write_photos(specification.public_data / "album", [4, 5])
-    with pytest.raises(calibrator.CalibrationError, match="public_data share 2 examples"):
+    monkeypatch.setattr(calibrator, "MIN_TRAINING_EXAMPLE_COUNT", 4)
+    write_photos(specification.training_data / "album", [4, 5])
+    with pytest.raises(calibrator.CalibrationError, match="training_data share 2 examples"):
         initialize_network(specification, tmp_path / "network")
     assert not (tmp_path / "network").exists()
 

@@ -5,12 +5,12 @@ import contextlib
 import threading
 
 import pytest
-from mirelay.scheduling.standbys import StandbyPlanner
-
 from mirelay.contributor.loop import Contributor
+from mirelay.scheduling.standbys import StandbyPlanner
+from mirelay.simulation.protocol_cheaters.standbys import CopyingStandby, IdleStandby
+
 from mirelay.contributor.work import train_weights
 from mirelay.protocol.records import Outcome, TurnRole
-from mirelay.simulation.protocol_cheaters.standbys import CopyingStandby, IdleStandby
 from mirelay.validator import process
 from tests.contributor.network import TIMEOUT_S, open_device, run_in_background, run_network
 from tests.support.waiting import wait_until

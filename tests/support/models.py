@@ -5,12 +5,12 @@ import numpy as np
 
 from mirelay.operator.initial_model import InitialModel
 from mirelay.operator.specification import NetworkSpecification
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from mirelay.weights.model_weights import Weights
 
 POOL_FUNDING = 10_000
-REFERENCE_EFFECT = 0.1
-DATA_KEYS = ("training_data", "secret_data", "public_data")
+DATA_KEYS = ("training_data", "secret_data")
 
 # No timeout fires unless a test overrides it, however loaded the machine is.
 TEST_PARAMETERS = {
@@ -25,7 +25,7 @@ TEST_PARAMETERS = {
 class _PartialCalibration(msgspec.Struct):
     """Only real validators and contributors read the other fields of `Calibration`."""
 
-    reference_effect: float = REFERENCE_EFFECT
+    step_count: int = 1
 
 
 def create_handmade_model(row_count=64):
@@ -37,7 +37,9 @@ def create_handmade_model(row_count=64):
     )
     weights = Weights.allocate(manifest)
     weights.parameters[:] = np.random.default_rng(0).standard_normal(manifest.parameter_count)
-    return InitialModel(weights, _PartialCalibration(), secret_data_hash="5" * 64)
+    return InitialModel(
+        weights, RecipeSettings(optimizer="task"), _PartialCalibration(), secret_data_hash="5" * 64
+    )
 
 
 def create_specification(directory, replicas, parameters=None, **fields):

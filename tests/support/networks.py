@@ -33,7 +33,7 @@ from tests.support.waiting import TIMEOUT_S, wait_until
 INITIAL_BALANCE = 2000
 WRITE_COUNTER_FILE = "write-counter"
 
-_TINY_EXAMPLE_COUNTS = {"training_data": 50_000, "secret_data": 50_000, "public_data": 2048}
+_TINY_EXAMPLE_COUNTS = {"training_data": 50_000, "secret_data": 50_000}
 _TINY_STEP_COUNT = 24
 
 

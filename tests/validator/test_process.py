@@ -5,11 +5,11 @@ import errno
 
 import msgspec
 import pytest
+from mirelay.contributor.loop import Contributor
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.contributor.loop import Contributor
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.commands import OpenChallenge, ReportGate
 from mirelay.protocol.config_files import ConfigError

@@ -8,6 +8,7 @@ import threading
 
 import msgspec
 import pytest
+from mirelay.validator.sharding import ShardCoordinator
 
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.rotation import rotate_secret_data
@@ -21,7 +22,6 @@ from mirelay.validation.compact_delta import CompactDelta
 from mirelay.validator import jobs, sharding
 from mirelay.validator.process import run_validator
 from mirelay.validator.secret_data import get_rotated_path
-from mirelay.validator.sharding import ShardCoordinator
 from tests.contributor.network import (
     BALANCE,
     TIMEOUT_S,

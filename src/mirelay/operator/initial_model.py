@@ -1,5 +1,6 @@
 """The first step of `network init`: train version 0 and calibrate the gate. Requires torch."""
 
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,15 +10,24 @@ import msgspec
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
+from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
 from mirelay.tasks.registry import find_task_source, load_task
-from mirelay.tasks.task import Dataset, PackingTask, Task, TaskError
-from mirelay.validation.calibration import Calibration
+from mirelay.tasks.task import Dataset, Task, TaskError
+from mirelay.validation.cached.calibration import (
+    Calibration,
+    CalibrationError,
+    decode_calibration,
+    encode_calibration,
+)
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import SnapshotError, load_weights, save_weights
 
 _WEIGHTS_FILE_NAME = "weights.safetensors"
 _CALIBRATION_FILE_NAME = "calibration.json"
+_RECIPE_FILE_NAME = "recipe.json"
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -25,6 +35,7 @@ class InitialModel:
     """Everything in the genesis record that needs torch. Several networks can share one."""
 
     weights: Weights
+    recipe: RecipeSettings
     calibration: Calibration
     secret_data_hash: str
     source_hash: str | None = None
@@ -37,28 +48,41 @@ def calibrate_model(
     task = load_specified_task(specification)
     # Imported here, so that invalid settings are refused before torch loads.
     from mirelay.tasks.checkpoint import load_checkpoint
+    from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
-    from mirelay.validation.calibrator import calibrate
+    from mirelay.validation.cached.calibrator import calibrate
 
     secret_data = _load_dataset(task, specification, "secret_data")
     parameters = specification.create_uncalibrated_parameters()
-    runner, checkpoint = ModelRunner(task), specification.checkpoint
-    weights, calibration = calibrate(
+    training_data = _load_dataset(task, specification, "training_data")
+    runner, checkpoint, seed = ModelRunner(task), specification.checkpoint, specification.seed
+    pretrained = load_checkpoint(runner, checkpoint, seed) if checkpoint else None
+    recipe = fit_recipe(
+        runner, training_data, specification.recipe, seed=seed, pretrained_weights=pretrained
+    )
+    weights, calibration, warnings = calibrate(
         runner,
-        training_data=_load_dataset(task, specification, "training_data"),
+        recipe,
+        training_data=training_data,
         secret_data=secret_data,
-        public_data=_load_dataset(task, specification, "public_data"),
         turn_seconds=parameters.turn_duration_ms / 1000,
         bits_per_parameter=parameters.bits_per_parameter,
-        seed=specification.seed,
+        seed=seed,
+        pipeline_depth=parameters.pipeline_depth,
         step_count=specification.step_count,
-        initial_weights=load_checkpoint(runner, checkpoint, specification.seed)
-        if checkpoint
-        else None,
+        initial_weights=pretrained,
         on_progress=on_progress,
     )
+    if specification.public_data is not None:
+        warnings += ("public_data is neither used nor published; move it into training_data",)
+    for warning in warnings:
+        _logger.warning("Warning: %s.", warning)
     return InitialModel(
-        weights, calibration, secret_data.compute_fingerprint(), _compute_source_hash(specification)
+        weights,
+        recipe,
+        calibration,
+        secret_data.compute_fingerprint(),
+        _compute_source_hash(specification),
     )
 
 
@@ -66,7 +90,8 @@ def save_initial_model(model: InitialModel, directory: Path) -> None:
     """Store the result of the warm-up, so that other networks of the same task can skip it."""
     directory.mkdir(parents=True, exist_ok=True)
     save_weights(model.weights, directory / _WEIGHTS_FILE_NAME)
-    (directory / _CALIBRATION_FILE_NAME).write_bytes(msgspec.json.encode(model.calibration))
+    (directory / _CALIBRATION_FILE_NAME).write_text(encode_calibration(model.calibration), "utf-8")
+    (directory / _RECIPE_FILE_NAME).write_text(encode_recipe(model.recipe), "utf-8")
 
 
 def load_initial_model(specification: NetworkSpecification, directory: Path) -> InitialModel:
@@ -78,17 +103,22 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
     from mirelay.tasks.runner import ModelRunner
 
     try:
-        calibration = msgspec.json.decode(
-            (directory / _CALIBRATION_FILE_NAME).read_bytes(), type=Calibration
-        )
+        calibration = decode_calibration((directory / _CALIBRATION_FILE_NAME).read_text("utf-8"))
+        recipe = decode_recipe((directory / _RECIPE_FILE_NAME).read_text("utf-8"))
         weights = load_weights(directory / _WEIGHTS_FILE_NAME)
-    except (OSError, msgspec.DecodeError, SnapshotError) as error:
+    except (OSError, CalibrationError, TaskError, SnapshotError) as error:
         raise ConfigError(f"Cannot read the initial model in {directory}: {error}") from error
     if weights.manifest != ModelRunner(task).manifest:
         raise ConfigError(
             f"The initial model in {directory} has other tensors than task={specification.task!r} "
             f"with task_options={specification.task_options}."
         )
+    for key, value in specification.recipe.items():
+        if (saved_value := getattr(recipe, key, None)) != value:
+            raise ConfigError(
+                f"The initial model in {directory} was calibrated for recipe.{key}={saved_value}, "
+                f"but recipe.{key} is {value}."
+            )
     if specification.step_count not in (None, calibration.step_count):
         raise ConfigError(
             f"The initial model in {directory} was calibrated for step_count="
@@ -96,7 +126,11 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
         )
     secret_data = _load_dataset(task, specification, "secret_data")
     return InitialModel(
-        weights, calibration, secret_data.compute_fingerprint(), _compute_source_hash(specification)
+        weights,
+        recipe,
+        calibration,
+        secret_data.compute_fingerprint(),
+        _compute_source_hash(specification),
     )
 
 
@@ -116,13 +150,7 @@ def load_specified_task(specification: NetworkSpecification) -> Task:
     specification.check_data_paths()
     # Other processes receive the options as JSON, so calibrate with exactly those values.
     options = msgspec.json.decode(encode_canonical_json(specification.task_options))
-    task = load_task(specification.task, options, specification.task_file)
-    if not (specification.public_data.is_file() or isinstance(task, PackingTask)):
-        raise ConfigError(
-            f"public_data must be a single file, because task {specification.task!r} has no "
-            f"pack_dataset: {specification.public_data}"
-        )
-    return task
+    return load_task(specification.task, options, specification.task_file)
 
 
 def _compute_source_hash(specification: NetworkSpecification) -> str | None:

@@ -1,6 +1,5 @@
 """Creates a network: its authority, keys, genesis record and one directory per process."""
 
-import shutil
 import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -25,6 +24,8 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
+from mirelay.tasks.recipe import encode_recipe
+from mirelay.validation.cached.calibration import encode_calibration
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.segment import get_turn_byte_budget
 from mirelay.weights.snapshot import save_weights
@@ -86,9 +87,8 @@ def _write_directories(
     member_keys = _generate_members(specification)
     turn_bytes = _compute_turn_bytes(specification, model.weights.manifest)
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
-        weights_path, public_data_path = Path(name) / "weights", Path(name) / "public-data"
+        weights_path = Path(name) / "weights"
         save_weights(model.weights, weights_path)
-        shutil.copyfile(specification.public_data, public_data_path)
         genesis = Genesis(
             name=specification.name,
             operator_key=operator_key.public_key,
@@ -97,9 +97,9 @@ def _write_directories(
             task=TaskSpecification(
                 name=specification.task,
                 options_json=encode_canonical_json(specification.task_options).decode(),
-                calibration_json=encode_canonical_json(model.calibration).decode(),
+                calibration_json=encode_calibration(model.calibration),
                 secret_data_hash=model.secret_data_hash,
-                public_data=_compute_blob_reference(public_data_path),
+                recipe_json=encode_recipe(model.recipe),
                 source_hash=model.source_hash,
             ),
             weights_hash=model.weights.compute_hash(),
@@ -109,7 +109,7 @@ def _write_directories(
         _write_nodes(specification, layout, network_id, operator_key, member_keys, turn_bytes)
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
-            initialize_data_directory(data_directory, genesis, [weights_path, public_data_path])
+            initialize_data_directory(data_directory, genesis, [weights_path])
 
 
 def _write_nodes(

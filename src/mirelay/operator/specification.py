@@ -61,7 +61,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     task_options: dict[str, Any] = msgspec.field(default_factory=dict)
     training_data: Path  # Trains version 0 and the calibration turns. It is not distributed.
     secret_data: Path  # Copied to every validator.
-    public_data: Path  # Published to every contributor.
+    public_data: Path | None = None  # Ignored with a warning: a network publishes no examples.
     turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)]
     step_count: Positive | None = None  # Of a calibration turn. Default: fill `turn_seconds`.
     seed: Natural = 0
@@ -74,6 +74,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     # missed renewal then stops the network. Set it if a policy requires expiry
     # (journal/certificate-validity.md).
     certificate_days: CertificateDays | None = None
+    recipe: dict[str, Any] = msgspec.field(default_factory=dict)  # Fields of `RecipeSettings`.
     # Fields of `Parameters`.
     parameters: dict[str, int | bool | str] = msgspec.field(default_factory=dict)
 
@@ -93,12 +94,13 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
 
     def check_data_paths(self) -> None:
         """Refuse missing data, and secret data that is also used for another purpose."""
-        for key in ("training_data", "secret_data", "public_data"):
+        for key in ("training_data", "secret_data"):
             if not getattr(self, key).exists():
                 raise ConfigError(f"{key} does not exist: {getattr(self, key)}")
-        for key in ("training_data", "public_data"):
-            if self.secret_data.samefile(getattr(self, key)):
-                raise ConfigError(f"secret_data and {key} are the same file: {self.secret_data}")
+        if self.secret_data.samefile(self.training_data):
+            raise ConfigError(
+                f"secret_data and training_data are the same file: {self.secret_data}"
+            )
 
     def create_uncalibrated_parameters(self) -> Parameters:
         """Validate the overrides, with placeholders for the values that calibration provides."""

@@ -13,7 +13,7 @@ from mirelay.tasks.task import PackingTask, Task, TaskError
 
 
 def stage_inputs(specification: NetworkSpecification, directory: Path) -> NetworkSpecification:
-    """Return a specification whose task file and packed datasets are copies in `directory`.
+    """Return a specification whose task file and secret dataset are copies in `directory`.
 
     Calibration then uses exactly what is pinned and distributed, even if the originals change.
     """
@@ -25,7 +25,6 @@ def stage_inputs(specification: NetworkSpecification, directory: Path) -> Networ
     return msgspec.structs.replace(
         specification,
         secret_data=pack_directory(task, specification.secret_data, directory / "secret_data"),
-        public_data=pack_directory(task, specification.public_data, directory / "public_data"),
     )
 
 

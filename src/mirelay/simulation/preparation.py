@@ -124,7 +124,7 @@ def prepare_inputs(
         checkpoint=Path(checkpoint) if checkpoint else None,
         training_data=writer.write_unskewed_dataset("training"),
         secret_data=writer.write_unskewed_dataset("secret"),
-        public_data=writer.write_unskewed_dataset("public"),
+        recipe=scenario.recipe,
         turn_seconds=scenario.turn_seconds,
         step_count=scenario.step_count,
         seed=scenario.seed,

@@ -48,7 +48,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         print_result({"estimate": estimate}, as_json, estimate_text)
         return
     require_empty_directory(directory)  # Before the indexing, which can take minutes.
-    for path in (settings.training_data, settings.secret_data, settings.public_data):
+    for path in (settings.training_data, settings.secret_data):
         index_with_progress(settings.task, settings.task_options, path)
     invite = initialize_network(settings, directory, report_progress).load_invite()
     layout = NetworkLayout(directory)

@@ -51,6 +51,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     learning_rate: _Positive | None = None
     rate_factor: _Positive = 1.0
     """The recipe's `learning_rate` and the factor of its schedule, during the warm-up."""
+    typical_norm: _Positive
+    """The median Euclidean norm of the warm-up's deltas."""
     norm_range: Interval
     """Allowed Euclidean norms of a delta."""
     max_tensor_norms: dict[str, float]
@@ -108,6 +110,7 @@ def adapt_calibration(
         calibration,
         learning_rate=recipe.learning_rate,
         rate_factor=rate_factor,
+        typical_norm=ratio * calibration.typical_norm,
         norm_range=Interval(ratio * norms.low, factor * norms.high),
         max_tensor_norms=_scale_values(calibration.max_tensor_norms, factor),
         refusal_limits=calibration.refusal_limits.scale_limits(factor),
@@ -136,6 +139,7 @@ def _migrate_format_1(old: _Format1) -> Calibration:
     return Calibration(
         step_count=old.step_count,
         max_step_count=2 * old.step_count,
+        typical_norm=old.norm_range.high,
         norm_range=Interval(old.norm_range.low / 100, factor * old.norm_range.high),
         max_tensor_norms=_scale_values(old.max_tensor_norms, factor),
         scale_change_ranges={

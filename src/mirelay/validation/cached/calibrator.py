@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from mirelay.tasks.backend_selection import select_evaluation_backend, select_training_backend
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
@@ -92,8 +93,9 @@ def calibrate(
 ) -> CalibrationResult:
     """Train for about ten turns, and return the weights with the limits for later turns.
 
-    Without `step_count`, a turn has as many steps as this machine runs in `turn_seconds`. With it,
-    the weights do not depend on timing. `on_progress` receives the finished share of turns.
+    Without `step_count`, a turn has as many steps as this machine runs in `turn_seconds`. With it
+    and infinite `turn_seconds`, the result does not depend on timing, and `runner` keeps its
+    backends. `on_progress` receives the finished share of turns.
     """
     _check_datasets(training_data, secret_data)
     generator = np.random.default_rng(seed)
@@ -110,8 +112,11 @@ def calibrate(
         OutputCache(runner, secret_data, 0),
     )
     versions = [initial_weights or runner.create_initial_weights(seed)]
-    is_timed = step_count is None or math.isfinite(turn_seconds)
-    timed_step_count = trainer.measure_step_count(versions[0], turn_seconds) if is_timed else 0
+    timed_step_count, is_timed = 0, step_count is None or math.isfinite(turn_seconds)
+    if is_timed:
+        select_training_backend(runner, versions[0], training_data)
+        select_evaluation_backend(runner, versions[0], secret_data)
+        timed_step_count = trainer.measure_step_count(versions[0], turn_seconds)
     step_count = step_count or timed_step_count
     plans = [*_UNMEASURED_PLANS, *_TYPICAL_PLANS, *_SINGLE_GROUP_PLANS]
     turns: list[MeasuredTurn] = []
@@ -142,6 +147,10 @@ def calibrate(
         _MAX_SPEED_RATIO * step_count,
         min(_MAX_SPEED_RATIO * timed_step_count, recipe.count_max_steps(_LARGE_COLLECTION_SIZE)),
     )
+    weight_limits = derive_weight_limits(turns, versions[-1], max_step_count)
+    if is_timed:
+        norm = weight_limits["typical_norm"]
+        select_evaluation_backend(runner, versions[-1], secret_data, delta_norm=norm)
     example_count = turn_seconds * _measure_forward_rate(cache, versions[-1])
     calibration = Calibration(
         step_count=step_count,
@@ -158,7 +167,7 @@ def calibrate(
             _MIN_SCORE_EXAMPLE_COUNT,
             MIN_SECRET_EXAMPLE_COUNT,
         ),
-        **derive_weight_limits(turns, versions[-1], max_step_count),
+        **weight_limits,
         **derive_output_limits(typical_turns, extreme_turns),
     )
     warnings = _rehearse_turns(calibration, typical_turns, extreme_turns)

@@ -28,7 +28,7 @@ _ACCEPTANCE_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
 _MIN_SLOPE_PER_CURVATURE = 0.15
-_MIN_NORM_SHARE = 0.02  # Of the upper limit.
+_MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
 
 def check_submission(
@@ -92,5 +92,5 @@ def judge_comparisons(
 
 def _compute_min_slope(calibration: Calibration, delta_norm: float, curvature: float) -> float:
     """Return zero, unless the delta moves the outputs less than training does, as noise would."""
-    norm = max(delta_norm, _MIN_NORM_SHARE * calibration.norm_range.high)
+    norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
     return _MIN_SLOPE_PER_CURVATURE * max(0.0, calibration.unit_curvature * norm**2 - curvature)
