@@ -26,7 +26,7 @@ from offline import BITS_PER_PARAMETER
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.data.split import split_dataset
 from mirelay.simulation.data.subsets import create_subset
-from mirelay.simulation.observers.scoring import score_weights
+from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.checkpoint import load_checkpoint
 from mirelay.tasks.recipe import create_recipe
@@ -83,10 +83,11 @@ class Experiment:
         self.runner.evaluation_backend = Backend()
         ideal_options = options | scenario.get("reference", {}).get("task_options", {})
         self.ideal_runner = ModelRunner(load_task(name, ideal_options))
-        self.step_count = scenario["step_count"]
+        self.step_count = (scenario | scenario.get("reference", {}))["step_count"]
         self.dataset = task.load_dataset(arguments.data)
         settings = msgspec.convert(scenario["dataset"], DatasetSettings)
         self.split = split_dataset(self.dataset, settings, arguments.seed)
+        self.test_set = ScoringSet(task, create_subset(self.dataset, self.split.test))
         generator, count = np.random.default_rng(arguments.seed), len(self.split.collections)
         self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)
         self.is_dropped = generator.random(count) < arguments.dropout
@@ -208,7 +209,7 @@ class Experiment:
             return {"curve": [self.score_version(1, 0.0, session.take_snapshot())]}
 
     def score_version(self, version, elapsed, weights):
-        score = score_weights(self.runner, create_subset(self.dataset, self.split.test), weights)
+        score = self.test_set.score_weights(weights)
         return {"version": version, "elapsed_s": elapsed, **score._asdict()}
 
     def compute_membership_auc(self, parent, child, members):

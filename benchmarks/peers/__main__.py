@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from benchmarks.peers.launcher import PEER_REQUIREMENTS
 from benchmarks.peers.training import PeerInputs, PeerTrainer
+from mirelay.simulation.baselines.runs import load_test_set
 from mirelay.simulation.baselines.summary import LossPoint, find_time_to_loss, get_headline_target
 from mirelay.simulation.json_files import load_json
 from mirelay.simulation.observers.scoring import ScoringSet
@@ -144,8 +145,7 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
         round_seconds=arguments.time_factor * scenario.turn_seconds,
         client_count=1 if is_cyclic else depth,
     )
-    task, loss = prepared.runner.task, target.test_loss
-    test_set = ScoringSet(task, task.load_dataset(prepared.test_data_path))
+    loss, test_set = target.test_loss, load_test_set(scenario, prepared.baseline_inputs)
     versions = itertools.islice(iterate_ideal_versions(inputs), arguments.max_round_count + 1)
     bound = score_until_loss(versions, inputs, test_set, loss)
     curves = {"bound_loopback_s": bound, "bound_links_s": add_transfers(bound, inputs, is_cyclic)}

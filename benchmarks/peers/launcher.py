@@ -83,7 +83,9 @@ def start_flower(ports: list[int]) -> None:
     start_process("flower-superlink", "--disable-runtime-dependency-installation", *options, "8000")
     wait_until(lambda: is_listening(8000))
     for own_port, port in enumerate(ports, 9100):
-        start_process("flower-supernode", "--superlink", f"127.0.0.1:{port}", *options, str(own_port))
+        start_process(
+            "flower-supernode", "--superlink", f"127.0.0.1:{port}", *options, str(own_port)
+        )
     Path("app").mkdir()
     for name in ("flower_app.py", "turn.py"):
         shutil.copy(name, "app")

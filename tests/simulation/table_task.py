@@ -18,7 +18,6 @@ SCENARIO = {
     "run_reference": True,
     "task": {"name": "tests.simulation.table_task:RegressionTask"},
     "dataset": {
-        "public_example_count": 512,
         "test_example_count": 128,
         "collection_count": 6,
         "min_collection_size": 60,

@@ -18,7 +18,9 @@ async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp
             (turn,) = await network.contribute(states["copier"], None, copier_type)
             assert turn.submission.segments == (await client.get_turn(1)).submission.segments
             assert turn.settlement.outcome is Outcome.REJECTED
-        async with run_in_background(Challenger(client, states["spammer"], 0).send_spam()):
+        async with run_in_background(
+            Challenger(client, states["spammer"], tmp_path, 0).send_spam()
+        ):
             turn = await network.wait_for_turn(1, lambda turn: turn.dismissed_challenge_count >= 3)
         entries = await client.get_ledger(1)
     assert turn.settlement is None

@@ -38,7 +38,7 @@ class DuplicatedDataset(PlainDataset):
 
 
 def list_sets(split):
-    fixed_sets = [split.test, split.secret, split.public, split.training, split.cheater]
+    fixed_sets = [split.test, split.secret, split.training, split.cheater]
     return fixed_sets + split.collections
 
 

@@ -6,7 +6,7 @@ import torch
 
 from mirelay.simulation.data.subset_task import create_task
 from mirelay.simulation.data.subsets import DATA_PATH_VARIABLE, SubsetLoader, SubsetWriter
-from mirelay.simulation.observers.scoring import score_weights
+from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks import task as protocols
 from mirelay.tasks.model_state import write_weights
 from mirelay.tasks.registry import load_task
@@ -55,7 +55,7 @@ def test_score_has_the_loss_and_the_accuracy_of_the_model(datasets):
     write_weights(model, weights := runner.create_initial_weights(0))
     correct_count = (model(batch["images"]).argmax(dim=1) == batch["labels"]).sum().item()
 
-    score = score_weights(runner, subset, weights)
+    score = ScoringSet(adapted_task, subset).score_weights(weights, thread_count=2)
 
     assert correct_count > 0
     assert score.metrics == {"accuracy": pytest.approx(correct_count / len(INDICES))}

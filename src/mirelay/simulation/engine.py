@@ -22,6 +22,7 @@ from mirelay.simulation.actors.accounts import Accounts
 from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population
 from mirelay.simulation.baselines.cache import BaselineCache
+from mirelay.simulation.baselines.runs import load_test_set
 from mirelay.simulation.baselines.summary import BaselineSummary, LossPoint, summarize_baseline
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.simulation.cluster.recorded import RecordedCluster
@@ -52,7 +53,7 @@ from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
-from mirelay.simulation.observers.scoring import ScoringSet, VersionScorer
+from mirelay.simulation.observers.scoring import VersionScorer
 from mirelay.simulation.performance.resources import NamedProcesses, ResourceMonitor
 from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.preparation import (
@@ -120,7 +121,7 @@ async def run_baselines(
     )
     cache = BaselineCache(scenario, inputs.baseline_inputs, baseline_directory or directory)
     history = History(await _obtain_baselines(scenario, cache, narrator, scenario.run_reference))
-    test_set = ScoringSet(inputs.runner.task, inputs.test_data_path)
+    test_set = load_test_set(scenario, inputs.baseline_inputs)
     start = LossPoint(0, 0.0, *test_set.score_weights(inputs.model.weights))
     return {
         "reference": summarize_baseline(history.select_records(ReferenceTurn), start),
@@ -209,7 +210,7 @@ class _Run:
         """Scoring would take cores from local processes, so by default it follows the run."""
         scenario, network, narrator = self._scenario, self._network, self._narrator
         plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
-        test_set = await asyncio.to_thread(ScoringSet, network.runner.task, network.test_data_path)
+        test_set = await asyncio.to_thread(load_test_set, scenario, network.baseline_inputs)
         is_live = narrator.shows_losses or not plans
         thread_count = 1 if narrator.shows_losses else os.cpu_count() or 1
         directory = self._directory / "scorer"

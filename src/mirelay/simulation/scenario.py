@@ -92,7 +92,6 @@ class DataSettings(Message, frozen=True, kw_only=True):
     feature_shift: Annotated[float, Meta(ge=0, le=10)] = 0.2
     training_example_count: Positive = 1_000_000
     secret_example_count: Positive = 200_000
-    public_example_count: Positive = 2048
     test_example_count: Positive = 2048
 
 

@@ -66,7 +66,7 @@ def resolve_reference_limits(scenario: Scenario, inputs: BaselineInputs) -> Refe
 
 def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[ReferenceTurn]:
     """Relay with one honest holder at a time, lossless deltas and no handoff time."""
-    test_set = _load_test_set(scenario, inputs)
+    test_set = load_test_set(scenario, inputs)
     task = load_scenario_task(scenario, scenario.reference.task_options)
     limits = resolve_reference_limits(scenario, inputs)
     trainer, versions = None, [inputs.weights]
@@ -93,7 +93,7 @@ def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInt
     """Train from version 0 on one unthrottled machine, with a new order in each epoch."""
     if (settings := scenario.pooled) is None:
         return
-    test_set = _load_test_set(scenario, inputs)
+    test_set = load_test_set(scenario, inputs)
     source_indices = _list_pooled_indices(scenario, inputs, settings.examples == "reference")
     task = load_scenario_task(scenario, settings.task_options)
     dataset = create_subset(_load_subset(task, inputs.collection_paths[0]).source, source_indices)
@@ -124,9 +124,10 @@ def _use_threads(thread_count: int | None) -> Iterator[None]:
         torch.set_num_threads(previous_count)
 
 
-def _load_test_set(scenario: Scenario, inputs: BaselineInputs) -> ScoringSet:
+def load_test_set(scenario: Scenario, inputs: BaselineInputs) -> ScoringSet:
     """Use the network's task options, so that every model is scored on the same batches."""
-    return ScoringSet(load_scenario_task(scenario, {}), inputs.test_data_path)
+    task = load_scenario_task(scenario, {})
+    return ScoringSet(task, task.load_dataset(inputs.test_data_path))
 
 
 def _load_subset(task: Task, path: Path) -> Subset:

@@ -8,12 +8,11 @@ from mirelay.protocol.types import Message, Positive
 
 
 class DatasetSettings(Message, frozen=True, kw_only=True):
-    """How one real dataset is split. The first four sets are unskewed."""
+    """How one real dataset is split. The first three sets are unskewed."""
 
     path: str | None = None  # Relative to the scenario file. `--data` overrides it.
     training_example_count: Positive = 2048
-    secret_example_count: Positive = 4096
-    public_example_count: Positive = 1024
+    secret_example_count: Positive = 1024
     test_example_count: Positive = 4096
     cheater_example_count: Positive = 1024  # One skewed collection, which all cheaters share.
     collection_count: Positive | None = None  # Default: as many as the remaining examples give.

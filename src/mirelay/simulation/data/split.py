@@ -22,7 +22,6 @@ class Split:
 
     test: Indices
     secret: Indices
-    public: Indices
     training: Indices
     cheater: Indices
     collections: list[Indices]
@@ -35,19 +34,18 @@ def split_dataset(dataset: Dataset, settings: DatasetSettings, seed: int) -> Spl
     unskewed_sizes = [
         settings.test_example_count,
         settings.secret_example_count,
-        settings.public_example_count,
         settings.training_example_count,
     ]
     reserved_count = sum(unskewed_sizes) + settings.cheater_example_count
     sizes = _draw_sizes(settings, len(distinct_indices) - reserved_count, generator)
     if len(sizes) < (settings.collection_count or 1):
         raise ConfigError(
-            f"The dataset has {len(distinct_indices)} distinct examples, and the five example "
+            f"The dataset has {len(distinct_indices)} distinct examples, and the four example "
             f"counts of [dataset] reserve {reserved_count}. The rest gives {len(sizes)} "
             f"collections, expected at least collection_count={settings.collection_count or 1}."
         )
     skewed_sizes = np.array([settings.cheater_example_count, *sizes[: settings.collection_count]])
-    test, secret, public, training, skewed, _ = np.split(
+    test, secret, training, skewed, _ = np.split(
         generator.permutation(distinct_indices), np.cumsum([*unskewed_sizes, skewed_sizes.sum()])
     )
     groups = _list_groups(dataset, skewed)
@@ -56,7 +54,7 @@ def split_dataset(dataset: Dataset, settings: DatasetSettings, seed: int) -> Spl
     cheater, *collections = np.split(
         skewed[np.argsort(owners, kind="stable")], np.cumsum(skewed_sizes)[:-1]
     )
-    return Split(test, secret, public, training, cheater, collections)
+    return Split(test, secret, training, cheater, collections)
 
 
 def _draw_sizes(settings: DatasetSettings, example_count: int, generator: Generator) -> Indices:

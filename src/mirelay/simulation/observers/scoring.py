@@ -15,7 +15,7 @@ from mirelay.simulation.history import HistoryWriter, VersionScored
 from mirelay.simulation.progress import wait_for_version
 from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Batch, MetricTask, Task
+from mirelay.tasks.task import Batch, Dataset, MetricTask, Task
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.parallel import lower_thread_priority
@@ -33,10 +33,9 @@ class Score(NamedTuple):
 class ScoringSet:
     """The test set in memory. Each batch has its own seed, so threads do not change a score."""
 
-    def __init__(self, task: Task, path: Path) -> None:
+    def __init__(self, task: Task, dataset: Dataset) -> None:
         self.task = task
         self._runner = ModelRunner(task)
-        dataset = task.load_dataset(path)
         select_evaluation_backend(self._runner, self._runner.create_initial_weights(0), dataset)
         self._batches = list(self._runner.load_batches(dataset, np.arange(len(dataset))))
 
