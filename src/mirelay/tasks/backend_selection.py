@@ -29,7 +29,7 @@ from mirelay.weights.model_weights import Weights
 # Limits on the relative error of the losses and of the gradient (journal/step-backends.md).
 _MAX_TRAINING_ERRORS = {"float32": 0.01, "bfloat16": 0.1}
 _MAX_EVALUATION_ERRORS = {"float32": 1e-5, "bfloat16": 0.01}
-_MIN_DELTA_RATIO = 0.5  # Of a delta's norm to the norm of bfloat16's rounding errors.
+_MIN_DELTA_RATIO = 3.0  # Of a delta's norm to the norm of bfloat16's rounding errors.
 
 _MIN_SPEEDUP = 1.05  # A smaller gain may be noise.
 _ROUND_COUNT = 4
@@ -160,8 +160,7 @@ def _practice_training(
     gradients: dict[int, Tensor] = {}
 
     def record_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
-        with _DropoutSuppression():
-            losses.append(compute_training_losses(model, batch, generator))
+        losses.append(compute_training_losses(model, batch, generator))
         return losses[0]
 
     runner.training_backend = backend
@@ -174,7 +173,8 @@ def _practice_training(
         create_optimizer=lambda model: _GradientSampler(model, gradients),
     ) as session:
         start_time = time.perf_counter()
-        session.run_step()
+        with _DropoutSuppression():
+            session.run_step()
         duration_s = time.perf_counter() - start_time
     gradient = torch.cat([gradients[index] for index in sorted(gradients)])
     return duration_s, [losses[0].detach().cpu().double(), gradient]
