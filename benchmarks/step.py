@@ -139,7 +139,7 @@ def compare_changes(name, precision):
             "patches": remove_kernel(torch.nn.functional.conv2d),
             "gather": remove_kernel(torch.Tensor.take_along_dim),
             "model": mock.patch.object(session._model, "_is_optimized", False, create=True),
-            "recomputation": mock.patch.object(session, "_is_recomputing", False),
+            "recomputation": mock.patch.object(session, "_is_saving_memory", False),
         }
         session.run_step()
         pair_count = max(ROUND_COUNT, int(1 / measure_durations([session.run_step])[0]))

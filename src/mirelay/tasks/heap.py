@@ -1,4 +1,4 @@
-"""Stops glibc from returning a step's activations to the kernel, only to fault them in again."""
+"""Controls when glibc returns freed memory to the kernel."""
 
 import ctypes
 import platform
@@ -10,8 +10,13 @@ _MAX_HEAP_ALLOCATION_BYTES = 32 << 20  # The largest value that mallopt(3) permi
 
 
 def retain_freed_memory() -> None:
-    """Apply to the whole process, irreversibly."""
+    """Keep a step's activations mapped for the next one. Affects the process, irreversibly."""
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, _MAX_HEAP_ALLOCATION_BYTES)
         libc.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_BYTES)
+
+
+def release_freed_memory() -> None:
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)

@@ -13,6 +13,7 @@ from torch.optim import Optimizer
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.device_transfers import move_tensors
 from mirelay.tasks.early_updates import apply_gradients, backpropagate_mean_loss
+from mirelay.tasks.heap import release_freed_memory
 from mirelay.tasks.model_state import (
     bind_weights,
     check_frozen_parameters,
@@ -56,10 +57,12 @@ class TrainingSession:
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
         is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
-        self._is_recomputing = backend.is_optimized and is_large
+        self._is_saving_memory = backend.is_optimized and is_large
         self._generator = torch.Generator().manual_seed(seed)
         self._random_state = GlobalRandomState(seed + 1, backend.device)
         with ExitStack() as resources:
+            if self._is_saving_memory:
+                resources.callback(release_freed_memory)
             self._model = model = resources.enter_context(model_context)
             weights = parent.copy()
             resources.enter_context(bind_weights(model, weights))
@@ -107,6 +110,8 @@ class TrainingSession:
                 )
             apply_gradients(optimizer)
         torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
+        if self._is_saving_memory and self.step_count == 1:
+            release_freed_memory()  # The new optimizer state has fragmented the heap.
 
     def rebase(self, old: Weights, new: Weights, alpha: float) -> None:
         """Set the parameters to `new + alpha * (parameters - old)`, and take the buffers of `new`.
@@ -144,7 +149,7 @@ class TrainingSession:
 
     def _run_forward_pass(self, batch: Batch) -> Tensor:
         batch = move_tensors(batch, self._backend.device)
-        recomputation = recompute_cheap_tensors() if self._is_recomputing else nullcontext()
+        recomputation = recompute_cheap_tensors() if self._is_saving_memory else nullcontext()
         with self._backend.use_precision(), recomputation:
             return self._compute_losses(self._model, batch, self._generator)
 
