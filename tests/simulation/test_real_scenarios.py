@@ -1,0 +1,27 @@
+"""The benchmarks of scenarios/real need downloads, so these tests check them without data."""
+
+from pathlib import Path
+
+import pytest
+
+from mirelay.protocol.config_files import load_config
+from mirelay.simulation.baselines.runs import load_scenario_task
+from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
+from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import LabelFlippingTask
+
+SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios" / "real"
+
+
+@pytest.mark.parametrize("name", ["classification", "fine-tuning", "masked-photos", "text"])
+def test_task_and_data_suit_the_cheaters_and_the_baselines(name):
+    scenario = load_config(SCENARIO_DIRECTORY / f"{name}.toml", Scenario)
+    runner, mix = ModelRunner(load_scenario_task(scenario, {})), scenario.population.cheater_mix
+    assert mix.keys() <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
+    assert ("flipped-labels" in mix) == isinstance(runner.task, LabelFlippingTask)
+    required_count = runner.count_required_examples(scenario.step_count)
+    assert required_count <= scenario.dataset.cheater_example_count
+    assert required_count <= scenario.dataset.training_example_count
+    pooled_task = load_scenario_task(scenario, scenario.pooled.task_options)
+    assert ModelRunner(pooled_task).manifest == runner.manifest
