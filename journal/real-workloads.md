@@ -76,7 +76,7 @@ Batches of 64. An epoch is 800 steps for photos and 3,100 for text. Cells are th
 | 3,200 | 0.0002: 0.763, 80.7%; 0.002: 0.736, 75.7% |
 | Masked photos, 1,600 | 0.0005: 0.1881; 0.0015: 0.1843; 0.0045: 0.1853 |
 | **3,200** | 0.0005: 0.1838; **0.0015: 0.1807**; 0.0045: 0.1819 |
-| Text, **2,700** | 0.002: 1.593, 56.8%; 0.005: 1.541, 57.9%; **0.012: 1.536, 57.9%** |
+| Text, **2,700** | 0.002: 1.593, 56.8%; 0.005: 1.541, 57.9%; **0.012: 1.536, 57.9%**; 0.03: 1.558, 57.4% |
 | 5,400 | 0.002: 1.520, 58.5%; 0.012: 1.483, 59.1% |
 
 Masked photos and text still improve with more steps. Their step counts are set by the time budget, so their
