@@ -3,7 +3,9 @@ import statistics
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from mirelay.validation.cached.output_cache import MAX_STACK_LENGTH, STACK_LENGTH, HashedWeights
 from mirelay.validation.cached.score import score_turn
 from mirelay.weights.model_weights import average_weights
 from tests.validation.offline_chain import STEP_COUNT, hash_weights
@@ -42,3 +44,13 @@ def test_first_turn_is_scored_against_version_0_alone(chain):
     for version in lineage:
         chain.cache.add_version(chain.calibration, version)
     assert score_turn(chain.cache, chain.calibration, [item.weights_hash for item in lineage]) > 0
+
+
+def test_stack_grows_to_its_limit_while_the_cache_stays_bounded(chain):
+    cache, calibration = chain.create_cache(), replace(chain.calibration, score_example_count=64)
+    hashes = [str(version) for version in range(3 * MAX_STACK_LENGTH)]
+    for count, weights_hash in enumerate(hashes, start=1):
+        cache.add_version(calibration, HashedWeights(weights_hash, chain.head))
+        lineage = cache.extend_lineage(calibration, hashes[:count][-STACK_LENGTH - 1 :])
+        assert lineage == hashes[:count][-MAX_STACK_LENGTH - 1 :]
+    assert not cache.has_version(calibration, hashes[0])

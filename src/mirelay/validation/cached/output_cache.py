@@ -15,11 +15,13 @@ from mirelay.validation.cached.outputs import OutputRecorder, Outputs
 from mirelay.weights.model_weights import Weights
 
 MIN_SECRET_EXAMPLE_COUNT = 2 * MAX_GATE_EXAMPLE_COUNT
+# A score requires the first number of ancestors, and uses up to the second if they are cached.
 STACK_LENGTH = 16
+MAX_STACK_LENGTH = 48
 
 _MAX_BATCH_SIZE = 64
 # Scores may lag behind the gate by many versions.
-_MAX_VERSION_COUNT = 4 * STACK_LENGTH
+_MAX_VERSION_COUNT = 2 * MAX_STACK_LENGTH
 
 
 class HashedWeights(NamedTuple):
@@ -52,6 +54,7 @@ class OutputCache:
         )
         self._batch_indices = indices.reshape(-1, self._batch_size)
         self._outputs: OrderedDict[str, dict[int, Outputs]] = OrderedDict()
+        self._scored_lineage: list[str] = []
 
     def record_version(self, version: HashedWeights) -> None:
         """Make an accepted version known to the copy detector. Call it in version order."""
@@ -64,6 +67,14 @@ class OutputCache:
     def has_version(self, calibration: Calibration, weights_hash: str) -> bool:
         keys = self._list_keys(range(calibration.score_example_count))
         return weights_hash in self._outputs and self._get_entry(weights_hash).keys() >= set(keys)
+
+    def extend_lineage(self, calibration: Calibration, lineage_hashes: Sequence[str]) -> list[str]:
+        """Prepend the cached ancestors that the previous call knew, and remember the result."""
+        known, oldest = self._scored_lineage, lineage_hashes[0]
+        ancestors = known[: known.index(oldest)] if oldest in known else []
+        cached = [item for item in ancestors if self.has_version(calibration, item)]
+        self._scored_lineage = [*cached, *lineage_hashes][-MAX_STACK_LENGTH - 1 :]
+        return self._scored_lineage
 
     def compute_outputs(self, version: HashedWeights, offsets: range) -> Sequence[Outputs]:
         """Return the outputs for each batch in `offsets`, evaluating those that are not cached."""

@@ -32,19 +32,19 @@ def score_turn(
     cache: OutputCache, calibration: Calibration, lineage_hashes: Sequence[str]
 ) -> float:
     """`lineage_hashes` is oldest first and ends with the turn's version. All must be cached."""
-    benefit = measure_benefit(cache, lineage_hashes, calibration.score_example_count)
+    hashes = cache.extend_lineage(calibration, lineage_hashes)
+    benefit = measure_benefit(cache, hashes, calibration.score_example_count)
     score = min(benefit / calibration.reference_score, _MAX_SCORE)
     if not score >= _MIN_SCORE:
         return 0.0
     return math.exp2(round(_LEVELS_PER_DOUBLING * math.log2(score)) / _LEVELS_PER_DOUBLING)
 
 
-def measure_benefit(cache: OutputCache, lineage_hashes: Sequence[str], example_count: int) -> float:
+def measure_benefit(cache: OutputCache, hashes: Sequence[str], example_count: int) -> float:
     """Return the decrease in the stack's loss from adding the last version, to second order.
 
     The gradient of a combination of outputs is taken to be that combination of their gradients.
     """
-    hashes = lineage_hashes[-STACK_LENGTH - 1 :]
     versions = [cache.get_outputs(item, range(example_count)) for item in hashes]
     batches = [_Batch(outputs) for outputs in zip(*versions, strict=True)]
     products = np.array([batch.compute_products() for batch in batches], float).mean(axis=0)
