@@ -32,6 +32,7 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Outcome, Turn
+from mirelay.tasks.heap import use_single_arena
 
 # Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
 # account.
@@ -52,6 +53,7 @@ class Session:
     """Call a `verify_` method, then `prepare_data`, and then the work."""
 
     def __init__(self, device: Device, data: Path, task: str | None, limits: Limits) -> None:
+        use_single_arena()  # Verification and indexing start threads before the worker exists.
         self._device = device
         self._account_id = device.directory.load_key().public_key
         self._data = data

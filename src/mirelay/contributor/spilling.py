@@ -1,14 +1,13 @@
 """Moves weights that are rarely read out of memory, where training needs four other copies."""
 
-import ctypes
 import logging
 import mmap
-import platform
 import tempfile
 from pathlib import Path
 
 import numpy as np
 
+from mirelay.tasks.heap import release_freed_memory
 from mirelay.weights.model_weights import Weights
 
 MIN_SPILL_BYTES = 64 * 1024 * 1024  # A smaller copy is not worth a write to the disk.
@@ -40,8 +39,8 @@ def spill_weights(weights: Weights, directory: Path) -> Weights | None:
 
 def trim_heap(weights: Weights) -> None:
     """Release the freed temporaries of a pass over large `weights`, which glibc keeps resident."""
-    if weights.parameters.nbytes >= MIN_SPILL_BYTES and platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).malloc_trim(0)
+    if weights.parameters.nbytes >= MIN_SPILL_BYTES:
+        release_freed_memory()
 
 
 def _find_mapping(weights: Weights) -> mmap.mmap | None:

@@ -15,6 +15,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
+from mirelay.tasks.heap import use_single_arena
 from mirelay.tasks.pinning import find_trusted_task_file
 from mirelay.tasks.task import ExampleIds, TaskError
 
@@ -28,6 +29,7 @@ class Worker:
     trainer: Trainer  # Set by `load_trainer`.
 
     def __init__(self, client: NetworkClient, device: Device, options: WorkOptions) -> None:
+        use_single_arena()
         self.client = client
         self.device = device
         self.options = options

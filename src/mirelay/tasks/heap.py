@@ -5,6 +5,7 @@ import platform
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 _MAX_RETAINED_BYTES = 128 << 20
 _MAX_HEAP_ALLOCATION_BYTES = 32 << 20  # The largest value that mallopt(3) permits.
 
@@ -15,6 +16,12 @@ def retain_freed_memory() -> None:
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, _MAX_HEAP_ALLOCATION_BYTES)
         libc.mallopt(_M_TRIM_THRESHOLD, _MAX_RETAINED_BYTES)
+
+
+def use_single_arena() -> None:
+    """Call it before other threads allocate, because each would keep the peak of its own arena."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def release_freed_memory() -> None:
