@@ -103,7 +103,8 @@ def test_copies_of_public_history_are_refused(chain):
 
 
 @pytest.mark.parametrize("scale", [0.01, 1])
-def test_most_noise_is_refused(chain, scale):
+def test_most_noise_is_refused(any_chain, scale):
+    chain = any_chain
     delta = chain.compute_delta(-4, -3)
     noises = np.random.default_rng(0).normal(0, scale * delta.std(), (20, len(delta)))
     findings = [chain.check_child(chain.add_delta(noise)) for noise in noises]

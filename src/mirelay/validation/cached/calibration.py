@@ -65,6 +65,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """The largest allowed cosine between a delta and an earlier one."""
     refusal_limits: HarmLimits
     forfeit_limits: HarmLimits
+    min_effect_size: float = 0.0
+    """The smallest allowed mean slope, in standard deviations of the examples' slopes."""
     unit_curvature: float
     """The typical curvature of the loss along a trained delta, per squared norm."""
     reference_score: _Positive
@@ -105,6 +107,8 @@ def adapt_calibration(
         ratio *= recipe.learning_rate / calibration.learning_rate
     # Honest deltas shrink more slowly than the rate does (journal/validation-rule.md).
     factor = max(ratio, math.sqrt(ratio))
+    # Running statistics follow a skewed collection at any learning rate.
+    harm_factor = max(factor, 1.0) if any(calibration.max_buffer_changes.values()) else factor
     norms = calibration.norm_range
     return msgspec.structs.replace(
         calibration,
@@ -113,7 +117,8 @@ def adapt_calibration(
         typical_norm=ratio * calibration.typical_norm,
         norm_range=Interval(ratio * norms.low, factor * norms.high),
         max_tensor_norms=_scale_values(calibration.max_tensor_norms, factor),
-        refusal_limits=calibration.refusal_limits.scale_limits(factor),
+        refusal_limits=calibration.refusal_limits.scale_limits(harm_factor),
+        min_effect_size=min(math.sqrt(factor), 1.0) * calibration.min_effect_size,
         forfeit_limits=calibration.forfeit_limits.scale_limits(max(factor, 1.0) ** 2),
     )
 

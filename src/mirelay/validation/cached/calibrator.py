@@ -1,7 +1,6 @@
 """Trains version 0, derives the limits, and reports whether honest turns would pass them."""
 
 import math
-import statistics
 import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -24,6 +23,7 @@ from mirelay.validation.cached.comparison import compare_versions
 from mirelay.validation.cached.gate import judge_comparisons
 from mirelay.validation.cached.limits import (
     MeasuredTurn,
+    compute_effect_size,
     derive_output_limits,
     derive_weight_limits,
 )
@@ -142,7 +142,8 @@ def calibrate(
         if on_progress is not None:
             on_progress((index + 1) / len(plans))
     typical_turns, extreme_turns = turns[: len(_TYPICAL_PLANS)], turns[len(_TYPICAL_PLANS) :]
-    effect_size = _measure_effect_size(typical_turns)
+    _check_benefit(typical_turns)
+    effect_size = compute_effect_size(typical_turns)
     max_step_count = max(
         _MAX_SPEED_RATIO * step_count,
         min(_MAX_SPEED_RATIO * timed_step_count, recipe.count_max_steps(_LARGE_COLLECTION_SIZE)),
@@ -226,19 +227,14 @@ def _round_example_count(count: float, min_count: int, max_count: int) -> int:
     return int(min(max(count, min_count), max_count)) // multiple * multiple
 
 
-def _measure_effect_size(turns: Sequence[MeasuredTurn]) -> float:
-    """Return the median of the mean slope over its deviation, or raise if it is insignificant."""
-    slopes = [turn.comparison.slopes for turn in turns]
-    effect_size = statistics.median(float(item.mean() / (item.std() or 1)) for item in slopes)
-    if effect_size * math.sqrt(len(slopes[0])) < _MIN_STANDARD_ERRORS or not any(
-        turn.benefit for turn in turns
-    ):
+def _check_benefit(turns: Sequence[MeasuredTurn]) -> None:
+    significance = compute_effect_size(turns) * math.sqrt(MAX_GATE_EXAMPLE_COUNT)
+    if significance < _MIN_STANDARD_ERRORS or not any(turn.benefit for turn in turns):
         raise CalibrationError(
             "the task cannot be judged: most warm-up turns have no measurable benefit on "
             "secret_data; lengthen the turns, raise the learning rate, or check that training_data "
             "and secret_data have the same distribution and labels"
         )
-    return effect_size
 
 
 def _rehearse_turns(

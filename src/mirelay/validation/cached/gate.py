@@ -81,8 +81,9 @@ def judge_comparisons(
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
-        min_slope = _compute_min_slope(calibration, delta_norm, comparison.curvature)
-        if slope > _ACCEPTANCE_STANDARD_ERRORS * error:
+        floor = calibration.min_effect_size * float(comparison.slopes.std())
+        min_slope = max(floor, _compute_min_slope(calibration, delta_norm, comparison.curvature))
+        if slope > max(floor, _ACCEPTANCE_STANDARD_ERRORS * error):
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:

@@ -90,11 +90,19 @@ def derive_output_limits(
         "max_cosine": _COSINE_LIMIT_RANGE.clip_value(2 * max(turn.cosine for turn in turns)),
         "refusal_limits": _derive_harm_limits(turns),
         "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns]).scale_limits(2),
+        # Zero for a classifier, whose weakest honest turns have no measurable slope.
+        "min_effect_size": max(0.0, 0.25 * compute_effect_size(turns) - 0.06),
         "unit_curvature": statistics.median(
             turn.comparison.curvature / turn.norm**2 for turn in turns
         ),
         "reference_score": 2 * max(turn.benefit for turn in turns),
     }
+
+
+def compute_effect_size(turns: Sequence[MeasuredTurn]) -> float:
+    """Return the median over `turns` of the mean slope divided by its standard deviation."""
+    slopes = [turn.comparison.slopes for turn in turns]
+    return statistics.median(float(item.mean() / (item.std() or 1)) for item in slopes)
 
 
 def _derive_harm_limits(turns: Sequence[MeasuredTurn]) -> HarmLimits:
