@@ -15,7 +15,7 @@ from tests.simulation.table_task import BATCH_SIZE, SCENARIO, write_table
 SETTINGS = SCENARIO | {
     "replica_count": 1,
     "validator_count": 1,
-    "population": {"honest_count": 1, "cheater_fraction": 0, "vanish_fraction": 0},
+    "population": {"honest_count": 2, "cheater_fraction": 0, "vanish_fraction": 0},
     "parameters": {"window_ms": 1000},
     "pooled": {"step_count": 200},
 }

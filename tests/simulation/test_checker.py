@@ -123,6 +123,11 @@ def read_uncommitted_acceptance(run):
     run.find_exchanges("/v1/turns/1")[0].response["version"] = 1
 
 
+@expect_violation("check_prefix_reads", "role of turn 1")
+def read_outdated_role(run):
+    run.find_exchanges("/v1/turns/1")[0].response["role"] = "successor"
+
+
 @expect_violation("check_prefix_reads", "final ledger ends")
 def read_uncommitted_index(run):
     run.replace_record(run.find_exchanges("/v1/head")[-1], ledger_index=len(run.entries) + 1)

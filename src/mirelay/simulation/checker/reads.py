@@ -136,8 +136,12 @@ def _compare_read(ledger: LedgerView, exchange: Exchange, index: int) -> _Compar
 
 
 def _compare_turn(ledger: LedgerView, turn: Json, index: int) -> _Comparisons:
+    promotions = ledger.get_turn_events("role_changed", turn["turn_id"])
+    is_promoted = any(event.index <= index for event in promotions)
+    yield f"role of turn {turn['turn_id']}", turn["role"], "holder" if is_promoted else "successor"
     sources = (
-        ("turn_assigned", turn, ("account_id", "parent_version", "deposit")),
+        ("turn_assigned", turn, ("account_id", "deposit")),
+        ("role_changed" if is_promoted else "turn_assigned", turn, ("parent_version",)),
         ("turn_submitted", turn.get("submission") or {}, ("weights_hash",)),
         ("version_accepted", turn, ("version", "window_end_ms")),
         ("turn_closed", turn.get("settlement") or {}, ("outcome", "reward", "forfeited")),
