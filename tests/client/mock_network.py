@@ -139,9 +139,7 @@ class MockNetwork:
             references = tuple(map(self.add_blob, segments))
             self.weights.append(child)
             self.versions.append(
-                Version(
-                    number, parent.version, child.compute_hash(), number, references, None, number
-                )
+                Version(number, parent.version, child.compute_hash(), number, references)
             )
 
     def append_restore(self, version):

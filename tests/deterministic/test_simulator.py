@@ -71,11 +71,18 @@ def test_seed_determines_the_trace_in_any_process():
     assert record_trace(0, "1") == record_trace(0, "2") != record_trace(4, "1")
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_snapshots_do_not_change_the_ledger(seed):
-    result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
-    assert result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
-    assert (result.violation_kind, result.description) == (None, expected.description)
+def test_snapshots_do_not_change_the_ledger():
+    """Every seed is compared, until two of them have restored a snapshot."""
+    restoring_seed_count = 0
+    for seed in range(20):
+        result, expected = run_seed(seed), run_seed(seed, has_frequent_snapshots=False)
+        assert (result.violation_kind, result.description) == (None, expected.description)
+        restoring_seed_count += (
+            result.coverage["snapshot.restored"] > expected.coverage["snapshot.restored"]
+        )
+        if restoring_seed_count == 2:
+            break
+    assert restoring_seed_count == 2
 
 
 @pytest.mark.parametrize("mutant", MUTANTS)

@@ -13,7 +13,7 @@ from mirelay.contributor.account import AccountStatus
 from mirelay.protocol import api
 from mirelay.protocol.overview import LedgerOverview, Overview
 from mirelay.protocol.receipts import create_turn_receipt
-from mirelay.protocol.records import Turn, TurnState
+from mirelay.protocol.records import Turn, TurnRole, TurnState
 from mirelay.protocol.stalls import list_stalls
 from mirelay.replica.leadership import GRACE_PERIOD_MS, HANDOFF_GRACE_PERIOD_MS, LeadershipMonitor
 from mirelay.scheduling.clock import LedgerClock
@@ -26,7 +26,7 @@ CANDIDATE = replace(FOLLOWER, leader_id=None)
 LEADERLESS = replace(CANDIDATE, has_recent_leader=False)
 UNREADY_LEADER = replace(LEADER, is_leader=False, has_recent_leader=False)
 NEW_SCHEDULER = replace(SCHEDULER, validators=(), online_ticket_count=0, is_new_leader=True)
-TURN = Turn(1, "", 0, "", 400, 0, 1, 0, 0)
+TURN = Turn(1, "", 0, "", 400, 0, 1, 0, role=TurnRole.HOLDER)
 
 
 def create_overview(leader=LEADER, source=FOLLOWER, scheduler=SCHEDULER, **status_fields):
@@ -139,7 +139,7 @@ def test_status_counts_down_only_while_ledger_time_runs(
 ):
     receipt = create_turn_receipt(replace(TURN, state=TurnState.ACCEPTED, window_end_ms=9000))
     account = api.Account("", 0, 0, None, (1,))
-    fields = ("", "", 1, time_ms, None, None, 0, NETWORK.parameters, account, (receipt,))
+    fields = ("", "", 1, None, time_ms, None, None, 0, NETWORK.parameters, account, (receipt,))
     text = format_status(AccountStatus(*fields, undone_turn_ids=(), stall=overview.stall))
     assert expected_release in text
     assert expected_chain in text
@@ -151,7 +151,7 @@ def test_status_counts_down_only_while_ledger_time_runs(
         ([ADVANCING, ELECTION], None, 0, "Waiting in the queue"),
         ([NO_VALIDATOR, ELECTION], None, 0, "[no_validator]"),
         ([NO_VALIDATOR, ADVANCING], None, 0, "Waiting in the queue"),
-        ([NO_VALIDATOR], TURN, 0, "it is your turn"),
+        ([NO_VALIDATOR], TURN, 0, "yours is the next version"),
         ([NO_VALIDATOR], replace(TURN, state=TurnState.SUBMITTED), 0, "[no_validator]"),
         ([NO_MAJORITY] * 3, TURN, 60_000, "[no_majority]"),
         ([NO_VALIDATOR], None, 60_000, "does not answer"),
@@ -161,17 +161,14 @@ async def test_contribute_displays_the_cause(monkeypatch, responses, turn, silen
     monkeypatch.setattr(activities, "_MIN_OVERVIEW_INTERVAL_S", 0)
     state = api.QueueState.ASSIGNED if turn else api.QueueState.WAITING
     reply, client = api.PresenceReply(state, 0, 0, 3, "", turn=turn), ScriptedClient(responses)
-    presence = SimpleNamespace(
-        reply=reply,
-        is_available=True,
-        is_stopping=False,
+    contributor = SimpleNamespace(
+        client=client,
+        core=SimpleNamespace(reply=reply, is_available=True, stop_mode=None, turn_machine=None),
+        follower=SimpleNamespace(synchronizer=SimpleNamespace(missing_bytes=0)),
         estimate_time_ms=lambda: silence_ms,
-        wait_for_reply=lambda previous: asyncio.sleep(0, reply),
+        upload_progress=None,
     )
-    idle = SimpleNamespace(training=None, count_missing_bytes=lambda: 0, total_bytes=0)
-    activity = activities.ContributorActivity(
-        SimpleNamespace(client=client, presence=presence, worker=idle, follower=idle, upload=idle)
-    )
+    activity = activities.ContributorActivity(contributor)
     task = asyncio.create_task(activity.refresh_overview())
     await client.is_exhausted.wait()
     task.cancel()

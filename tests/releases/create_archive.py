@@ -47,7 +47,7 @@ async def _contribute(network, account, turn_count=1, **options):
 
 
 async def _run_turns(network):
-    """Return the accounts, after a rejection, turns with standbys, and a revert."""
+    """Return the accounts, after a rejection, overlapped turns, and a revert."""
     cheater = await network.create_account("cheater")
     await _contribute(
         network, cheater, create_weights=create_harmful_weights, is_self_check_enabled=False

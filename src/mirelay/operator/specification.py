@@ -141,7 +141,7 @@ def _derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
     # shrink with the turn.
     return {
         "turn_duration_ms": turn_ms,
-        "turn_timeout_ms": turn_ms + max(3000, turn_ms // pipeline_depth),
+        "turn_timeout_ms": turn_ms + max(4000, turn_ms // pipeline_depth),
         "lease_ms": max(3000, turn_ms // 18),
         "gate_timeout_ms": 3 * turn_ms + 60_000,
         "window_ms": 5 * turn_ms,
