@@ -10,7 +10,7 @@ from tests.support.findings import HARM
 from tests.support.models import POOL_FUNDING
 from tests.support.networks import INITIAL_BALANCE, list_events
 
-DEPOSIT, REWARD, WITHDRAWAL_FEE, EXPIRY_FEE, BOND = 400, 100, 10, 100, 100
+DEPOSIT, REWARD, WITHDRAWAL_FEE, BOND = 400, 100, 10, 100
 UNREACHED_WINDOW_MS = 3_600_000
 
 
@@ -143,7 +143,7 @@ async def test_withdrawn_turn_is_abandoned_for_a_small_fee(start_network):
 
 
 @pytest.mark.parametrize("cause", ["heartbeat", "submission"])
-async def test_expired_turn_is_abandoned_for_the_expiry_fee(start_network, cause):
+async def test_expired_turn_that_delayed_nobody_is_abandoned_for_a_small_fee(start_network, cause):
     parameters = {"lease_ms": 2000} if cause == "heartbeat" else {"turn_timeout_ms": 1500}
     network = await start_network(**parameters)
     holder, bystander = await network.add_contributor(), await network.add_contributor()
@@ -158,7 +158,7 @@ async def test_expired_turn_is_abandoned_for_the_expiry_fee(start_network, cause
         if settlement.outcome is not Outcome.VOIDED or turn_id == 10:
             break
     assert f"No {cause} arrived" in settlement.explanation
-    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=EXPIRY_FEE)
+    await check_settlement(network, holder, turn_id, Outcome.ABANDONED, forfeited=WITHDRAWAL_FEE)
 
 
 async def test_submission_without_a_validator_is_voided(start_network):

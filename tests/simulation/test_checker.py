@@ -83,9 +83,9 @@ def accept_expired_turn(run):
     run.find_events("version_accepted")[1]["turn_id"] = 3
 
 
-@expect_violation("check_fencing", "assigned on parents [0]")
+@expect_violation("check_fencing", "promoted on parents [0]")
 def accept_turn_on_old_parent(run):
-    run.find_events("turn_assigned", turn_id=4)[0]["parent_version"] = 0
+    run.find_events("role_changed", turn_id=4)[0]["parent_version"] = 0
 
 
 @expect_violation("check_fencing", "submitted the hashes")
@@ -215,7 +215,7 @@ def add_fault_during_expiry(run, name, account_ids, kind="pause", has_fired=True
     )
 
 
-@expect_violation("check_outage_costs", "turn 3 cost its honest holder 100 credits")
+@expect_violation("check_outage_costs", "turn 3 cost its honest holder 10 credits")
 def charge_for_an_outage(run):
     run.records.append(AccountCreated(HOLDER.public_key, "honest"))
     add_fault_during_expiry(run, "replica-0", {})
