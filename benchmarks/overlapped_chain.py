@@ -30,13 +30,15 @@ from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.checkpoint import load_checkpoint
 from mirelay.tasks.recipe import create_recipe
+from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.cached.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 
-WARMUP_TURN_COUNT = 9
+WARMUP_SPEEDUP = 2  # Of the calibration's steps over the ideal relay's.
 IDEAL_EXPORT_VERSION_COUNT = 8
 TIMED_STEP_COUNT = 16
 MAX_MEMBER_COUNT = 128  # Examples of one turn in the membership test.
@@ -66,11 +68,17 @@ def parse_arguments():
     add("--bits", type=float, default=BITS_PER_PARAMETER)
     add("--collection-count", type=int, help="use only the first collections")
     add("--max-example-count", type=int, help="truncate each collection")
+    add("--dataset", nargs="*", default=[], help="overrides of the scenario's dataset table")
+    add("--ideal-options", nargs="*", default=[], help="task options of the ideal relay")
     arguments = parser.parse_args()
     changes = {
         name: value for name, value in vars(arguments).items() if value != parser.get_default(name)
     }
     return arguments, changes
+
+
+def parse_settings(lines):
+    return tomllib.loads("\n".join(lines))
 
 
 class Experiment:
@@ -82,22 +90,43 @@ class Experiment:
         self.runner = ModelRunner(task)
         self.runner.evaluation_backend = Backend()
         ideal_options = options | scenario.get("reference", {}).get("task_options", {})
+        ideal_options |= parse_settings(arguments.ideal_options)
         self.ideal_runner = ModelRunner(load_task(name, ideal_options))
         self.step_count = (scenario | scenario.get("reference", {}))["step_count"]
         self.dataset = task.load_dataset(arguments.data)
-        settings = msgspec.convert(scenario["dataset"], DatasetSettings)
+        settings = msgspec.convert(
+            scenario["dataset"] | parse_settings(arguments.dataset), DatasetSettings
+        )
         self.split = split_dataset(self.dataset, settings, arguments.seed)
         self.test_set = ScoringSet(task, create_subset(self.dataset, self.split.test))
         generator, count = np.random.default_rng(arguments.seed), len(self.split.collections)
         self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)
         self.is_dropped = generator.random(count) < arguments.dropout
-        self.collections = self.split.collections[: arguments.collection_count]
-        fields, is_pretrained = scenario.get("recipe", {}), arguments.checkpoint is not None
-        overrides = tomllib.loads("\n".join(arguments.recipe))
-        self.recipe = create_recipe(task, fields | overrides, is_pretrained=is_pretrained)
-        self.runner.training_backend = Backend(precision="bfloat16")
-        self.initial_weights = self.warm_up(
-            create_recipe(task, fields, is_pretrained=is_pretrained)
+        self.collections = [
+            indices[: arguments.max_example_count]
+            for indices in self.split.collections[: arguments.collection_count]
+        ]
+        runner, path, seed = self.runner, arguments.checkpoint, arguments.seed
+        runner.training_backend = Backend(precision="bfloat16")
+        weights = path and load_checkpoint(runner, path, seed)
+        training_data = create_subset(self.dataset, self.split.training)
+        fields = scenario.get("recipe", {})
+        recipe = fit_recipe(runner, training_data, fields, seed=seed, pretrained_weights=weights)
+        # A fixed step count gives all runs of a scenario and seed the same version 0.
+        example_count = WARMUP_SPEEDUP * self.step_count * self.ideal_runner.task.recipe.batch_size
+        self.initial_weights = calibrate(
+            runner,
+            recipe,
+            training_data=training_data,
+            secret_data=create_subset(self.dataset, self.split.secret),
+            turn_seconds=math.inf,
+            bits_per_parameter=BITS_PER_PARAMETER,
+            seed=seed,
+            step_count=example_count // recipe.batch_size,
+            initial_weights=weights,
+        ).weights
+        self.recipe = create_recipe(
+            task, msgspec.to_builtins(recipe) | parse_settings(arguments.recipe)
         )
         self.runner.training_backend = Backend(precision=arguments.precision)
 
@@ -105,19 +134,6 @@ class Experiment:
         return start_recipe_session(
             self.runner, recipe, parent, self.dataset, indices, seed=int(indices[0])
         )
-
-    def warm_up(self, recipe):
-        """Return version 0, which depends only on the scenario and the seed."""
-        runner, path, seed = self.runner, self.arguments.checkpoint, self.arguments.seed
-        weights = (
-            load_checkpoint(runner, path, seed) if path else runner.create_initial_weights(seed)
-        )
-        for indices in np.array_split(self.split.training, WARMUP_TURN_COUNT):
-            with self.start_session(recipe, weights, indices) as session:
-                for _ in range(min(self.step_count, recipe.count_max_steps(len(indices)))):
-                    run_recipe_step(session, recipe, 0)
-                weights = session.take_snapshot()
-        return weights
 
     def measure_step_duration(self):
         """Alternate both kinds of step, so that a change in load affects them equally."""
@@ -253,7 +269,12 @@ def main():
         chain = experiment.run_relay(step_duration)
         result = experiment.score_chain(chain, experiment.recipe.count_export_versions)
         result["steps_per_turn"] = 1 / step_duration
-    print(json.dumps({"arguments": changes, **result}, default=str))
+    print(
+        json.dumps(
+            {"arguments": changes, "recipe": msgspec.to_builtins(experiment.recipe), **result},
+            default=str,
+        )
+    )
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.model_code import generate_model_code
-from mirelay.validation.history import ANCHOR_LENGTH
+from mirelay.tasks.recipe import RecipeSettings, decode_recipe
 
 
 @click.group()
@@ -63,7 +63,10 @@ def export_weights(
                 return await export_model(client, output, version)
             head = await client.get_head()
             evaluation = (await client.get_status()).evaluation
-            export = await export_model(client, output, head.version, ANCHOR_LENGTH)
+            recipe_json = (await client.get_recipe()).recipe_json
+            recipe = decode_recipe(recipe_json) if recipe_json else RecipeSettings(optimizer="task")
+            version_count = recipe.count_export_versions(head.version)
+            export = await export_model(client, output, head.version, version_count)
             return msgspec.structs.replace(export, evaluation=evaluation)
 
     result = run_command(download_model())

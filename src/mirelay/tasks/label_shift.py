@@ -4,7 +4,7 @@ The logits are offset by the logarithm of the ratio of the collection's label fr
 network's. The offset explains the skew, so the model does not learn it (journal/recipe.md).
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
@@ -13,16 +13,21 @@ from torch.nn import functional
 from torch.overrides import TorchFunctionMode
 
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Batch, Dataset, Indices, LossFunction
+from mirelay.tasks.task import Batch, ClassifierTask, Dataset, Indices, LossFunction
 from mirelay.weights.model_weights import Weights
 
 _PRIOR_EXAMPLE_COUNT = 0.1  # The weight of the network's frequencies in those of a collection.
+_FULL_RATE_IMPURITY_SHARE = 0.9
+_MIN_RATE_SHARE = 0.05
 
 
 def count_labels(
     runner: ModelRunner, weights: Weights, dataset: Dataset, indices: Indices
 ) -> tuple[int, ...]:
     """Return the count of each class, or nothing unless the loss has exactly one classifier."""
+    if isinstance(task := runner.task, ClassifierTask):
+        labels = torch.cat([batch["labels"] for batch in runner.load_batches(dataset, indices)])
+        return tuple(labels.bincount(minlength=len(task.class_names)).tolist())
     generator = torch.Generator().manual_seed(0)
 
     def count_batch_labels(model: nn.Module, batch: Batch) -> list[Tensor]:
@@ -32,15 +37,33 @@ def count_labels(
             counts.append(label_counts)
 
         with _LogitOffsetMode(record_counts):
-            example_count = len(runner.task.compute_losses(model, batch, generator))
+            example_count = len(task.compute_losses(model, batch, generator))
         return [item for item in counts if item.sum() == example_count]
 
-    results = runner.map_batches(weights, runner.load_batches(dataset, indices), count_batch_labels)
-    # A contrastive loss has as many classes as its batch has examples.
-    results += runner.map_batches(weights, [dataset.load_batch(indices[:2])], count_batch_labels)
-    if any(len(counts) != 1 or counts[0].shape != results[0][0].shape for counts in results):
-        return ()
-    return tuple(torch.stack([counts[0] for counts in results[:-1]]).sum(dim=0).tolist())
+    def count_all_labels(batches: Iterable[Batch]) -> tuple[int, ...]:
+        results = runner.map_batches(weights, batches, count_batch_labels)
+        if any(len(counts) != 1 or counts[0].shape != results[0][0].shape for counts in results):
+            return ()
+        return tuple(torch.stack([counts[0] for counts in results]).sum(dim=0).tolist())
+
+    # The sizes differ, because a contrastive loss has as many classes as its batch has examples.
+    is_classifier = count_all_labels(dataset.load_batch(indices[:size]) for size in (2, 3))
+    return count_all_labels(runner.load_batches(dataset, indices)) if is_classifier else ()
+
+
+def compute_rate_share(turn_counts: Sequence[int], label_counts: Sequence[int]) -> float:
+    """Return the share of the learning rate for a turn, which is low if one class dominates it.
+
+    Its corrected gradient is nearly 0, but AdamW and Muon would scale that up to a full step.
+    """
+    full_rate_impurity = _FULL_RATE_IMPURITY_SHARE * _compute_gini_impurity(label_counts)
+    if not turn_counts or (impurity := _compute_gini_impurity(turn_counts)) >= full_rate_impurity:
+        return 1.0
+    return max(_MIN_RATE_SHARE, impurity / full_rate_impurity)
+
+
+def _compute_gini_impurity(counts: Sequence[int]) -> float:
+    return 1 - sum(count**2 for count in counts) / max(1, sum(counts)) ** 2
 
 
 def correct_label_shift(compute_losses: LossFunction, label_counts: Sequence[int]) -> LossFunction:

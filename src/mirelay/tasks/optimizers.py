@@ -80,11 +80,12 @@ def _orthogonalize(matrix: Tensor) -> Tensor:
     """Move the larger singular values close to 1, and amplify the others."""
     is_tall = matrix.shape[0] > matrix.shape[1]
     linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS
+    matrix = matrix / torch.linalg.vector_norm(matrix).clamp(min=_MIN_NORM)
     for index in range(_NEWTON_SCHULZ_ITERATION_COUNT):
         gram = _multiply(matrix.T, matrix) if is_tall else _multiply(matrix, matrix.T)
         if index == 0:
             # This bounds the squared spectral norm more tightly than the norm of `matrix` does.
-            bound = torch.linalg.vector_norm(gram.double()).clamp(min=_MIN_NORM)
+            bound = torch.linalg.vector_norm(gram).clamp(min=_MIN_NORM)
             gram /= bound
         polynomial = _multiply(gram, gram.T).mul_(quintic).add_(gram, alpha=cubic)
         polynomial.diagonal().add_(linear)

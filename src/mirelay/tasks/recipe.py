@@ -7,7 +7,13 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
-from mirelay.tasks.task import RecipeDefaultsTask, Task, TaskError, create_default_optimizer
+from mirelay.tasks.task import (
+    ClassifierTask,
+    RecipeDefaultsTask,
+    Task,
+    TaskError,
+    create_default_optimizer,
+)
 
 _UNFITTED_LEARNING_RATE = 1e-3  # `fit_recipe` replaces it.
 
@@ -24,12 +30,12 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     batch_size: _Count = 32
     epoch_limit: _Count = 6
     warmup_step_count: _Count = 4
-    decay_version_count: _Count = 20
+    decay_version_count: _Count = 200
     """The rate at version n is `learning_rate / sqrt(1 + n / decay_version_count)`."""
-    rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.6
+    rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.8
     """The share of a member's unpublished delta that remains at each new version."""
-    export_version_count: Annotated[int, Meta(ge=1, le=256)] = 8
-    """The exported model is the mean of this many versions."""
+    export_version_count: Annotated[int, Meta(ge=1, le=256)] = 32
+    """The exported model is the mean of at most this many versions."""
     label_counts: tuple[Annotated[int, Meta(ge=0, le=1 << 40)], ...] = ()
     """Of each class in unskewed data. If set, a plain cross-entropy is corrected for skew."""
 
@@ -43,7 +49,8 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
 
     def count_export_versions(self, head_version: int) -> int:
         """Return how many of the latest versions the exported model averages."""
-        return self.export_version_count
+        # Early versions improve so fast that a long mean would lag behind them.
+        return min(self.export_version_count, 4 + head_version // 4)
 
     def compute_rate_factor(self, step_index: int, version: int) -> float:
         """Return the share of `learning_rate` for a session's step, on top of `version`."""
@@ -51,28 +58,32 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
         return warmup_factor / math.sqrt(1 + version / self.decay_version_count)
 
 
-def get_recommended_settings(task: Task, is_pretrained: bool) -> dict[str, Any]:
-    """Return the fields of `RecipeSettings` that the task specifies."""
-    fields: dict[str, Any] = {"batch_size": task.recipe.batch_size}
+def collect_settings(
+    task: Task, overrides: Mapping[str, Any], is_pretrained: bool
+) -> dict[str, Any]:
+    """Return the fields of `RecipeSettings` that the task or the operator specifies."""
+    fields: dict[str, Any] = {"optimizer": "muon", "batch_size": task.recipe.batch_size}
     if task.recipe.create_optimizer is not create_default_optimizer:
         fields["optimizer"] = "task"
-    if "optimizer" in fields or task.recipe.epoch_count > 1:
+    if fields["optimizer"] == "task" or task.recipe.epoch_count > 1:
         fields["epoch_limit"] = task.recipe.epoch_count
+    if isinstance(task, ClassifierTask):
+        fields["label_counts"] = (1,) * len(task.class_names)  # `fit_recipe` replaces them.
     if isinstance(task, RecipeDefaultsTask):
-        fields |= task.get_recipe_defaults(is_pretrained)
-    return fields
+        defaults = fields | dict(task.get_recipe_defaults(is_pretrained))
+        # They suit only the optimizer for which they were tuned.
+        if overrides.get("optimizer") in (None, defaults["optimizer"]):
+            fields = defaults
+    return fields | dict(overrides)
 
 
 def create_recipe(
     task: Task, overrides: Mapping[str, Any] | None = None, *, is_pretrained: bool = False
 ) -> RecipeSettings:
     """Return the defaults for `task` with an operator's `overrides`."""
-    recommended, overrides = get_recommended_settings(task, is_pretrained), dict(overrides or {})
-    fields = {"optimizer": "muon"} | recommended | overrides
+    fields = collect_settings(task, overrides or {}, is_pretrained)
     if fields["optimizer"] != "task":
         fields.setdefault("learning_rate", _UNFITTED_LEARNING_RATE)
-    elif recommended.get("optimizer") != "task":
-        fields["learning_rate"] = overrides.get("learning_rate")
     try:
         return msgspec.convert(fields, RecipeSettings)
     except msgspec.ValidationError as error:

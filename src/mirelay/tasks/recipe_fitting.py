@@ -8,10 +8,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from mirelay.tasks.label_shift import count_labels
-from mirelay.tasks.recipe import RecipeSettings, create_recipe, get_recommended_settings
+from mirelay.tasks.recipe import RecipeSettings, collect_settings, create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, Indices, TaskError, TrainingLossTask
+from mirelay.tasks.task import Dataset, Indices, TaskError
 from mirelay.weights.model_weights import Weights
 
 _MAX_EXAMPLE_COUNT = 4096
@@ -34,12 +34,9 @@ def fit_recipe(
     """Like `create_recipe`, but measure the label counts, and a rate if none is given."""
     task, is_pretrained = runner.task, pretrained_weights is not None
     recipe = create_recipe(task, overrides, is_pretrained=is_pretrained)
-    recommended = get_recommended_settings(task, is_pretrained)
-    if recommended.get("optimizer", recipe.optimizer) != recipe.optimizer:
-        recommended.pop("learning_rate", None)
-    given_names = {*recommended, *overrides}
-    needs_counts = "label_counts" not in given_names and not isinstance(task, TrainingLossTask)
-    needs_rate = "learning_rate" not in given_names and recipe.optimizer != "task"
+    fields = collect_settings(task, overrides, is_pretrained)
+    needs_counts = "label_counts" not in overrides
+    needs_rate = "learning_rate" not in fields and recipe.optimizer != "task"
     if not (needs_counts or needs_rate):
         return recipe
     if (example_count := len(training_data)) < 2 * _EXAMPLES_PER_HELD_OUT_EXAMPLE:

@@ -1,8 +1,10 @@
 """Trains with a `RecipeSettings`."""
 
-import functools
+import numpy as np
+from torch import nn
+from torch.optim import Optimizer
 
-from mirelay.tasks.label_shift import correct_label_shift
+from mirelay.tasks.label_shift import compute_rate_share, correct_label_shift, count_labels
 from mirelay.tasks.optimizers import create_optimizer
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
@@ -16,6 +18,8 @@ from mirelay.tasks.task import (
     TrainingLossTask,
 )
 from mirelay.weights.model_weights import Weights
+
+_LABEL_SAMPLE_SIZE = 64
 
 
 def create_recipe_loss(
@@ -45,7 +49,18 @@ def start_recipe_session(
     compute_losses: LossFunction | None = None,
 ) -> TrainingSession:
     """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss."""
-    task = runner.task
+    task, rate_share = runner.task, 1.0
+    if recipe.label_counts:
+        sample = np.random.default_rng(0).permutation(indices)[:_LABEL_SAMPLE_SIZE]
+        turn_counts = count_labels(runner, parent, dataset, sample)
+        rate_share = compute_rate_share(turn_counts, recipe.label_counts)
+
+    def create_turn_optimizer(model: nn.Module) -> Optimizer:
+        optimizer = create_optimizer(task, recipe, runner.training_backend, model)
+        for group in optimizer.param_groups:
+            group["lr"] = rate_share * group["lr"]
+        return optimizer
+
     return runner.start_session(
         parent,
         dataset,
@@ -53,7 +68,7 @@ def start_recipe_session(
         seed=seed,
         batch_size=recipe.batch_size,
         compute_losses=compute_losses or create_recipe_loss(task, recipe, dataset, indices),
-        create_optimizer=functools.partial(create_optimizer, task, recipe, runner.training_backend),
+        create_optimizer=create_turn_optimizer,
         is_optimizer_per_tensor=recipe.optimizer != "task" or task.recipe.is_optimizer_per_tensor,
     )
 

@@ -1,0 +1,186 @@
+"""The recipe's settings, and the defaults for a task that has only a model and a loss."""
+
+import numpy as np
+import pytest
+import torch
+from msgspec.structs import replace
+from torch import nn
+from torch.nn import functional
+
+from mirelay.tasks.label_shift import count_labels
+from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe, encode_recipe
+from mirelay.tasks.recipe_fitting import fit_recipe
+from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
+
+CLASS_COUNT = 4
+FEATURE_COUNT = 8
+
+
+class ClusterDataset:
+    """Overlapping Gaussian classes with unequal frequencies."""
+
+    def __init__(self, example_count):
+        generator = torch.Generator().manual_seed(0)
+        self.labels = torch.tensor([0, 0, 0, 0, 0, 1, 2, 3]).repeat(example_count // 8)
+        noise = torch.randn(example_count, FEATURE_COUNT, generator=generator)
+        self.inputs = noise + 1.5 * torch.eye(FEATURE_COUNT)[self.labels]
+
+    def __len__(self):
+        return len(self.labels)
+
+    def load_batch(self, indices):
+        return {"x": self.inputs[indices], "y": self.labels[indices]}
+
+
+class PlainTask:
+    def __init__(self, criterion=functional.cross_entropy):
+        self._criterion = criterion
+
+    def create_model(self):
+        hidden_layers = [nn.Linear(FEATURE_COUNT, 32), nn.ReLU(), nn.Linear(32, 32), nn.ReLU()]
+        return nn.Sequential(*hidden_layers, nn.Linear(32, CLASS_COUNT))
+
+    def load_dataset(self, path):
+        return ClusterDataset(1600)
+
+    def compute_losses(self, model, batch, generator):
+        return self._criterion(model(batch["x"]), batch["y"], reduction="none")
+
+
+@pytest.fixture(scope="module")
+def network():
+    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {}))
+    dataset = ClusterDataset(1600)
+    recipe = fit_recipe(runner, dataset, {}, seed=0)
+    weights = train_turn(runner, recipe, runner.create_initial_weights(0), dataset, np.arange(800))
+    return runner, dataset, recipe, weights
+
+
+def train_turn(runner, recipe, parent, dataset, indices):
+    with start_recipe_session(runner, recipe, parent, dataset, indices, seed=0) as session:
+        for _ in range(recipe.count_max_steps(len(indices))):
+            run_recipe_step(session, recipe, 0)
+        return session.take_snapshot()
+
+
+def test_fitted_recipe_approaches_the_optimal_loss(network):
+    runner, dataset, recipe, weights = network
+    assert recipe.label_counts == (1000, 200, 200, 200)
+    optimal_logits = 1.5 * dataset.inputs[:, :CLASS_COUNT] + torch.tensor([5, 1, 1, 1]).log()
+    optimal_loss = functional.cross_entropy(optimal_logits, dataset.labels)
+    assert runner.compute_mean_loss(weights, dataset) < 1.1 * optimal_loss
+
+
+@pytest.mark.parametrize("labels", [[3], [0], [1, 2], [0, 1]])
+def test_skewed_collection_harms_the_model_only_without_the_correction(network, labels):
+    runner, dataset, recipe, parent = network
+    indices = np.flatnonzero(np.isin(dataset.labels, labels))[-200:]
+    corrected_loss, plain_loss = (
+        runner.compute_mean_loss(train_turn(runner, item, parent, dataset, indices), dataset)
+        for item in (recipe, replace(recipe, label_counts=()))
+    )
+    assert corrected_loss < 1.15 * runner.compute_mean_loss(parent, dataset) < plain_loss
+
+
+def compute_module_losses(logits, labels, reduction):
+    return nn.CrossEntropyLoss(reduction=reduction)(logits, target=labels)
+
+
+def compute_likelihood_losses(logits, labels, reduction):
+    return functional.nll_loss(input=logits.log_softmax(1), target=labels, reduction=reduction)
+
+
+def compute_contrastive_losses(features, labels, reduction):
+    targets = torch.arange(len(labels))
+    return functional.cross_entropy(features @ features.T, targets, reduction=reduction)
+
+
+def compute_token_losses(logits, labels, reduction):
+    losses = functional.cross_entropy(logits.repeat(2, 1), labels.repeat(2), reduction=reduction)
+    return losses.view(2, -1).mean(dim=0)
+
+
+@pytest.mark.parametrize(
+    ("criterion", "expected"),
+    [
+        (compute_module_losses, (160, 32, 32, 32)),
+        (compute_likelihood_losses, (160, 32, 32, 32)),
+        (compute_contrastive_losses, ()),
+        (compute_token_losses, ()),
+        (lambda outputs, labels, reduction: (outputs[:, 0] - labels).square(), ()),
+    ],
+)
+def test_labels_are_counted_only_for_one_class_per_example(criterion, expected):
+    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {"criterion": criterion}))
+    weights = runner.create_initial_weights(0)
+    assert count_labels(runner, weights, ClusterDataset(256), np.arange(256)) == expected
+
+
+def test_rate_search_adapts_to_the_scale_of_the_logits(network):
+    def compute_scaled_losses(logits, labels, reduction):
+        return functional.cross_entropy(0.02 * logits, labels, reduction=reduction)
+
+    _, dataset, recipe, _ = network
+    runner = ModelRunner(load_task(f"{__name__}:PlainTask", {"criterion": compute_scaled_losses}))
+    assert fit_recipe(runner, dataset, {}, seed=0).learning_rate > 2 * recipe.learning_rate
+
+
+def test_fitting_keeps_the_operators_settings(network):
+    runner, dataset, _, _ = network
+    recipe = fit_recipe(runner, dataset, {"learning_rate": 0.123, "label_counts": []}, seed=0)
+    assert (recipe.learning_rate, recipe.label_counts) == (0.123, ())
+
+
+def test_fitting_names_unusable_training_data(network):
+    runner, dataset = network[0], ClusterDataset(16)
+    with pytest.raises(TaskError, match="training_data has 8 examples"):
+        fit_recipe(runner, ClusterDataset(8), {}, seed=0)
+    dataset.inputs[:] = torch.nan
+    with pytest.raises(TaskError, match="NaN or infinite"):
+        fit_recipe(runner, dataset, {}, seed=0)
+
+
+def test_task_with_its_own_optimizer_keeps_it_and_can_change_its_rate():
+    dataset, results = VectorDataset(0, 64), []
+    for task_rate, overrides in (0.003, {"learning_rate": 0.01}), (0.01, {}), (0.003, {}):
+        runner = ModelRunner(MaskedAutoencoderTask(task_rate))
+        recipe = create_recipe(runner.task, overrides)
+        assert (recipe.optimizer, recipe.batch_size, recipe.epoch_limit) == ("task", 64, 2)
+        parent = runner.create_initial_weights(0)
+        results.append(train_turn(runner, recipe, parent, dataset, np.arange(64)).compute_hash())
+    assert results[0] == results[1] != results[2]
+
+
+def test_recipe_survives_encoding(network):
+    assert decode_recipe(encode_recipe(network[2])) == network[2]
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        ({"lr": 0.1}, "unknown field `lr`; the settings are optimizer, learning_rate"),
+        ({"learning_rate": float("nan")}, "learning_rate"),
+        ({"learning_rate": None}, "requires a learning_rate"),
+        ({"optimizer": "sgd"}, "'sgd'"),
+        ({"rebase_alpha": 1.5}, "rebase_alpha"),
+    ],
+)
+def test_invalid_setting_is_named(network, overrides, message):
+    with pytest.raises(TaskError, match=message):
+        create_recipe(network[0].task, overrides)
+
+
+def test_export_averages_more_versions_as_the_chain_grows():
+    recipe = RecipeSettings(optimizer="task")
+    assert [recipe.count_export_versions(version) for version in (0, 16, 50_000)] == [4, 8, 32]
+
+
+def test_rate_warms_up_in_each_turn_and_stays_useful_in_a_long_chain():
+    recipe = RecipeSettings(optimizer="task", warmup_step_count=4)
+    factors = [recipe.compute_rate_factor(step_index, 0) for step_index in (0, 1, 3, 1000)]
+    assert factors == [0.25, 0.5, 1, 1]
+    assert 0.01 < recipe.compute_rate_factor(9, 50_000) < recipe.compute_rate_factor(9, 100) / 5
