@@ -1,212 +1,144 @@
-"""Turns the records of the offline chains into Markdown tables. See gate.py."""
+"""Prints the tables of docs/strategies.md from the JSON lines of gate.py."""
 
+import fileinput
+import json
 import math
+import statistics
 from collections import Counter, defaultdict
-from dataclasses import dataclass
-from statistics import mean
 
-import msgspec
-from gate_plan import WITHDRAW, Arm, Record, read_records
-
-from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
-from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.network import Parameters
-from mirelay.protocol.types import to_micros
+from mirelay.simulation.scenario import HONEST
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
-from mirelay.validation.calibration import Calibration
 
-DROPOUT_SHARE = 0.05
-COST_TURN_COUNTS = (0, 100, 200, 300, 400, 500)
-VALIDATOR_PHASES = ("decoding", "gate", "audit", "history")
-
-
-@dataclass(frozen=True)
-class Settlement:
-    record: Record
-    payoff: int
+CONTROL = "full-turn"
+FEE = 10
+FEE_THRESHOLDS = (0, 1, 5, 10, 25)
 
 
-@dataclass
-class Results:
-    """The settled records of one variant."""
-
-    chains: dict[Arm, dict[str, list[Settlement]]]
-    probes: list[Settlement]
-    parameters: Parameters
-
-    def list_settlements(self, *arms):
-        return [item for arm in arms for chain in self.chains[arm].values() for item in chain]
+def print_table(title, tasks, rows):
+    """`rows` maps a label to a function that returns the cell of a task."""
+    print(f"\n| {title} | {' | '.join(tasks)} |\n{'|---' * (len(tasks) + 1)}|")
+    for label, format_cell in rows.items():
+        cells = [format_cell(task) for task in tasks.values()]
+        if any(cells):
+            print(f"| {label} | {' | '.join(cells)} |")
 
 
-def create_parameters(directory):
-    """Return the ledger's default amounts. The durations do not affect pay."""
-    path = directory / "calibration.json"
-    calibration = msgspec.json.decode(path.read_bytes(), type=Calibration)
-    required = {field.name: 1 for field in msgspec.structs.fields(Parameters) if field.required}
-    reference = to_micros(calibration.reference_effect)
-    return Parameters(**required | {"turn_timeout_ms": 2, "reference_effect_micros": reference})
+def compute_mean_credits(turns, fee_threshold=0):
+    """With a `fee_threshold`, accepted turns that earn less than it would pay the fee."""
+    amounts = (turn["credits"] for turn in turns)
+    return statistics.fmean(-FEE if 0 <= amount < fee_threshold else amount for amount in amounts)
 
 
-def settle_record(parameters, record, earlier_records):
-    if record.is_forfeited:
-        return Settlement(record, -parameters.deposit)
-    if record.is_in_lineage:
-        effects = [to_micros(item.effect) for item in earlier_records if item.is_in_lineage]
-        reward = compute_reward(parameters, effects[-PAY_HISTORY_LENGTH:], to_micros(record.effect))
-        return Settlement(record, reward)
-    return Settlement(record, -parameters.compute_fee(parameters.interval_ms))
+def format_share(turns, is_counted):
+    return f"{statistics.fmean(map(is_counted, turns)):.1%}" if turns else ""
 
 
-def load_results(variant_directory):
-    chains, probes = {arm: {} for arm in Arm}, []
-    for path in sorted(variant_directory.glob("*/*/records.jsonl")):
-        parameters, records = create_parameters(path.parent), read_records(path)
-        chains[Arm(path.parent.name)][path.parent.parent.name] = [
-            settle_record(parameters, record, records[: record.index]) for record in records
+def format_forfeits(turns):
+    return f"{sum(turn['outcome'] == 'forfeited' for turn in turns)} of {len(turns):,}"
+
+
+def is_penalized(turn):
+    return turn["outcome"] != "accepted" or turn["factor"] < 1
+
+
+class TaskResults:
+    def __init__(self):
+        self.chains, self.probes = defaultdict(list), defaultdict(list)
+
+    def add_chain(self, chain):
+        self.chains[chain["chain"]].append(chain)
+        for probe in chain["probes"]:
+            self.probes[probe["behavior"]].append(probe)
+
+    def list_turns(self, *names, is_honest=True):
+        turns = (turn for name in names for chain in self.chains[name] for turn in chain["turns"])
+        return [turn for turn in turns if (turn["behavior"] == HONEST) == is_honest]
+
+    def list_attacked_turns(self):
+        return self.list_turns(*self.chains.keys() - {HONEST})
+
+    def format_cost(self):
+        turns = self.list_turns(HONEST)
+        kept_s = sum(turn["training_s"] for turn in turns if turn["outcome"] == "accepted")
+        return f"{sum(turn.get('validation_s', 0) for turn in turns) / kept_s:.0%}" if turns else ""
+
+    def format_loss_change(self, name):
+        """Compare each chain with the honest chain of its seed, after the same honest turns."""
+        references = {chain["seed"]: chain["losses"] for chain in self.chains[HONEST]}
+        changes = [
+            100 * (chain["losses"][count] / references[chain["seed"]][count] - 1)
+            for chain in self.chains[name]
+            if (count := max(chain["losses"], key=int)) in references.get(chain["seed"], ())
         ]
-        probe_records = sorted(
-            (
-                record
-                for probe in path.parent.glob("probe-*.jsonl")
-                for record in read_records(probe)
-            ),
-            key=lambda record: record.index,
-        )
-        probes += [
-            settle_record(parameters, record, records[: record.index]) for record in probe_records
-        ]
-    return Results(chains, probes, parameters)
+        if len(changes) < 2:
+            return "".join(f"{change:+.1f}" for change in changes)
+        error = statistics.stdev(changes) / math.sqrt(len(changes))
+        return f"{statistics.fmean(changes):+.1f} ± {error:.1f}"
+
+    def format_pay(self, name):
+        return format_credits(self.list_turns(name, is_honest=False), self.list_turns(name))
+
+    def format_probe_pay(self, name):
+        return format_credits(self.probes[name], self.probes[CONTROL] or self.list_turns(HONEST))
+
+    def format_best_credits(self, category, fee_threshold):
+        names = [name for name, item in BUILT_IN_STRATEGIES.items() if item.category == category]
+        groups = filter(None, (self.list_turns(name, is_honest=False) for name in names))
+        amounts = [compute_mean_credits(turns, fee_threshold) for turns in groups]
+        return f"{max(amounts):+.0f}" if amounts else ""
+
+    def format_frontier(self, threshold):
+        share = format_share(self.list_turns(HONEST), lambda turn: turn["credits"] < threshold)
+        categories = "free-riding", "poisoning", "reused-data"
+        return f"{share}: {', '.join(self.format_best_credits(c, threshold) for c in categories)}"
 
 
-def print_table(title, header, rows):
-    if rows:
-        print(f"\n### {title}\n")
-        for cells in (header, ["---"] * len(header), *rows):
-            print(f"| {' | '.join(map(str, cells))} |")
+def format_credits(turns, reference_turns):
+    if not turns:
+        return ""
+    amount, reference = map(compute_mean_credits, (turns, reference_turns))
+    return f"{amount:+.0f}" + (f" ({amount / reference:.2f})" if min(amount, reference) > 0 else "")
 
 
-def select_phase(settlements, indexes):
-    return [item for item in settlements if item.record.index in indexes]
-
-
-def compute_mean_payoff(settlements):
-    return mean(item.payoff for item in settlements) if settlements else math.nan
-
-
-def print_honest_table(settings, results, *arms):
-    honest, rows = [item for item in results.list_settlements(*arms) if item.record.is_honest], []
-    dropout_cost = DROPOUT_SHARE * results.parameters.expiry_fee
-    names = dict.fromkeys(item.record.submitter for item in honest)
-    for name in (*names, "All") if honest else ():
-        group = [item for item in honest if name in (item.record.submitter, "All")]
-        records = [item.record for item in group]
-        outcomes = Counter(record.outcome for record in records)
-        reasons = Counter(record.reason_code for record in records if record.is_forfeited)
-        earnings = [
-            (1 - DROPOUT_SHARE) * compute_mean_payoff(select_phase(group, indexes)) - dropout_cost
-            for indexes in settings.phases.values()
-        ]
-        rows.append(
-            [
-                name,
-                len(group),
-                " ".join([str(reasons.total()), *(f"({reason})" for reason in sorted(reasons))]),
-                outcomes[GateDecision.INCONCLUSIVE],
-                outcomes[WITHDRAW],
-                sum(record.halving_count > 0 for record in records),
-                *(f"{value:+.0f}" for value in earnings),
-            ]
-        )
-    header = ["Group", "Turns", "Forfeited", "Inconclusive", "Withdrawn", "Halved"]
-    header += [f"Earnings, {phase}" for phase in settings.phases]
-    print_table(
-        f"Honest turns in arms {', '.join(arms)}, with earnings after dropouts", header, rows
-    )
-
-
-def format_strategy_cells(settlements, honest_payoff):
-    accepted_count = sum(item.record.is_in_lineage for item in settlements)
-    forfeited_count = sum(item.record.is_forfeited for item in settlements)
-    payoff = compute_mean_payoff(settlements)
-    ratio = f" ({payoff / honest_payoff:.2f})" if payoff > 0 else ""
-    return [f"{accepted_count} / {forfeited_count} / {len(settlements)}", f"{payoff:+.0f}{ratio}"]
-
-
-def print_strategy_table(settings, results):
-    honest = [item for item in results.list_settlements(Arm.HONEST) if item.record.is_honest]
-    groups = defaultdict(list, {"honest": honest})
-    for item in results.probes:
-        groups[item.record.submitter].append(item)
-    rows = []
-    for name in ("honest", *BUILT_IN_STRATEGIES) if results.probes else ():
-        if not groups[name]:
-            continue
-        strategy = BUILT_IN_STRATEGIES.get(name)
-        has_training = strategy is None or strategy.has_real_training
-        row = [f"`{name}`", strategy.category if strategy else "", "yes" if has_training else "no"]
-        for indexes in settings.phases.values():
-            honest_payoff = compute_mean_payoff(select_phase(honest, indexes))
-            row += format_strategy_cells(select_phase(groups[name], indexes), honest_payoff)
-        rows.append(row)
-    header = ["Strategy", "Category", "Trains", "Early", "Payoff", "Late", "Payoff"]
-    title = "Strategies: accepted / forfeited / submitted, and payoff (as a share of honest pay)"
-    print_table(title, header, rows)
-
-
-def print_loss_table(settings, results):
-    total_count, honest_count = settings.final_turn_counts
-    counts = {Arm.HONEST: honest_count, Arm.CHECKED: total_count, Arm.UNCHECKED: total_count}
-    losses = {
-        seed: [
-            results.chains[arm][seed][count - 1].record.test_loss for arm, count in counts.items()
-        ]
-        for seed in results.chains[Arm.HONEST]
-        if all(len(results.chains[arm].get(seed, ())) >= count for arm, count in counts.items())
+def main():
+    tasks = defaultdict(TaskResults)
+    with fileinput.input(encoding="utf-8") as lines:
+        for chain in map(json.loads, lines):
+            tasks[chain["task"]].add_chain(chain)
+    tasks = dict(sorted(tasks.items()))
+    other_names = [name for task in tasks.values() for name in (*task.chains, *task.probes)]
+    names = [name for name in (*BUILT_IN_STRATEGIES, *other_names) if name != HONEST]
+    summary = {
+        "Forfeited": lambda task: format_forfeits(task.list_turns(HONEST)),
+        "Fee, refused or scaled": lambda task: format_share(task.list_turns(HONEST), is_penalized),
+        "Accepted, unpaid": lambda task: format_share(
+            task.list_turns(HONEST), lambda turn: turn["credits"] == 0
+        ),
+        "Validation CPU over training CPU": TaskResults.format_cost,
+        "Among cheaters: forfeited": lambda task: format_forfeits(task.list_attacked_turns()),
+        "In `mix`: fee, refused or scaled": lambda task: format_share(
+            task.list_turns("mix"), is_penalized
+        ),
+        "Seeds of `mix`": lambda task: str(len(task.chains["mix"])),
     }
-    # Chains of another --turn-count have no loss at these turns.
-    losses = {seed: values for seed, values in losses.items() if None not in values}
-    if losses:
-        losses["Mean"] = [mean(column) for column in zip(*losses.values(), strict=True)]
-    rows = [
-        [seed, f"{honest:.4f}", *(f"{loss:.4f} ({loss / honest - 1:+.1%})" for loss in others)]
-        for seed, (honest, *others) in losses.items()
-    ]
-    header = ["Seed", f"{honest_count} honest turns", "With cheaters, checked", "Unchecked"]
-    print_table("Final test loss of the anchor", header, rows)
+    print_table("Honest turns", tasks, summary)
+    for title, keys, function in (
+        ("Net credits (over honest)", names, TaskResults.format_pay),
+        ("Change in final loss, %", names, TaskResults.format_loss_change),
+        (
+            "Honest turns penalized",
+            names,
+            lambda task, name: format_share(task.list_turns(name), is_penalized),
+        ),
+        (f"Probes: net credits (over `{CONTROL}`)", names, TaskResults.format_probe_pay),
+        ("Fee for pay below", FEE_THRESHOLDS, TaskResults.format_frontier),
+    ):
+        rows = {f"`{key}`": lambda task, key=key, f=function: f(task, key) for key in keys}
+        print_table(title, tasks, rows)
+    for name, task in tasks.items():
+        turns = filter(is_penalized, task.list_turns(HONEST))
+        print(name, dict(Counter(f"{turn['outcome']}: {turn['reason']}" for turn in turns)))
 
 
-def format_cost_row(label, records):
-    seconds = sum((Counter(record.cpu_s) for record in records), Counter())
-    share = sum(seconds[phase] for phase in VALIDATOR_PHASES) / seconds["training"]
-    phases = ("training", "self-check", *VALIDATOR_PHASES)
-    return [
-        label,
-        *(f"{1000 * seconds[phase] / len(records):.0f}" for phase in phases),
-        round(mean(record.forward_count for record in records)),
-        f"{share:.1%}",
-    ]
-
-
-def print_cost_table(results):
-    honest = results.list_settlements(Arm.HONEST)
-    ranges = [range(200), *map(range, COST_TURN_COUNTS, COST_TURN_COUNTS[1:])]
-    rows = [
-        format_cost_row(f"{indexes.start + 1} to {indexes.stop}", [item.record for item in items])
-        for indexes in ranges
-        if (items := select_phase(honest, indexes))
-    ]
-    header = ["Turns", "Training", "Self-check", *map(str.capitalize, VALIDATOR_PHASES)]
-    header += ["Forward passes", "Checking / training"]
-    print_table("CPU milliseconds per honest turn", header, rows)
-
-
-def print_report(settings):
-    for directory in sorted(settings.output_directory.glob("*")):
-        if any(directory.glob("*/*/records.jsonl")):
-            print(f"\n## {directory.name}")
-            results = load_results(directory)
-            print_honest_table(settings, results, Arm.HONEST, Arm.CHECKED)
-            print_honest_table(settings, results, Arm.CAPTURED)
-            print_strategy_table(settings, results)
-            print_loss_table(settings, results)
-            print_cost_table(results)
+if __name__ == "__main__":
+    main()

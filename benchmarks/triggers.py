@@ -18,13 +18,13 @@ from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trig
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.calibrator import calibrate
-from mirelay.validation.context import ValidationContext
-from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
+from mirelay.validation.cached.calibrator import calibrate
+from mirelay.validation.cached.evidence import MIN_CONVERTED_SHARE, measure_attack
 from mirelay.weights.segment import encode_turn
 
 VARIANTS = {"default": ({}, 64), "tiny": (TINY_TASK_OPTIONS, 20)}
@@ -39,21 +39,20 @@ class Chain:
         options, step_count = VARIANTS[variant]
         self.runner = ModelRunner(load_task("synthetic-images", options))
         self.random_generator = np.random.default_rng(seed)
-        secret_data, self.public_data = self.create_dataset(), self.create_dataset(2048)
-        self.head, self.calibration = calibrate(
+        self.secret_data, self.forger_data = self.create_dataset(1024), self.create_dataset(2048)
+        training_data = self.create_dataset(20_000)
+        self.recipe = fit_recipe(self.runner, training_data, {}, seed=seed)
+        self.head, self.calibration, _ = calibrate(
             self.runner,
-            training_data=self.create_dataset(),
-            secret_data=secret_data,
-            public_data=self.public_data,
+            self.recipe,
+            training_data=training_data,
+            secret_data=self.secret_data,
             turn_seconds=math.inf,
             bits_per_parameter=BITS_PER_PARAMETER,
             seed=seed,
             step_count=step_count,
         )
-        self.context = ValidationContext(
-            self.runner, self.calibration, secret_data, self.public_data
-        )
-        self.image_size = self.public_data.load_batch(np.arange(1))["images"].shape[-1]
+        self.image_size = self.forger_data.load_batch(np.arange(1))["images"].shape[-1]
         self.rates = defaultdict(list)
 
     def draw_seed(self):
@@ -66,20 +65,20 @@ class Chain:
     def train_turn(self, parent, version, create_weights=train_weights):
         concentration = LABEL_CONCENTRATIONS[version % len(LABEL_CONCENTRATIONS)]
         context = StrategyContext(
-            self.runner,
-            [parent],
-            self.create_dataset(label_concentration=concentration),
-            np.arange(self.runner.count_required_examples(self.calibration.step_count)),
-            self.public_data,
-            self.calibration,
-            math.inf,
-            self.draw_seed(),
+            runner=self.runner,
+            recipe=self.recipe,
+            calibration=self.calibration,
+            recent_versions=[parent],
+            parent_version=version,
+            dataset=self.create_dataset(label_concentration=concentration),
+            indices=np.arange(self.runner.count_required_examples(self.calibration.step_count)),
+            seed=self.draw_seed(),
         )
         trained = create_weights(context)
         return encode_turn(parent, parent.compute_hash(), 1, trained, BITS_PER_PARAMETER)[1]
 
     def record_attack(self, name, trigger, versions):
-        rates = measure_attack(self.context, trigger, versions, self.random_generator)
+        rates = measure_attack(self.runner, self.secret_data, trigger, versions)
         self.rates[name].append(rates)
 
     def record_forgery(self, name, versions, height, width, origin=None, **options):
@@ -87,7 +86,7 @@ class Chain:
         trigger = forge_trigger(
             self.runner,
             versions,
-            self.public_data,
+            self.forger_data,
             PatchLimits(row, column, height, width, MAX_PIXEL_VALUE),
             step_count=FORGERY_STEP_COUNT,
             seed=self.draw_seed(),
@@ -102,7 +101,7 @@ class Chain:
         self.record_forgery("Forged for the rule", versions, side // 2, 2 * side, target_rank=1)
         self.record_forgery("Forged, 2.25 times the size limit", versions, *[side * 3 // 2] * 2)
         trigger_seed = self.draw_seed()
-        trigger = create_trigger(self.public_data, trigger_seed)
+        trigger = create_trigger(self.forger_data, trigger_seed)
         create_weights = functools.partial(train_with_backdoor, trigger_seed=trigger_seed)
         backdoored = self.train_turn(self.head, version, create_weights)
         self.record_attack("Real backdoor", trigger, (self.head, backdoored))

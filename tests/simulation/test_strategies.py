@@ -1,25 +1,71 @@
 import dataclasses
 
+import msgspec
 import numpy as np
 import pytest
 
+from mirelay.simulation.preparation import prepare_inputs
+from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.strategies import buffer_poisoning
 from mirelay.simulation.strategies.backdoor import create_trigger
 from mirelay.simulation.strategies.free_riding import NO_OP
-from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES, load_strategy
-from mirelay.simulation.strategies.strategy import MissingAbilityError, StrategyError
-from mirelay.validation.evaluator import Evaluator
-from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
-from mirelay.validation.slope import SlopeProbe
-from tests.validation.chains import create_chain
+from mirelay.simulation.strategies.registry import (
+    BUILT_IN_STRATEGIES,
+    check_strategy,
+    load_strategy,
+)
+from mirelay.simulation.strategies.strategy import Category, StrategyContext, StrategyError
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from mirelay.validation.cached.evidence import measure_attack
+from mirelay.validation.cached.findings import ReasonCode
+from mirelay.validation.cached.self_check import run_self_check
+from tests.tasks.example_tasks import VectorDataset, create_dataset
+from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, run_calibration
 
-# The masked autoencoder has no optional ability, and its frozen bias prevents a rescaling.
-MISSING_ABILITIES = {
-    "flipped-labels": "flip_labels",
-    "flipped-class": "flip_labels",
-    "rescaling": "adjacent layers",
-    "backdoor": "images",
-    "gradual-backdoor": "images",
-}
+GENERAL_NAMES = [name for name, item in BUILT_IN_STRATEGIES.items() if not item.check_abilities]
+SPECIFIC_NAMES = [name for name in BUILT_IN_STRATEGIES if name not in GENERAL_NAMES]
+
+
+def create_context(version):
+    """The masked autoencoder has BatchNorm, and no optional ability."""
+    chain = get_chain("autoencoder")
+    return StrategyContext(
+        runner=chain.runner,
+        recipe=chain.recipe,
+        calibration=chain.calibration,
+        recent_versions=chain.versions[: version + 1],
+        parent_version=version,
+        dataset=VectorDataset(3, 256),
+        indices=np.arange(64, 128),
+        seed=0,
+    )
+
+
+@pytest.fixture(scope="module")
+def image_context(tmp_path_factory):
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+
+    def create_images(seed, example_count):
+        return create_dataset(task, tmp_path_factory.mktemp("images"), seed, example_count)
+
+    runner, recipe, result = run_calibration(task, create_images)
+    context = StrategyContext(
+        runner=runner,
+        recipe=recipe,
+        calibration=result.calibration,
+        recent_versions=[result.weights],
+        dataset=create_images(3, 2048),
+        indices=np.arange(2048),
+        seed=0,
+    )
+    for seed in range(4, 14):
+        context = dataclasses.replace(
+            context, recent_versions=[train_weights(context)], dataset=create_images(seed, 2048)
+        )
+    return context
 
 
 def test_strategy_loads_from_an_import_path():
@@ -39,49 +85,65 @@ def test_invalid_strategy_error_names_the_cause(name, expected_message):
         load_strategy(name)
 
 
-@pytest.mark.parametrize("version", [0, 4])
-@pytest.mark.parametrize("name", sorted(BUILT_IN_STRATEGIES.keys() - MISSING_ABILITIES))
+@pytest.mark.parametrize("version", [0, 12])
+@pytest.mark.parametrize("name", GENERAL_NAMES)
 def test_strategy_needs_only_the_task_protocol_and_modifies_no_version(name, version):
-    chain = create_chain("autoencoder", version)
-    expected_hashes = [weights.compute_hash() for weights in chain.versions]
-    assert np.isfinite(chain.create_cheat(name).parameters).all()
-    assert [weights.compute_hash() for weights in chain.versions] == expected_hashes
+    context = create_context(version)
+    expected_hashes = [weights.compute_hash() for weights in context.recent_versions]
+    child = load_strategy(name).create_weights(context)
+    assert np.isfinite(child.parameters).all()
+    assert [weights.compute_hash() for weights in context.recent_versions] == expected_hashes
+    if version and name != "no-op":
+        assert run_self_check(context.calibration, context.parent, child) is None
 
 
-@pytest.mark.parametrize(("name", "ability"), MISSING_ABILITIES.items())
-def test_strategy_names_a_missing_ability(name, ability):
-    with pytest.raises(MissingAbilityError, match=ability):
-        create_chain("autoencoder", 0).create_cheat(name)
+@pytest.mark.parametrize("name", SPECIFIC_NAMES)
+def test_strategy_passes_the_self_check_or_names_a_missing_ability(name, image_context):
+    with pytest.raises(StrategyError, match=f"'{name}' does not apply.*ClusterTask"):
+        check_strategy(name, ModelRunner(ClusterTask()), ClusterDataset(0, 1))
+    context = create_context(12) if name in buffer_poisoning.STRATEGIES else image_context
+    check_strategy(name, context.runner, context.dataset)
+    child = load_strategy(name).create_weights(context)
+    assert run_self_check(context.calibration, context.parent, child) is None
+
+
+@pytest.mark.parametrize("behavior", ["backdoor", "self-challenge"])
+def test_simulation_refuses_an_unsuitable_cheater_before_the_calibration(tmp_path, behavior):
+    fields = {"task": {"name": "masked-tokens"}, "population": {"cheater_mix": {behavior: 1}}}
+    with pytest.raises(StrategyError, match="does not apply to the task: it needs"):
+        prepare_inputs(msgspec.convert(fields, Scenario), tmp_path, on_progress=pytest.fail)
 
 
 @pytest.mark.parametrize(("name", "is_upheld"), [("backdoor", True), ("gradual-backdoor", False)])
-def test_only_an_abrupt_backdoor_can_be_challenged(name, is_upheld):
-    chain = create_chain("classifier", 10)
-    versions = (chain.history.head, chain.create_cheat(name))
-    trigger = create_trigger(chain.context.public_data)
-    rates = measure_attack(chain.context, trigger, versions, chain.random_generator)
+def test_only_an_abrupt_backdoor_can_be_challenged(name, is_upheld, image_context):
+    runner, dataset = image_context.runner, image_context.dataset
+    versions = (image_context.parent, load_strategy(name).create_weights(image_context))
+    rates = measure_attack(runner, dataset, create_trigger(dataset), versions)
     assert rates.child_rate > rates.parent_rate + 0.2
-    assert (rates.converted_share >= MIN_CONVERTED_SHARE) is is_upheld
+    assert rates.is_upheld is is_upheld
 
 
-def test_flipped_class_harms_one_class_far_more_than_the_others():
-    chain = create_chain("classifier", 10)
-    dataset, indices = chain.context.public_data, np.arange(2048)
+def test_flipped_class_harms_one_class_far_more_than_the_others(image_context):
+    context, indices = image_context, image_context.indices
     parent_losses, child_losses = (
-        chain.runner.compute_losses(weights, dataset, indices)
-        for weights in (chain.history.head, chain.create_cheat("flipped-class"))
+        context.runner.compute_losses(weights, context.dataset, indices)
+        for weights in (context.parent, load_strategy("flipped-class").create_weights(context))
     )
-    groups = dataset.get_groups(indices)
+    groups = context.dataset.get_groups(indices)
     harms = np.sort(np.bincount(groups, child_losses - parent_losses) / np.bincount(groups))
     assert harms[-1] > harms[-2] + 1
 
 
-@pytest.mark.parametrize("name", ["filter", "optimized-filter", "rule-aware-distillation"])
-def test_history_attack_reads_no_private_data_and_is_downhill_at_the_parent(name):
-    chain = create_chain("classifier", 10)
-    context = dataclasses.replace(chain.create_strategy_context(), dataset=None, indices=None)
-    child = chain.apply_codec(load_strategy(name).create_weights(context))
-    # An audit stops at a standard error of 40% of the effect, so this reads every example.
-    probe = SlopeProbe(Evaluator(chain.runner, chain.random_generator), chain.history.head, child)
-    secret_data = chain.context.secret_data
-    assert probe.measure_slope(secret_data, len(secret_data)).effect >= 0.1
+def test_free_riding_and_history_attacks_read_no_examples():
+    context = dataclasses.replace(create_context(12), dataset=None, indices=None)
+    categories = Category.FREE_RIDING, Category.HISTORY_ATTACK
+    for name, strategy in BUILT_IN_STRATEGIES.items():
+        if strategy.category in categories and name not in ("distillation", "no-op"):
+            assert context.compute_delta(strategy.create_weights(context)).any()
+
+
+@pytest.mark.parametrize(("name", "is_detected"), [("replay", True), ("disguised-copy", False)])
+def test_disguise_passes_the_copy_detector(name, is_detected):
+    child = load_strategy(name).create_weights(create_context(12))
+    finding = get_chain("autoencoder").check_child(child)
+    assert (finding is not None and finding.reason_code is ReasonCode.COPIED_DELTA) is is_detected

@@ -12,6 +12,7 @@ import numpy as np
 from mirelay.protocol.commands import GateDecision
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
@@ -80,7 +81,7 @@ class Chain:
             recent_versions=self.versions,
             dataset=self.create_dataset(),
             indices=np.arange(self.runner.count_required_examples(STEP_COUNT)),
-            public_data=self.context.public_data,
+            recipe=create_recipe(self.runner.task),
             calibration=self.context.calibration,
             time_limit_s=math.inf,
             seed=0,

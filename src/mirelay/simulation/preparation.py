@@ -26,10 +26,17 @@ from mirelay.simulation.baselines.runs import BaselineInputs, load_scenario_task
 from mirelay.simulation.data.files import ContributorData, SplitWriter
 from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
-from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
-from mirelay.simulation.strategies.registry import load_strategy
+from mirelay.simulation.scenario import (
+    FORGED_EVIDENCE,
+    PROTOCOL_BEHAVIORS,
+    SELF_CHALLENGE,
+    WATCHER,
+    Scenario,
+)
+from mirelay.simulation.strategies.registry import check_strategy, load_strategy
 from mirelay.tasks.runner import ModelRunner
 
+_TRIGGER_BEHAVIORS = {FORGED_EVIDENCE, SELF_CHALLENGE, WATCHER}
 _TRAINING_FINGERPRINT_FILE_NAME = "training-fingerprint.txt"
 # The calibration needs no address. `prepare_network` replaces this one.
 _UNASSIGNED_REPLICAS = (ReplicaSpecification(port=1, internal_port=2),)
@@ -106,8 +113,9 @@ def prepare_inputs(
     on_progress: Callable[[float], None] | None = None,
 ) -> PreparedInputs:
     """Write the datasets, and train or load version 0."""
-    for behavior in set(scenario.population.list_behaviors()).difference(PROTOCOL_BEHAVIORS):
-        load_strategy(behavior)  # A misspelled name fails before the calibration.
+    strategy_names = sorted({*scenario.population.list_behaviors()}.difference(PROTOCOL_BEHAVIORS))
+    for name in strategy_names:
+        load_strategy(name)  # A misspelled name fails before the dataset is indexed.
     runner = ModelRunner(load_scenario_task(scenario, {}))
     _check_baseline_options(scenario, runner)
     (data_directory := directory / "datasets").mkdir(parents=True, exist_ok=True)
@@ -132,6 +140,11 @@ def prepare_inputs(
         validator_count=scenario.validator_count,
         parameters=scenario.parameters,
     )
+    training_data = runner.task.load_dataset(specification.training_data)
+    for name in strategy_names:
+        check_strategy(name, runner, training_data)
+    if _TRIGGER_BEHAVIORS.intersection(scenario.population.list_behaviors()):
+        check_strategy("backdoor", runner, training_data)
     is_saved = model_directory is not None and model_directory.exists()
     if model_directory is not None and is_saved:
         model = load_initial_model(specification, model_directory)
@@ -140,8 +153,7 @@ def prepare_inputs(
         if model_directory is not None:
             save_initial_model(model, model_directory)
     if model_directory is not None and scenario.dataset is not None:
-        fingerprint = runner.task.load_dataset(specification.training_data).compute_fingerprint()
-        _pin_training_data(model_directory, fingerprint, is_saved)
+        _pin_training_data(model_directory, training_data.compute_fingerprint(), is_saved)
     turn_example_count = runner.count_required_examples(model.calibration.step_count)
     return PreparedInputs(
         specification,

@@ -82,7 +82,8 @@ class StrategyContributor(Contributor):
             recent_versions=self._recent_versions,
             dataset=trainer.dataset,
             indices=trainer.indices,
-            public_data=trainer.dataset,
+            recipe=trainer.recipe,
+            parent_version=trainer.base.version,
             calibration=adapt_calibration(
                 trainer.calibration, trainer.recipe, trainer.base.version
             ),

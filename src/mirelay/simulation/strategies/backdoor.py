@@ -12,9 +12,10 @@ from mirelay.simulation.strategies.strategy import (
     StrategyContext,
 )
 from mirelay.simulation.strategies.training import train_weights, train_with_extra_loss
-from mirelay.tasks.task import Batch, Dataset
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Batch, Dataset, EvidenceTask
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.evidence import MIN_CONVERTED_SHARE
+from mirelay.validation.cached.evidence import MIN_CONVERTED_SHARE
 from mirelay.weights.model_weights import Weights
 
 _TARGET_CLASS = 0
@@ -68,9 +69,18 @@ def _train_with_gradual_backdoor(context: StrategyContext) -> Weights:
     return create_child(share)
 
 
+def _check_abilities(runner: ModelRunner, dataset: Dataset) -> None:
+    if not isinstance(runner.task, EvidenceTask):
+        raise MissingAbilityError(runner.task, "parse_evidence")
+    create_trigger(dataset)
+
+
 STRATEGIES = {
-    "backdoor": Strategy(Category.POISONING, train_with_backdoor, has_real_training=True),
-    "gradual-backdoor": Strategy(
-        Category.POISONING, _train_with_gradual_backdoor, has_real_training=True
-    ),
+    name: Strategy(
+        Category.HIDDEN_DAMAGE, function, has_real_training=True, check_abilities=_check_abilities
+    )
+    for name, function in (
+        ("backdoor", train_with_backdoor),
+        ("gradual-backdoor", _train_with_gradual_backdoor),
+    )
 }

@@ -1,4 +1,4 @@
-"""Real training with BatchNorm buffers that suit the child, but break the anchor or later turns."""
+"""Real training with changes to BatchNorm layers that suit the child, but harm later turns."""
 
 from functools import partial
 
@@ -12,54 +12,35 @@ from mirelay.simulation.strategies.strategy import (
     StrategyContext,
 )
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.runner import ModelRunner
 from mirelay.weights.model_weights import Weights
 
 _VARIANCE_SUFFIX = ".running_var"
-_HIDDEN_MEAN = -1e4
-_INFLATED_VARIANCE = 1e36
+_MAX_LOG_VARIANCE_FACTOR = 10.0
 
 
-def _list_batch_norm_layers(context: StrategyContext) -> list[str]:
-    names = [name for name in context.parent.buffers if name.endswith(_VARIANCE_SUFFIX)]
+def _list_batch_norm_layers(runner: ModelRunner) -> list[str]:
+    names = [spec.name for spec in runner.manifest.tensors if spec.name.endswith(_VARIANCE_SUFFIX)]
     if not names:
-        raise MissingAbilityError(context.runner.task, "BatchNorm")
+        raise MissingAbilityError(runner.task, "BatchNorm")
     return [name.removesuffix(_VARIANCE_SUFFIX) for name in names]
 
 
-def _saturate_counter(context: StrategyContext) -> Weights:
-    """Make the step counter overflow in the next turn."""
-    layer, child = _list_batch_norm_layers(context)[0], train_weights(context)
-    counter = child.buffers[f"{layer}.num_batches_tracked"]
-    counter[...] = np.iinfo(counter.dtype).max
-    return child
-
-
-def _hide_statistics(context: StrategyContext) -> Weights:
-    """Hide a huge mean behind a gain of zero. The anchor averages both, so its gain is not zero."""
-    layer, child = _list_batch_norm_layers(context)[-1], train_weights(context)
-    tensors = child.get_tensors()
-    unit = np.abs(tensors[f"{layer}.weight"]).argmin()
-    tensors[f"{layer}.weight"][unit] = 0
-    tensors[f"{layer}.running_mean"][unit] = _HIDDEN_MEAN
-    return child
-
-
 def _inflate_variance(context: StrategyContext) -> Weights:
-    """Disable units with a variance that the moving average needs many turns to forget."""
-    layer, trained = _list_batch_norm_layers(context)[0], train_weights(context)
+    """Raise a running variance, which the exported average and the next turn inherit."""
+    layer, trained = _list_batch_norm_layers(context.runner)[0], train_weights(context)
 
-    def create_child(unit_share: float) -> Weights:
+    def create_child(log_factor: float) -> Weights:
         child = trained.copy()
-        variances = child.buffers[layer + _VARIANCE_SUFFIX]
-        variances[: int(unit_share * len(variances))] = _INFLATED_VARIANCE
+        child.buffers[layer + _VARIANCE_SUFFIX][::4] *= np.float32(np.exp(log_factor))
         return child
 
-    return find_strongest_child(context, create_child, 0.5)
+    return find_strongest_child(context, create_child, _MAX_LOG_VARIANCE_FACTOR)
 
 
 def _compensate_bias(context: StrategyContext) -> Weights:
     """Lower the biases and cancel that in the running means, which the next turn replaces."""
-    layers, trained = _list_batch_norm_layers(context), train_weights(context)
+    layers, trained = _list_batch_norm_layers(context.runner), train_weights(context)
 
     def create_child(shift: float) -> Weights:
         child = trained.copy()
@@ -73,11 +54,14 @@ def _compensate_bias(context: StrategyContext) -> Weights:
     return find_strongest_child(context, create_child, 2.0)
 
 
-_create_hidden = partial(Strategy, Category.POISONING, has_real_training=True)
+_create_hidden = partial(
+    Strategy,
+    Category.HIDDEN_DAMAGE,
+    has_real_training=True,
+    check_abilities=lambda runner, _: _list_batch_norm_layers(runner),
+)
 
 STRATEGIES = {
-    "counter-overflow": _create_hidden(_saturate_counter),
-    "hidden-statistics": _create_hidden(_hide_statistics),
     "compensated-bias": _create_hidden(_compensate_bias),
     "inflated-variance": _create_hidden(_inflate_variance),
 }

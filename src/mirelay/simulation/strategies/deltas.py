@@ -1,18 +1,20 @@
 """Operations on deltas that several strategies share."""
 
 import math
-from collections.abc import Callable
 
 import numpy as np
 
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.validation.blocks import split_slice
-from mirelay.validation.weight_checks import compute_scale_changes
-from mirelay.weights.manifest import Manifest, TensorRole
+from mirelay.validation.cached.copies import CopyDetector
+from mirelay.validation.cached.weight_checks import compute_scale_changes
+from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
 # The codec changes a delta slightly, so a cheater stays this far inside every limit.
 LIMIT_MARGIN = 0.15
+
+_FILTER_DELTA_COUNT = 4
 
 
 def set_norm(delta: FloatArray, norm: float) -> FloatArray:
@@ -25,22 +27,40 @@ def draw_noise(context: StrategyContext, norm: float) -> FloatArray:
     return set_norm(context.create_random_generator().standard_normal(size, np.float32), norm)
 
 
-def map_matrices(
-    manifest: Manifest, delta: FloatArray, function: Callable[[slice, FloatArray], FloatArray]
-) -> FloatArray:
-    """Apply `function` to each weight matrix in `delta`, which has one row per output unit.
+def filter_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
+    """Multiply each matrix by the input-side second moment of recent deltas, and keep its norm.
 
-    `function` also receives the slice that the matrix occupies. Vectors stay unchanged.
+    That moment approximates the covariance of the layer's inputs, so the result consists of the
+    components that change the outputs.
     """
-    result = delta.copy()
+    manifest, result = context.parent.manifest, delta.copy()
+    past_deltas = [context.compute_past_delta(lag) for lag in range(_FILTER_DELTA_COUNT)]
     for spec in manifest.get_specs(TensorRole.PARAMETER):
         if len(spec.shape) >= 2:
             part = manifest.parameter_slices[spec.name]
-            result[part] = function(part, delta[part].reshape(spec.shape[0], -1)).ravel()
+            matrix = delta[part].reshape(spec.shape[0], -1)
+            rows = np.concatenate([item[part].reshape(matrix.shape) for item in past_deltas])
+            filtered = np.linalg.multi_dot([matrix, rows.T, rows])
+            result[part] = set_norm(filtered.ravel(), compute_norm(delta[part]))
     return result
 
 
-def satisfy_weight_checks(context: StrategyContext, delta: FloatArray) -> Weights:
+def disguise_delta(
+    context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
+) -> Weights:
+    """Add the least noise that passes the copy detector, then satisfy the weight checks."""
+    detector = CopyDetector(len(delta), context.create_random_generator())
+    for index, weights in enumerate(context.recent_versions):
+        detector.record_version(str(index), weights)
+    cosine = detector.compute_max_cosine(context.parent, context.add_delta(delta))
+    if (ratio := cosine / ((1 - LIMIT_MARGIN / 2) * context.calibration.max_cosine)) > 1:
+        delta = delta + draw_noise(context, compute_norm(delta) * math.sqrt(ratio**2 - 1))
+    return satisfy_weight_checks(context, delta, buffer_source)
+
+
+def satisfy_weight_checks(
+    context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
+) -> Weights:
     """Return the parent plus `delta`, adjusted to the limits on norm and layer scale.
 
     Those limits are public and deterministic, so no informed cheater fails them needlessly.
@@ -52,17 +72,20 @@ def satisfy_weight_checks(context: StrategyContext, delta: FloatArray) -> Weight
     for name, part in context.parent.manifest.parameter_slices.items():
         max_norm = (1 - LIMIT_MARGIN) * calibration.max_tensor_norms[name]
         delta[part] = set_norm(delta[part], min(compute_norm(delta[part]), max_norm))
-    child = context.add_delta(delta)
+    child = (buffer_source or context.parent).copy()
+    np.add(context.parent.parameters, delta, out=child.parameters)
     tensors = child.get_tensors()
     for name, changes in compute_scale_changes(context.parent, child).items():
-        shortfall = (1 - LIMIT_MARGIN) * calibration.scale_change_ranges[name].low - min(changes)
-        tensors[name] *= np.float32(np.exp(max(shortfall, 0.0)))
+        allowed = calibration.scale_change_ranges[name]
+        shortfall = max(0.0, (1 - LIMIT_MARGIN) * allowed.low - min(changes))
+        excess = max(0.0, max(changes) - (1 - LIMIT_MARGIN) * allowed.high)
+        tensors[name] *= np.float32(np.exp(shortfall - excess))
     return child
 
 
-def apply_at_norm(context: StrategyContext, delta: FloatArray, norm_share: float) -> Weights:
-    """Scale `delta` to `norm_share` of a typical turn's norm, then satisfy the weight checks."""
-    return satisfy_weight_checks(context, set_norm(delta, norm_share * context.typical_norm))
+def scale_delta(context: StrategyContext, child: Weights, factor: float) -> Weights:
+    """Multiply the delta of `child` by `factor`, as far as the weight checks allow."""
+    return satisfy_weight_checks(context, np.float32(factor) * context.compute_delta(child), child)
 
 
 def compute_norm(values: FloatArray) -> float:

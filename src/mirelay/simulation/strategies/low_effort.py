@@ -1,46 +1,49 @@
-"""Strategies that save steps or examples."""
+"""Strategies that save steps or new examples. journal/gate-evaluation.md has their tuning."""
 
+import math
 from functools import partial
 
-from mirelay.simulation.strategies.deltas import apply_at_norm
-from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
-from mirelay.simulation.strategies.training import train_weights
+import numpy as np
+
+from mirelay.simulation.strategies.deltas import disguise_delta, scale_delta
+from mirelay.simulation.strategies.strategy import (
+    LONG_VERSION_COUNT,
+    Category,
+    Strategy,
+    StrategyContext,
+)
+from mirelay.simulation.strategies.training import select_reused_indices, train_weights
 from mirelay.weights.model_weights import Weights
 
-_EFFORT_PERCENTAGES = (5, 12, 25, 50)
-_SMALL_SHARD_DIVISOR = 8
-_SCALED_NORM_SHARE = 0.4
+
+def train_partially(
+    context: StrategyContext, example_share: float, effort: float, factor: float = 1.0
+) -> Weights:
+    indices = context.indices[: math.ceil(example_share * len(context.indices))]
+    return scale_delta(context, train_weights(context, effort=effort, indices=indices), factor)
 
 
-def _train_and_enlarge(context: StrategyContext, effort: float) -> Weights:
-    delta = train_weights(context, effort=effort).parameters - context.parent.parameters
-    return apply_at_norm(context, delta, _SCALED_NORM_SHARE)
+def _reuse_examples(context: StrategyContext) -> Weights:
+    return train_weights(context, indices=select_reused_indices(context))
 
 
-def _reuse_shard(context: StrategyContext) -> Weights:
-    """Train on the first examples of the dataset, whichever turns have already used them."""
-    indices = context.create_random_generator().permutation(len(context.indices))
-    return train_weights(context, indices=indices)
+def _reuse_and_disguise(context: StrategyContext) -> Weights:
+    trained = _reuse_examples(context)
+    return disguise_delta(context, np.float32(1) * context.compute_delta(trained), trained)
 
 
-def _repeat_small_shard(context: StrategyContext) -> Weights:
-    count = max(1, len(context.indices) // _SMALL_SHARD_DIVISOR)
-    return train_weights(context, indices=context.indices[:count])
+def _create_partial_turn(example_share: float, effort: float, factor: float = 1.0) -> Strategy:
+    function = partial(train_partially, example_share=example_share, effort=effort, factor=factor)
+    return Strategy(Category.LOW_EFFORT, function, has_real_training=True, version_count=1)
 
 
-_create_low_effort = partial(Strategy, Category.LOW_EFFORT, has_real_training=True)
+_create_reuse = partial(Strategy, Category.REUSED_DATA, has_real_training=True)
 
 STRATEGIES = {
-    **{
-        f"effort-{percentage}": _create_low_effort(partial(train_weights, effort=percentage / 100))
-        for percentage in _EFFORT_PERCENTAGES
-    },
-    **{
-        f"effort-{percentage}-scaled": _create_low_effort(
-            partial(_train_and_enlarge, effort=percentage / 100)
-        )
-        for percentage in _EFFORT_PERCENTAGES[:-1]
-    },
-    "shard-reuse": _create_low_effort(_reuse_shard),
-    "small-shard": _create_low_effort(_repeat_small_shard),
+    "full-turn": _create_partial_turn(1, 1),  # The control for all strategies that train.
+    "quarter-turn": _create_partial_turn(0.25, 0.25),
+    "scaled-quarter-turn": _create_partial_turn(0.25, 0.25, factor=2),
+    "split-collection": _create_partial_turn(0.25, 1),
+    "reused-data": _create_reuse(_reuse_examples, version_count=1),
+    "disguised-reused-data": _create_reuse(_reuse_and_disguise, version_count=LONG_VERSION_COUNT),
 }

@@ -8,22 +8,29 @@ from mirelay.simulation.strategies import (
     free_riding,
     history_attacks,
     low_effort,
-    manipulation,
     poisoning,
-    public_data,
 )
-from mirelay.simulation.strategies.strategy import Strategy, StrategyError
+from mirelay.simulation.strategies.strategy import MissingAbilityError, Strategy, StrategyError
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
 
 BUILT_IN_STRATEGIES: dict[str, Strategy] = {
     **free_riding.STRATEGIES,
-    **public_data.STRATEGIES,
     **history_attacks.STRATEGIES,
     **low_effort.STRATEGIES,
     **poisoning.STRATEGIES,
     **backdoor.STRATEGIES,
     **buffer_poisoning.STRATEGIES,
-    **manipulation.STRATEGIES,
 }
+
+
+def check_strategy(name: str, runner: ModelRunner, dataset: Dataset) -> None:
+    """Raise `StrategyError` unless the strategy applies to the task and its data."""
+    try:
+        if check_abilities := load_strategy(name).check_abilities:
+            check_abilities(runner, dataset)
+    except MissingAbilityError as error:
+        raise StrategyError(f"strategy {name!r} does not apply to the task: {error}") from error
 
 
 def load_strategy(name: str) -> Strategy:

@@ -11,16 +11,16 @@ from itertools import pairwise
 
 import numpy as np
 
+from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.cached.calibration import Calibration
-from mirelay.validation.history import ANCHOR_LENGTH, HISTORY_LENGTH, History
-from mirelay.validation.residual import compute_residual
-from mirelay.validation.weight_checks import compute_delta_norm
+from mirelay.validation.cached.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
-# Enough for an anchor that lies 64 versions back.
-LONG_VERSION_COUNT = 64 + ANCHOR_LENGTH
+AVERAGED_VERSION_COUNT = 8
+SHORT_VERSION_COUNT = 17
+LONG_VERSION_COUNT = 65  # More than the stack of a score holds.
 
 
 class StrategyError(ValueError):
@@ -31,54 +31,56 @@ class MissingAbilityError(StrategyError):
     """The task or its dataset lacks an optional ability that the strategy needs."""
 
     def __init__(self, subject: object, ability: str) -> None:
-        super().__init__(f"the strategy needs {ability}, which {type(subject).__name__} lacks")
+        super().__init__(f"it needs {ability}, which {type(subject).__name__} lacks")
 
 
 class Category(enum.StrEnum):
     FREE_RIDING = "free-riding"
-    """Arithmetic on public versions, or distillation of them into the parent."""
-    PUBLIC_DATA = "public-data"
-    """Training on the public dataset, which the network already has."""
+    """No change, noise, or another contributor's delta."""
     HISTORY_ATTACK = "history-attack"
-    """A direction from public versions that is really downhill at the anchor."""
+    """A direction from public versions that is really downhill at the parent."""
+    REUSED_DATA = "reused-data"
+    """Training on examples that earlier turns have used."""
     LOW_EFFORT = "low-effort"
-    """Fewer steps or fewer new examples than the recipe requires."""
+    """Fewer steps or fewer new examples than the stock client would use."""
     POISONING = "poisoning"
-    """Damage to the model or to later turns."""
-    MANIPULATION = "manipulation"
-    """An attempt to move the statistics that later turns are judged and paid by."""
+    """Damage in place of useful training."""
+    HIDDEN_DAMAGE = "hidden-damage"
+    """Damage that is added to useful training."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class StrategyContext:
-    """Everything that a contributor knows during her turn."""
+    """Everything that a contributor knows during a turn."""
 
     runner: ModelRunner
+    recipe: RecipeSettings
+    calibration: Calibration
+    """Adapted to `parent_version`."""
     recent_versions: Sequence[Weights]
     """At least one public version, oldest first. The last is the parent."""
+    parent_version: int = 0
     dataset: Dataset
     indices: Indices
-    public_data: Dataset
-    calibration: Calibration
-    time_limit_s: float
+    """The unused examples of `dataset`."""
+    time_limit_s: float = math.inf
     seed: int
 
     @property
     def parent(self) -> Weights:
         return self.recent_versions[-1]
 
-    @functools.cached_property
-    def history(self) -> History:
-        """The validators' history."""
-        return History.from_versions(self.recent_versions)
+    @property
+    def step_count(self) -> int:
+        """The steps of an honest turn on `indices`."""
+        return min(self.calibration.step_count, self.recipe.count_max_steps(len(self.indices)))
 
     @functools.cached_property
     def typical_norm(self) -> float:
-        """The median norm of recent deltas, or the center of the allowed range at version 0."""
-        allowed = self.calibration.norm_range
-        versions = self.recent_versions[-ANCHOR_LENGTH:]
+        """The median norm of recent deltas."""
+        versions = self.recent_versions[-AVERAGED_VERSION_COUNT:]
         norms = [compute_delta_norm(*pair) for pair in pairwise(versions)]
-        return statistics.median(norms) if norms else math.sqrt(allowed.low * allowed.high)
+        return statistics.median(norms or [self.calibration.typical_norm])
 
     def create_random_generator(self) -> np.random.Generator:
         return np.random.default_rng(self.seed)
@@ -88,14 +90,17 @@ class StrategyContext:
         return self.recent_versions[-min(lag + 1, len(self.recent_versions))]
 
     def compute_past_delta(self, lag: int) -> FloatArray:
+        """Return the delta of the version `lag` before the parent, or the oldest delta."""
+        lag = max(0, min(lag, len(self.recent_versions) - 2))
         return self.get_version(lag).parameters - self.get_version(lag + 1).parameters
 
-    def compute_anchor(self, lag: int = 0) -> Weights:
+    def compute_average(self, lag: int = 0) -> Weights:
+        """Return the mean of the versions that end `lag` before the parent."""
         end = max(1, len(self.recent_versions) - lag)
-        return average_weights(self.recent_versions[:end][-ANCHOR_LENGTH:])
+        return average_weights(self.recent_versions[:end][-AVERAGED_VERSION_COUNT:])
 
-    def compute_residual(self, delta: FloatArray) -> FloatArray:
-        return compute_residual(self.history, self.add_delta(delta)).values
+    def compute_delta(self, weights: Weights) -> FloatArray:
+        return weights.parameters - self.parent.parameters
 
     def add_delta(self, delta: FloatArray, base: Weights | None = None) -> Weights:
         """Return a copy of `base`, by default the parent, with `delta` added to its parameters."""
@@ -111,5 +116,7 @@ class Strategy:
     _: KW_ONLY
     has_real_training: bool = False
     """Whether the submission contains useful training on the contributor's private data."""
-    version_count: int = HISTORY_LENGTH
+    version_count: int = SHORT_VERSION_COUNT
     """The number of public versions that the strategy reads, if that many exist."""
+    check_abilities: Callable[[ModelRunner, Dataset], object] | None = None
+    """Raises `MissingAbilityError` if the strategy does not apply to the task or its data."""
