@@ -111,7 +111,7 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
         yield f"Accepted as version {turn.version} by validator {turn.gate_validator_index}."
     if (audit := turn.audit) is not None and audit.score_micros is not None:
         score = audit.score_micros / MICROS_PER_UNIT
-        yield f"Scored {score:g} by validator {audit.validator_index}, which sets the reward."
+        yield f"Scored {score:.2g} by validator {audit.validator_index}, which sets the reward."
     if turn.dismissed_challenge_count:
         yield f"Dismissed challenges: {turn.dismissed_challenge_count}."
     if (settlement := turn.settlement) is not None:

@@ -93,7 +93,7 @@ class JobRunner:
         return convert_finding(worker.runner.task, finding)
 
     async def _score_turn(self, turn: Turn, calibration: Calibration) -> float:
-        """Missing outputs are computed first, so the score does not depend on the cache's state."""
+        """After a start, a revert or a rotation, this also evaluates the missing ancestors."""
         worker, version = self.worker, _require_field(turn.version, "version")
         lineage = await self._reader.list_lineage(version, STACK_LENGTH + 1)
         for record in lineage:
