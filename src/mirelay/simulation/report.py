@@ -216,7 +216,7 @@ def create_report(
         surviving_step_share=performance.surviving_step_count / performance.honest_step_count
         if records
         else None,
-        consumed_example_count=sum(interval.example_count for interval in surviving),
+        consumed_example_count=sum(turn.example_count for turn in kept_turns),
         collections=collections,
         pay_by_collection_size=summarize_pay(description.collection_sizes, progress, kept_turns),
         interval_s=description.interval_s,
