@@ -14,9 +14,9 @@ from typing import Self
 
 from mirelay.operator.specification import LOOPBACK_HOST
 
-# Below the ephemeral ranges of Linux and macOS, so that no outgoing connection can take the
+# Below the ephemeral range, which some hosts start at 16,384, so that no connection takes the
 # port of a stopped server.
-_PORT_RANGE = range(20_000, 32_000)
+_PORT_RANGE = range(10_000, 16_000)
 _STOP_TIMEOUT_SECONDS = 5.0
 # The kernel sends SIGHUP to an orphaned process group that has a stopped member.
 _WATCHDOG_SCRIPT = "trap '' HUP; read -r line; kill -s KILL 0"
