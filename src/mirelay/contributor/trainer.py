@@ -69,10 +69,13 @@ class Trainer:
                 "used examples risks the deposit, so continue with new data."
             )
 
+    def select_backend(self, weights: Weights) -> None:
+        select_training_backend(self.runner, weights, self.dataset)
+
     def warm_up(self, terms: TurnTerms) -> None:
         """Select the backend, and time a step and an encoding, before a deposit is locked."""
         weights = self.runner.create_initial_weights(0)
-        select_training_backend(self.runner, weights, self.dataset)
+        self.select_backend(weights)
         self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
         start_time = time.monotonic()
         self.run_step()

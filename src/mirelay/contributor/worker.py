@@ -55,7 +55,7 @@ class Worker:
             await self._select_examples()
             return
         task, task_file = (await self.client.get_genesis()).task, await self.check_options()
-        self.trainer = await self.run_computation(lambda: self._create_trainer(task, task_file))
+        self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
         # An alias can change with a library's version, so the example's own id is stored too.
         if ids := await asyncio.to_thread(self.trainer.pack_aliased_ids, self.used_examples.ids):
             self.used_examples.add_ids(ids)
@@ -74,7 +74,7 @@ class Worker:
             await self.run_computation(lambda: self.trainer.select_examples(used_ids))
             self._excluded_ids = used_ids
 
-    def _create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
+    def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
         # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
         from mirelay.contributor.trainer import Trainer
 

@@ -5,12 +5,12 @@ import dataclasses
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.contributor.host import Contributor
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
+from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
 from mirelay.validation.cached.calibration import adapt_calibration
 from mirelay.weights.model_weights import Weights
@@ -18,7 +18,7 @@ from mirelay.weights.model_weights import Weights
 _HOLDER_TIME_SHARE = 0.25  # Of an interval. The gate and the upload take the rest.
 
 
-class StrategyContributor(Contributor):
+class StrategyContributor(ActorContributor):
     """A strategy that trains runs at the admission, and any other on the head."""
 
     def __init__(

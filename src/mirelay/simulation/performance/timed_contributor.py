@@ -7,13 +7,13 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.contributor.host import Contributor
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
+from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.history import DeltaScaled, HistoryWriter, TurnSent, TurnTrained
 from mirelay.simulation.performance.hardware import run_throttled
 from mirelay.weights.model_weights import Weights
@@ -21,7 +21,7 @@ from mirelay.weights.model_weights import Weights
 _MAX_STEP_GAP_S = 0.02  # A longer gap between two steps is idle time, and starts a new record.
 
 
-class TimedContributor(Contributor):
+class TimedContributor(ActorContributor):
     def __init__(
         self,
         client: NetworkClient,

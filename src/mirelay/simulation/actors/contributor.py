@@ -1,0 +1,19 @@
+"""The stock client, for accounts that share a process."""
+
+from __future__ import annotations
+
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from mirelay.contributor.host import Contributor
+from mirelay.protocol.network import TaskSpecification
+
+if TYPE_CHECKING:
+    from mirelay.contributor.trainer import Trainer
+
+
+class ActorContributor(Contributor):
+    def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
+        from mirelay.simulation.actors.shared_backend import SharedBackendTrainer
+
+        return SharedBackendTrainer(task, task_file, self.options.data_path)
