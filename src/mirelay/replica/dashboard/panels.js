@@ -38,6 +38,11 @@ function getStatus(turn, stall) {
   return turn.state === "training" && turn.role !== "holder" ? turn.role : turn.state;
 }
 
+// A successor's parent is the head at her assignment, and she has rebased since.
+function formatParent(turn, prefix) {
+  return `${turn.role === "successor" ? "since" : "on"} ${prefix}${turn.parent_version}`;
+}
+
 function createItem(heading, ...details) {
   return createElement("div", { class: "item" }, createElement("p", {}, ...heading), ...details);
 }
@@ -83,7 +88,7 @@ export function createChain(ledger, { stall }) {
   return ledger.recent_turns.map((turn) => {
     const status = getStatus(turn, stall);
     const isReverted = status !== "overturned" && ledger.undone_turn_ids.includes(turn.turn_id);
-    const label = turn.version ? createVersionLabel(turn, ledger) : `on v${turn.parent_version}`;
+    const label = turn.version ? createVersionLabel(turn, ledger) : formatParent(turn, "v");
     return createElement(
       "li",
       { class: isReverted ? "" : (TONES[status] ?? ""), title: turn.settlement?.explanation ?? "" },
@@ -108,7 +113,7 @@ export function createHolders({ status }, overview) {
   if (!turns.length) return [createNote("Nobody holds a turn.")];
   return turns.map((turn) =>
     createItem(
-      [...createTurnHeading(turn, overview.stall), ` on version ${turn.parent_version}`],
+      [...createTurnHeading(turn, overview.stall), ` ${formatParent(turn, "version ")}`],
       createProgress(turn, overview),
     ),
   );
