@@ -107,3 +107,9 @@ def test_hostile_tickets_queue_from_the_start_and_never_leave():
         create_schedule(Scenario(population=population))
         == [ScriptedTurn("false-head", 0, None)] * 2
     )
+
+
+def test_first_round_of_turns_has_its_share_of_cheaters():
+    population = PopulationSettings(honest_count=12, cheater_fraction=0.25, vanish_fraction=0)
+    schedule = create_schedule(Scenario(turn_count=300, population=population))
+    assert sum(turn.release_version == 0 for turn in schedule) in (4, 5)

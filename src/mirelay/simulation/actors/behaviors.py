@@ -37,7 +37,7 @@ async def run_behavior(
     history: HistoryWriter,
 ) -> None:
     if plan.behavior not in scenario.CHALLENGER_BEHAVIORS:
-        options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task)
+        options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task.name)
         contributor = _create_contributor(client, device, options, plan, history)
         # The harness takes a ticket as the sign that the account is ready to train.
         await contributor.load_trainer()

@@ -4,6 +4,7 @@ from typing import Literal
 
 from mirelay.protocol.types import Message
 from mirelay.protocol.vouchers import VoucherToken
+from mirelay.simulation.scenario import TaskSettings
 
 
 class AccountPlan(Message, frozen=True):
@@ -25,7 +26,7 @@ class AccountPlan(Message, frozen=True):
 class ActorConfig(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     name: str
-    task: str
+    task: TaskSettings
     history_directory: str
     is_pool_member: bool  # Its accounts run one after another, and each leaves after one turn.
     accounts: tuple[AccountPlan, ...]  # In the order of `release_version`.

@@ -35,10 +35,10 @@ def group_honest_plans(plans: Iterable[AccountPlan]) -> dict[str, list[AccountPl
 
 class PoolObserver:
     def __init__(self, network_id: str, plans: Sequence[AccountPlan]) -> None:
-        self._hostile_ids = {
+        self._scripted_ids = {
             plan.account_id
             for plan in plans
-            if plan.behavior not in (HONEST, *CHALLENGER_BEHAVIORS) and plan.turn_count is None
+            if plan.behavior not in (HONEST, *CHALLENGER_BEHAVIORS) and plan.release_version == 0
         }
         # The accounts of each unfinished process, by the account that will announce its end.
         self._account_ids = {
@@ -53,8 +53,8 @@ class PoolObserver:
         return not self._account_ids
 
     def is_ready(self, queued_ids: Set[str]) -> bool:
-        """Return whether every unfinished process and every hostile account has had a ticket."""
-        return self._hostile_ids <= queued_ids and not any(
+        """Return whether each unfinished process and each account of version 0 has had a ticket."""
+        return self._scripted_ids <= queued_ids and not any(
             map(queued_ids.isdisjoint, self._account_ids.values())
         )
 

@@ -119,7 +119,7 @@ class Population:
     def _prepare_command(self, name: str, plans: list[AccountPlan]) -> list[str]:
         config = ActorConfig(
             name=name,
-            task=self._scenario.get_network_task().name,
+            task=self._scenario.get_network_task(),
             history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
             is_pool_member=self._scenario.dataset is not None and plans[0].behavior == HONEST,
             accounts=tuple(plans),

@@ -18,11 +18,17 @@ from mirelay.simulation.json_files import load_json
 from mirelay.simulation.machines.stages import Stage, StageBarrier
 from mirelay.simulation.progress import wait_for_version
 from mirelay.simulation.recorder import ExchangeRecorder
+from mirelay.simulation.scenario import HONEST, VANISH
+from mirelay.tasks.registry import load_task
 
 
 async def run_actor(config: ActorConfig) -> None:
     history = HistoryWriter(Path(config.history_directory), config.name)
     invite = StateDirectory(Path(config.accounts[0].state_directory)).load_invite()
+    if config.accounts[0].behavior not in (HONEST, VANISH):
+        # Opening a large dataset at the first cheater's release would delay her by many turns.
+        task = load_task(config.task.name, config.task.options)
+        task.load_dataset(Path(config.accounts[0].data_path))
     async with asyncio.TaskGroup() as tasks, NetworkClient(invite, timeout_s=math.inf) as client:
         for plan in config.accounts:
             if config.is_pool_member:

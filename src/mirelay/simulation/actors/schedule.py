@@ -38,7 +38,9 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     ]
     generator = random.Random(scenario.seed)
     generator.shuffle(behaviors)
-    version_count = get_release_limit(scenario)
+    # Each account waits behind the honest ones, so without a lead the first turns would be honest.
+    lead_count = population.honest_count
+    version_count = get_release_limit(scenario) + lead_count
     schedule = [
         ScriptedTurn(behavior, 0, None)
         for behavior in Counter(population.hostile_tickets).elements()
@@ -46,7 +48,9 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     for index, behavior in enumerate(behaviors):
         version = int((index + generator.random()) * version_count / len(behaviors))
         turn_count = _TURN_COUNTS.get(behavior, 1)
-        schedule.append(ScriptedTurn(behavior, version if turn_count else 0, turn_count))
+        schedule.append(
+            ScriptedTurn(behavior, max(version - lead_count, 0) if turn_count else 0, turn_count)
+        )
     return sorted(schedule, key=lambda turn: turn.release_version)
 
 
