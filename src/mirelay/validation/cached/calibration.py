@@ -139,8 +139,8 @@ class _Format1(msgspec.Struct):
 
 def _migrate_format_1(old: _Format1) -> Calibration:
     """Widen limits that were measured on unskewed turns whose learning rate decayed to zero."""
-    factor = 6
-    refusal_limits = HarmLimits(4 * old.max_harm, 3 * old.max_group_harm)
+    factor = 8
+    refusal_limits = HarmLimits(old.max_harm, old.max_group_harm).scale_limits(factor)
     return Calibration(
         step_count=old.step_count,
         max_step_count=2 * old.step_count,
@@ -154,9 +154,9 @@ def _migrate_format_1(old: _Format1) -> Calibration:
         max_buffer_changes=_scale_values(old.max_buffer_changes, 2),
         max_cosine=0.9,
         refusal_limits=refusal_limits,
-        forfeit_limits=refusal_limits.scale_limits(factor),
+        forfeit_limits=refusal_limits.scale_limits(4),
         unit_curvature=0.0,
-        reference_score=old.max_harm / 2,
+        reference_score=old.max_harm / 200,
         gate_example_count=256,
         score_example_count=1024,
     )

@@ -115,7 +115,7 @@ def _derive_harm_limits(turns: Sequence[MeasuredTurn]) -> HarmLimits:
         for item in comparisons
         for harms in item.split_harms(2 * MIN_GROUP_EXAMPLE_COUNT).values()
     ]
-    return HarmLimits(overall, max([overall + 2 * deviation, *group_harms]))
+    return HarmLimits(overall, max([overall + 3 * deviation, *group_harms]))
 
 
 def _list_scale_changes(turn: MeasuredTurn, name: str) -> tuple[float, ...]:
