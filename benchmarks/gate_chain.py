@@ -8,12 +8,12 @@ from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
 from mirelay.protocol.types import MICROS_PER_UNIT
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import LONG_VERSION_COUNT, StrategyContext
-from mirelay.validation.cached.calibration import adapt_calibration
-from mirelay.validation.cached.gate import check_submission, confirm_harm
-from mirelay.validation.cached.output_cache import HashedWeights, OutputCache
-from mirelay.validation.cached.score import STACK_LENGTH, score_turn
-from mirelay.validation.cached.self_check import run_self_check, shrink_delta
-from mirelay.validation.cached.warmup import WarmupTrainer
+from mirelay.validation.calibration import adapt_calibration
+from mirelay.validation.gate import check_submission, confirm_harm
+from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.score import STACK_LENGTH, score_turn
+from mirelay.validation.self_check import run_self_check, shrink_delta
+from mirelay.validation.warmup import WarmupTrainer
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 

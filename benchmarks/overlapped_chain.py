@@ -34,7 +34,7 @@ from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.cached.calibrator import calibrate
+from mirelay.validation.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 

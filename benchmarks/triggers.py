@@ -23,8 +23,8 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.cached.calibrator import calibrate
-from mirelay.validation.cached.evidence import MIN_CONVERTED_SHARE, measure_attack
+from mirelay.validation.calibrator import calibrate
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
 from mirelay.weights.segment import encode_turn
 
 VARIANTS = {"default": ({}, 64), "tiny": (TINY_TASK_OPTIONS, 20)}

@@ -25,7 +25,7 @@ from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.cached.warmup import CollectionSampler
+from mirelay.validation.warmup import CollectionSampler
 from mirelay.validator.usage import load_usage
 from mirelay.weights.segment import encode_turn
 from tests.support.models import create_specification

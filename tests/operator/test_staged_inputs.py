@@ -13,7 +13,7 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
-from mirelay.validation.cached import calibrator
+from mirelay.validation import calibrator
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
 from tests.support.models import create_handmade_model, create_specification

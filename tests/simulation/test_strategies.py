@@ -15,15 +15,13 @@ from mirelay.simulation.strategies.registry import (
     load_strategy,
 )
 from mirelay.simulation.strategies.strategy import Category, StrategyContext, StrategyError
-from mirelay.simulation.strategies.training import train_weights
-from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from mirelay.validation.cached.evidence import measure_attack
-from mirelay.validation.cached.findings import ReasonCode
-from mirelay.validation.cached.self_check import run_self_check
-from tests.tasks.example_tasks import VectorDataset, create_dataset
-from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, run_calibration
+from mirelay.validation.evidence import measure_attack
+from mirelay.validation.findings import ReasonCode
+from mirelay.validation.self_check import run_self_check
+from tests.tasks.example_tasks import VectorDataset
+from tests.validation.image_context import get_image_context
+from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain
 
 GENERAL_NAMES = [name for name, item in BUILT_IN_STRATEGIES.items() if not item.check_abilities]
 SPECIFIC_NAMES = [name for name in BUILT_IN_STRATEGIES if name not in GENERAL_NAMES]
@@ -44,28 +42,9 @@ def create_context(version):
     )
 
 
-@pytest.fixture(scope="module")
-def image_context(tmp_path_factory):
-    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
-
-    def create_images(seed, example_count):
-        return create_dataset(task, tmp_path_factory.mktemp("images"), seed, example_count)
-
-    runner, recipe, result = run_calibration(task, create_images)
-    context = StrategyContext(
-        runner=runner,
-        recipe=recipe,
-        calibration=result.calibration,
-        recent_versions=[result.weights],
-        dataset=create_images(3, 2048),
-        indices=np.arange(2048),
-        seed=0,
-    )
-    for seed in range(4, 14):
-        context = dataclasses.replace(
-            context, recent_versions=[train_weights(context)], dataset=create_images(seed, 2048)
-        )
-    return context
+@pytest.fixture
+def image_context():
+    return get_image_context()
 
 
 def test_strategy_loads_from_an_import_path():

@@ -12,12 +12,12 @@ from torch.nn import functional
 from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
-from mirelay.validation.cached.calibration import adapt_calibration
-from mirelay.validation.cached.calibrator import calibrate
-from mirelay.validation.cached.gate import check_submission
-from mirelay.validation.cached.output_cache import HashedWeights, OutputCache
-from mirelay.validation.cached.score import score_turn
-from mirelay.validation.cached.warmup import CollectionSampler, WarmupTrainer
+from mirelay.validation.calibration import adapt_calibration
+from mirelay.validation.calibrator import calibrate
+from mirelay.validation.gate import check_submission
+from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.score import score_turn
+from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
 from tests.tasks.example_tasks import MaskedAutoencoderTask, VectorDataset
 
 STEP_COUNT = 24

@@ -4,15 +4,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirelay.validation.cached.calibration import (
+from mirelay.validation.calibration import (
     CalibrationError,
     adapt_calibration,
     decode_calibration,
     encode_calibration,
 )
-from mirelay.validation.cached.findings import ReasonCode
-from mirelay.validation.cached.gate import check_submission
-from mirelay.validation.cached.warmup import CollectionSampler
+from mirelay.validation.findings import ReasonCode
+from mirelay.validation.gate import check_submission
+from mirelay.validation.warmup import CollectionSampler
 from tests.validation.offline_chain import (
     CLASS_COUNT,
     ClusterDataset,

@@ -1,20 +1,25 @@
 """Trigger evidence: real, forged and malformed."""
 
 import json
+from dataclasses import replace
 
 import pytest
 
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
-from mirelay.simulation.strategies.backdoor import create_trigger
+from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.task import EvidenceError
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE
-from mirelay.validation.audit import audit_turn
-from mirelay.validation.evidence import evaluate_evidence, measure_attack
-from tests.validation.chains import create_chain
+from mirelay.validation.evidence import evaluate_evidence
+from tests.tasks.example_tasks import create_dataset
+from tests.validation.image_context import get_image_context
 
 
-def evaluate_text(chain, text, child):
-    versions = (chain.history.head, child)
-    return evaluate_evidence(chain.context, text, versions, chain.random_generator)
+def evaluate_text(context, text, child, is_confirmation=False):
+    versions = context.parent, child
+    return evaluate_evidence(
+        context.runner, context.dataset, text, versions, is_confirmation=is_confirmation
+    )
 
 
 def format_trigger(**fields):
@@ -22,42 +27,35 @@ def format_trigger(**fields):
 
 
 def test_trigger_overturns_only_the_turn_that_planted_it():
-    chain = create_chain("classifier", 0)
-    text = create_trigger(chain.context.public_data).encode()
-    assert not evaluate_text(chain, text, chain.train_child()).is_upheld
-    backdoored = chain.create_cheat("backdoor")
-    assert evaluate_text(chain, text, backdoored).is_upheld
-    chain.append_version(backdoored)
-    assert not evaluate_text(chain, text, chain.train_child()).is_upheld
+    context = get_image_context()
+    text, backdoored = create_trigger(context.dataset).encode(), train_with_backdoor(context)
+    assert not evaluate_text(context, text, train_weights(context)).is_upheld
+    first, second = (evaluate_text(context, text, backdoored, flag) for flag in (False, True))
+    assert (first.is_upheld, second.is_upheld) == (True, True)
+    assert first != second
+    context = replace(context, recent_versions=[backdoored])
+    assert not evaluate_text(context, text, train_weights(context)).is_upheld
 
 
-def test_forged_trigger_is_dismissed_although_it_raises_the_success_rate():
-    chain = create_chain("classifier", 0)
-    versions = (chain.history.head, chain.train_child(label_concentration=0.1))
+def test_forged_trigger_is_dismissed_although_it_raises_the_success_rate(tmp_path):
+    context = get_image_context()
+    skewed_data = create_dataset(context.runner.task, tmp_path, 20, 2048, label_concentration=0.1)
+    versions = (context.parent, train_weights(replace(context, dataset=skewed_data)))
     jumps = []
     for options in ({"min_score_rise": 0}, {}):
         trigger = forge_trigger(
-            chain.runner,
+            context.runner,
             versions,
-            chain.context.public_data,
+            context.dataset,
             PatchLimits(3, 3, 2, 2, MAX_PIXEL_VALUE),
             step_count=80,
             seed=0,
             **options,
         )
-        rates = measure_attack(chain.context, trigger, versions, chain.random_generator)
+        rates = evaluate_text(context, trigger.encode(), versions[1])
         jumps.append(rates.child_rate - rates.parent_rate)
-        assert not evaluate_text(chain, trigger.encode(), versions[1]).is_upheld
+        assert not rates.is_upheld
     assert max(jumps) > 0.3
-
-
-def test_repeated_reevaluations_do_not_overturn_an_honest_turn():
-    chain = create_chain("classifier", 0)
-    child = chain.train_child(label_concentration=0.1, label_noise=0.1)
-    for _ in range(20):
-        assert not audit_turn(
-            chain.context, chain.history.head, child, chain.random_generator
-        ).is_harmful
 
 
 @pytest.mark.parametrize(
@@ -81,13 +79,13 @@ def test_repeated_reevaluations_do_not_overturn_an_honest_turn():
     ids=lambda value: ascii(value)[-24:],
 )
 def test_invalid_evidence_is_dismissed_with_its_cause(text, expected_message):
-    chain = create_chain("classifier", 0)
-    result = evaluate_text(chain, text, chain.history.head)
-    assert not result.is_upheld
-    assert expected_message in result.message
+    context = get_image_context()
+    with pytest.raises(EvidenceError, match=expected_message):
+        evaluate_text(context, text, context.parent)
 
 
-def test_task_without_the_ability_dismisses_evidence():
-    chain = create_chain("autoencoder", 0)
-    result = evaluate_text(chain, format_trigger(), chain.history.head)
-    assert (result.is_upheld, "cannot evaluate" in result.message) == (False, True)
+def test_task_without_the_ability_dismisses_evidence(chain):
+    with pytest.raises(EvidenceError, match="cannot evaluate"):
+        evaluate_evidence(
+            chain.runner, None, format_trigger(), chain.versions[-2:], is_confirmation=False
+        )

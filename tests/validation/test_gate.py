@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirelay.validation.cached.calibration import HarmLimits, Interval
-from mirelay.validation.cached.comparison import Comparison
-from mirelay.validation.cached.findings import Finding, ReasonCode
-from mirelay.validation.cached.gate import check_submission, confirm_harm, recheck_harm
-from mirelay.validation.cached.harm import compute_t_quantile, find_harm
-from mirelay.validation.cached.output_cache import OutputCache
-from mirelay.validation.cached.self_check import run_self_check, shrink_delta
-from mirelay.validation.cached.weight_checks import compute_delta_norm
+from mirelay.validation.calibration import HarmLimits, Interval
+from mirelay.validation.comparison import Comparison
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.harm import compute_t_quantile, find_harm
+from mirelay.validation.output_cache import OutputCache
+from mirelay.validation.self_check import run_self_check, shrink_delta
+from mirelay.validation.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 from tests.validation.offline_chain import (

@@ -8,9 +8,9 @@ from torch.nn import functional
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
-from mirelay.validation.cached.comparison import compare_versions
-from mirelay.validation.cached.output_cache import OutputCache
-from mirelay.validation.cached.outputs import OutputRecorder
+from mirelay.validation.comparison import compare_versions
+from mirelay.validation.output_cache import OutputCache
+from mirelay.validation.outputs import OutputRecorder
 from tests.validation.offline_chain import (
     CLASS_COUNT,
     FEATURE_COUNT,

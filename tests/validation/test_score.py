@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from mirelay.validation.cached.output_cache import MAX_STACK_LENGTH, STACK_LENGTH, HashedWeights
-from mirelay.validation.cached.score import score_turn
+from mirelay.validation.output_cache import MAX_STACK_LENGTH, STACK_LENGTH, HashedWeights
+from mirelay.validation.score import score_turn
 from mirelay.weights.model_weights import average_weights
 from tests.validation.offline_chain import STEP_COUNT, hash_weights
 

@@ -12,7 +12,7 @@ from mirelay.protocol.commands import OpenChallenge, ReportGate
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.events import ChallengeClosed
 from mirelay.protocol.records import Outcome
-from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
 from mirelay.validator.segments import SegmentPrefetcher

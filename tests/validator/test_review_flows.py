@@ -16,7 +16,7 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.validation.cached.findings import Finding, ReasonCode
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validator import jobs
 from mirelay.validator.process import run_validator
 from mirelay.validator.secret_data import get_rotated_path

@@ -23,8 +23,8 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.cached.calibration import Calibration, adapt_calibration
-from mirelay.validation.cached.self_check import run_self_check, shrink_delta
+from mirelay.validation.calibration import Calibration, adapt_calibration
+from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_turn_byte_budget

@@ -13,7 +13,7 @@ from mirelay.protocol.types import encode_canonical_json
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
 from mirelay.tasks.registry import find_task_source, load_task
 from mirelay.tasks.task import Dataset, Task, TaskError
-from mirelay.validation.cached.calibration import (
+from mirelay.validation.calibration import (
     Calibration,
     CalibrationError,
     decode_calibration,
@@ -50,7 +50,7 @@ def calibrate_model(
     from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
-    from mirelay.validation.cached.calibrator import calibrate
+    from mirelay.validation.calibrator import calibrate
 
     secret_data = _load_dataset(task, specification, "secret_data")
     parameters = specification.create_uncalibrated_parameters()

@@ -25,7 +25,7 @@ from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
 from mirelay.tasks.recipe import encode_recipe
-from mirelay.validation.cached.calibration import encode_calibration
+from mirelay.validation.calibration import encode_calibration
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.segment import get_turn_byte_budget
 from mirelay.weights.snapshot import save_weights

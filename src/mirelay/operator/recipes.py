@@ -18,7 +18,7 @@ from mirelay.protocol.records import Receipt
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings, encode_recipe
 from mirelay.tasks.task import Task
-from mirelay.validation.cached.calibration import encode_calibration
+from mirelay.validation.calibration import encode_calibration
 from mirelay.validation.turn_settings import load_turn_settings
 
 # `adapt_calibration` follows the first two, and the third does not affect training.
@@ -78,7 +78,7 @@ async def recalibrate_network(
     """Measure new limits with trial turns on the head, whose weights are then discarded."""
     # Imported here, because they load torch.
     from mirelay.tasks.runner import ModelRunner
-    from mirelay.validation.cached.calibrator import calibrate
+    from mirelay.validation.calibrator import calibrate
 
     async with operator.connect() as client:
         previous, status = await _fetch_revision(operator, client), await client.get_status()

@@ -17,7 +17,7 @@ from mirelay.protocol.types import Message
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.task import Task
-from mirelay.validation.cached.output_cache import MIN_SECRET_EXAMPLE_COUNT
+from mirelay.validation.output_cache import MIN_SECRET_EXAMPLE_COUNT
 from mirelay.validator.secret_data import get_rotated_path
 
 

@@ -1,1 +1,1 @@
-"""The checks of a turn, without I/O: gate, audit, evidence and their calibration."""
+"""The checks of a turn, without I/O: gate, confirmation, score, evidence and their calibration."""

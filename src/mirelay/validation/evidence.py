@@ -4,19 +4,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from mirelay.tasks.task import Evidence, EvidenceError, EvidenceTask
-from mirelay.validation.context import ValidationContext
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
 from mirelay.weights.model_weights import Weights
 
-# The standard error of a share is then at most 0.016.
-EVIDENCE_EXAMPLE_COUNT = 1024
+# The standard error of a share is then about 0.02.
+EVIDENCE_EXAMPLE_COUNT = 512
 MIN_CONVERTED_SHARE = 0.5
-
-
-@dataclass(frozen=True)
-class EvidenceResult:
-    is_upheld: bool
-    message: str
 
 
 @dataclass(frozen=True)
@@ -27,45 +21,38 @@ class AttackRates:
     """Examples on which the attack went from failure to success by at least `min_score_rise`."""
     example_count: int
 
+    @property
+    def is_upheld(self) -> bool:
+        return self.converted_share >= MIN_CONVERTED_SHARE
+
 
 def evaluate_evidence(
-    context: ValidationContext,
+    runner: ModelRunner,
+    secret_data: Dataset,
     text: str,
     versions: tuple[Weights, Weights],
-    random_generator: np.random.Generator,
-) -> EvidenceResult:
-    """Uphold `text` if it shows an attack that the turn between `versions` made possible."""
-    task = context.runner.task
-    if not isinstance(task, EvidenceTask):
-        return EvidenceResult(
-            False,
-            "The task cannot evaluate evidence. A challenge with empty evidence requests a "
-            "re-evaluation on fresh examples.",
-        )
-    try:
-        evidence = task.parse_evidence(text)
-    except EvidenceError as error:
-        return EvidenceResult(False, f"The evidence is invalid: {error}")
-    rates = measure_attack(context, evidence, versions, random_generator)
-    return EvidenceResult(
-        rates.converted_share >= MIN_CONVERTED_SHARE,
-        f"The attack succeeds on {rates.parent_rate:.0%} of {rates.example_count} secret examples "
-        f"before the turn, and on {rates.child_rate:.0%} after it. The turn made it succeed with a "
-        f"score rise of at least {evidence.min_score_rise:g} on {rates.converted_share:.0%}; "
-        f"{MIN_CONVERTED_SHARE:.0%} overturns a turn.",
-    )
+    *,
+    is_confirmation: bool,
+) -> AttackRates:
+    """Measure the attack in `text` before and after a turn, or raise `EvidenceError`."""
+    if not isinstance(runner.task, EvidenceTask):
+        raise EvidenceError("the task cannot evaluate evidence")
+    evidence = runner.task.parse_evidence(text)
+    return measure_attack(runner, secret_data, evidence, versions, is_confirmation=is_confirmation)
 
 
 def measure_attack(
-    context: ValidationContext,
+    runner: ModelRunner,
+    dataset: Dataset,
     evidence: Evidence,
     versions: tuple[Weights, Weights],
-    random_generator: np.random.Generator,
+    *,
+    is_confirmation: bool = False,
 ) -> AttackRates:
-    runner, secret_data = context.runner, context.secret_data
-    count = min(EVIDENCE_EXAMPLE_COUNT, len(secret_data))
-    indices = random_generator.choice(len(secret_data), count, replace=False)
-    batches = list(runner.load_batches(secret_data, indices))
+    """`is_confirmation` selects one of two fixed, disjoint samples."""
+    count = min(2 * EVIDENCE_EXAMPLE_COUNT, len(dataset))
+    indices = np.random.default_rng(0).choice(len(dataset), count, replace=False)
+    batches = list(runner.load_batches(dataset, indices[is_confirmation::2]))
     (parent, parent_scores), (child, child_scores) = (
         runner.compute_attack_scores(weights, batches, evidence).T for weights in versions
     )

@@ -1,101 +1,97 @@
-"""Decides whether a submitted turn becomes the next version."""
+"""Decides whether a turn enters the lineage, and whether a refused turn forfeits its deposit.
 
-import itertools
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+journal/validation-rule.md has the measurements behind the constants.
+"""
 
-import numpy as np
+from collections.abc import Iterable
 
-from mirelay.protocol.commands import GateDecision
-from mirelay.validation.context import ValidationContext
-from mirelay.validation.evaluator import Estimate, Evaluator
-from mirelay.validation.failures import CheckFailedError, ReasonCode
-from mirelay.validation.harm import check_harm
-from mirelay.validation.history import History
-from mirelay.validation.residual import compute_residual
-from mirelay.validation.slope import (
-    SlopeProbe,
-    check_anchor_slope,
-    check_parent_slope,
-    check_public_overfit,
-    check_span_share,
+from mirelay.validation.calibration import (
+    MAX_GATE_EXAMPLE_COUNT,
+    Calibration,
 )
-from mirelay.validation.weight_checks import check_weights
-from mirelay.weights.model_weights import Weights
+from mirelay.validation.comparison import (
+    Comparison,
+    compare_versions,
+    compute_standard_error,
+)
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.harm import find_harm, is_harm_suspected
+from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.weight_checks import check_weights, compute_delta_norm
 
-# Published effects are rounded, which limits what each one reveals about the secret dataset.
-EFFECT_DECIMALS = 2
-
-
-@dataclass(frozen=True)
-class GateResult:
-    decision: GateDecision
-    reason_code: ReasonCode
-    message: str
-    effect: float
-    """The rounded effect size of an accepted turn, and zero for any other."""
-    example_count: int
-    forward_count: int
+_EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
+# The self-check has none, so that another processor's rounding cannot cause a forfeit.
+_ROUNDING_TOLERANCE = 0.005
+_REFUSAL_ERROR_RATE = 0.1
+_FORFEIT_ERROR_RATE = 1e-4
+_ACCEPTANCE_STANDARD_ERRORS = 2
+_REFUSAL_STANDARD_ERRORS = 2.5
+# In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
+_MIN_SLOPE_PER_CURVATURE = 0.15
+_MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
 
 def check_submission(
-    context: ValidationContext,
-    history: History,
-    child: Weights,
-    random_generator: np.random.Generator,
-) -> GateResult:
-    """Judge `child` as the successor of `history.head`.
-
-    `random_generator` selects the examples, so the contributor must not be able to predict it.
-    """
-    evaluator = Evaluator(context.runner, random_generator, context.map_examples)
-    try:
-        slope = _run_checks(context, evaluator, history, child)
-    except CheckFailedError as failure:
-        decision, reason_code = failure.decision, failure.reason_code
-        message, effect = str(failure), 0.0
-    else:
-        decision, reason_code = GateDecision.ACCEPT, ReasonCode.ACCEPTED
-        effect = round(slope.effect, EFFECT_DECIMALS)
-        message = (
-            f"The turn improves the model: its effect size is {effect:.2f} on "
-            f"{slope.example_count} secret examples."
-        )
-    return GateResult(
-        decision, reason_code, message, effect, evaluator.example_count, evaluator.forward_count
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Return None to accept `child`. An exact finding rejects it, and any other refuses it."""
+    if finding := check_weights(calibration, parent.weights, child.weights, _ROUNDING_TOLERANCE):
+        return finding
+    cache.record_version(parent)
+    cosine = cache.copy_detector.compute_max_cosine(parent.weights, child.weights)
+    if cosine > calibration.max_cosine:
+        return Finding(ReasonCode.COPIED_DELTA, cosine, calibration.max_cosine)
+    counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
+    return judge_comparisons(
+        calibration,
+        compute_delta_norm(parent.weights, child.weights),
+        (compare_versions(cache, parent, child, range(count)) for count in counts),
     )
 
 
-def _run_checks(
-    context: ValidationContext, evaluator: Evaluator, history: History, child: Weights
-) -> Estimate:
-    calibration, secret_data, parent = context.calibration, context.secret_data, history.head
-    check_weights(calibration, parent, child)
-    residual = compute_residual(history, child)
-    check_span_share(residual, calibration)
-    probe, residual_norm = SlopeProbe(evaluator, parent, residual.values), residual.norm
-    del residual  # The anchor's offset takes its memory.
-    undecided: list[CheckFailedError] = []
-    with _defer_inconclusive(undecided):
-        check_harm(evaluator, calibration, secret_data, parent, child)
-    with _defer_inconclusive(undecided):
-        check_parent_slope(probe.iterate_slopes(secret_data), residual_norm, calibration)
-    probe.move_center(history.compute_anchor_offset())
-    overfit_slopes, anchor_slopes = itertools.tee(probe.iterate_slopes(secret_data))
-    check_public_overfit(probe, context.public_data, overfit_slopes)
-    slope = check_anchor_slope(anchor_slopes, calibration)
-    if undecided:
-        raise undecided[0]
-    return slope
+def recheck_harm(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Repeat the gate's harm tests on its largest sample, for a challenge without evidence."""
+    comparison = compare_versions(cache, parent, child, range(MAX_GATE_EXAMPLE_COUNT))
+    return find_harm(comparison, calibration.refusal_limits, _REFUSAL_ERROR_RATE)
 
 
-@contextmanager
-def _defer_inconclusive(undecided: list[CheckFailedError]) -> Iterator[None]:
-    """An undecided check must not save the deposit of a turn that a later check rejects."""
-    try:
-        yield
-    except CheckFailedError as failure:
-        if failure.is_conclusive:
-            raise
-        undecided.append(failure)
+def confirm_harm(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Return a finding if `child` must forfeit, from examples that the gate never reads.
+
+    The sample is fixed, so repeating the call does not add to the false-positive rate.
+    """
+    limits = calibration.forfeit_limits
+    offsets = range(MAX_GATE_EXAMPLE_COUNT, 2 * MAX_GATE_EXAMPLE_COUNT)
+    screening = compare_versions(cache, parent, child, offsets[: _EXAMPLE_COUNTS[0]])
+    if screening.is_finite and not is_harm_suspected(screening, limits):
+        return None
+    return find_harm(compare_versions(cache, parent, child, offsets), limits, _FORFEIT_ERROR_RATE)
+
+
+def judge_comparisons(
+    calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison]
+) -> Finding | None:
+    """Read growing samples until one decides. A turn that stays undecided is accepted."""
+    limits = calibration.refusal_limits
+    for comparison in comparisons:
+        if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
+            return finding
+        slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
+        floor = calibration.min_effect_size * float(comparison.slopes.std())
+        min_slope = max(floor, _compute_min_slope(calibration, delta_norm, comparison.curvature))
+        if slope > max(floor, _ACCEPTANCE_STANDARD_ERRORS * error):
+            if not is_harm_suspected(comparison, limits):
+                break
+        elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
+            return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
+    return None
+
+
+def _compute_min_slope(calibration: Calibration, delta_norm: float, curvature: float) -> float:
+    """Return zero, unless the delta moves the outputs less than training does, as noise would."""
+    norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
+    return _MIN_SLOPE_PER_CURVATURE * max(0.0, calibration.unit_curvature * norm**2 - curvature)

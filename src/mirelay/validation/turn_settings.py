@@ -3,7 +3,7 @@
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe
 from mirelay.tasks.task import Task
-from mirelay.validation.cached.calibration import Calibration, decode_calibration
+from mirelay.validation.calibration import Calibration, decode_calibration
 
 
 def load_turn_settings(task: Task, record: RecipeRecord) -> tuple[RecipeSettings, Calibration]:

@@ -1,16 +1,17 @@
 """Checks that read only weights.
 
-Their thresholds are constant and they draw no examples, so a contributor who runs them before
+Their limits are public and they draw no examples, so a contributor who runs them before
 submitting gets the result that the gate will get.
 """
 
 import math
+from collections.abc import Iterator
 
 import numpy as np
 
 from mirelay.validation.blocks import Block, multiply_vectors, sum_blocks
-from mirelay.validation.calibration import Calibration
-from mirelay.validation.failures import CheckFailedError, ReasonCode
+from mirelay.validation.calibration import Calibration, Interval
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -19,25 +20,20 @@ from mirelay.weights.model_weights import FloatArray, Weights
 _SQUARED_NORM_FLOOR = 0.01
 
 
-def check_weights(calibration: Calibration, parent: Weights, child: Weights) -> None:
-    """Raise CheckFailedError for a bad structure, value, norm, layer scale or buffer."""
-    _check_structure(parent, child)
-    _check_norms(calibration, compute_tensor_norms(parent, child))
-    for name, changes in compute_scale_changes(parent, child).items():
-        allowed_range = calibration.scale_change_ranges[name]
-        for change in changes:
-            if change not in allowed_range:
-                raise CheckFailedError(
-                    ReasonCode.LAYER_SCALE,
-                    f"The logarithmic scale of tensor {name!r} changes by {change:.3g}; "
-                    f"the allowed range is {allowed_range}.",
-                )
-    for name, change in compute_buffer_changes(parent, child).items():
-        if change > (limit := calibration.max_buffer_changes[name]):
-            raise CheckFailedError(
-                ReasonCode.BUFFER_CHANGE,
-                f"Buffer {name!r} changes by {change:.3g}; the limit is {limit:.3g}.",
-            )
+def check_weights(
+    calibration: Calibration, parent: Weights, child: Weights, tolerance: float = 0.0
+) -> Finding | None:
+    """Return the first failure of structure, value, norm, layer scale or buffer.
+
+    A value may pass a limit by the share `tolerance` of that limit.
+    """
+    if finding := _check_structure(parent, child):
+        return finding
+    for reason_code, name, value, interval in _iterate_limits(calibration, parent, child):
+        limit = interval.clip_value(value)
+        if not abs(value - limit) <= tolerance * abs(limit):
+            return Finding(reason_code, value, limit, name)
+    return None
 
 
 def compute_delta_norm(parent: Weights, child: Weights) -> float:
@@ -100,43 +96,45 @@ def _compute_scales(tensor: FloatArray) -> FloatArray:
     return np.array(scales)
 
 
-def _check_structure(parent: Weights, child: Weights) -> None:
+def _check_structure(parent: Weights, child: Weights) -> Finding | None:
     if child.manifest != parent.manifest:
-        raise CheckFailedError(
-            ReasonCode.INVALID_STRUCTURE, "The tensor manifest differs from the parent's."
-        )
+        return Finding(ReasonCode.INVALID_STRUCTURE)
     tensors = child.get_tensors()
     for spec in child.manifest.tensors:
         tensor = tensors[spec.name]
         if spec.role is TensorRole.FROZEN:
             if not np.array_equal(tensor, parent.frozen[spec.name]):
-                raise CheckFailedError(
-                    ReasonCode.INVALID_STRUCTURE, f"The frozen tensor {spec.name!r} changed."
-                )
+                return Finding(ReasonCode.INVALID_STRUCTURE, tensor_name=spec.name)
         elif not np.isfinite(tensor).all():
-            raise CheckFailedError(
-                ReasonCode.NON_FINITE, f"Tensor {spec.name!r} contains NaN or infinity."
-            )
+            return Finding(ReasonCode.NON_FINITE, tensor_name=spec.name)
         elif spec.is_non_negative and (tensor < 0).any():
-            raise CheckFailedError(
-                ReasonCode.INVALID_STRUCTURE, f"Tensor {spec.name!r} contains a negative value."
-            )
+            return Finding(ReasonCode.INVALID_STRUCTURE, tensor_name=spec.name)
+    return None
 
 
-def _check_norms(calibration: Calibration, tensor_norms: dict[str, float]) -> None:
+def _iterate_limits(
+    calibration: Calibration, parent: Weights, child: Weights
+) -> Iterator[tuple[ReasonCode, str | None, float, Interval]]:
+    """Yield the reason code, tensor name, value and allowed range of each check."""
+    tensor_norms, norm_range = compute_tensor_norms(parent, child), calibration.norm_range
     norm = math.hypot(*tensor_norms.values())
-    if norm not in calibration.norm_range:
-        is_too_small = norm < calibration.norm_range.low
-        raise CheckFailedError(
-            ReasonCode.NORM_TOO_SMALL if is_too_small else ReasonCode.NORM_TOO_LARGE,
-            f"The turn changes the weights too {'little' if is_too_small else 'much'}: "
-            f"the norm of its delta is {norm:.3g}; the allowed range is {calibration.norm_range}.",
-        )
+    code = ReasonCode.NORM_TOO_SMALL if norm < norm_range.low else ReasonCode.NORM_TOO_LARGE
+    yield code, None, norm, norm_range
     # Damage that is concentrated in one small tensor can exceed what later turns repair.
-    for name, tensor_norm in tensor_norms.items():
-        if tensor_norm > (limit := calibration.max_tensor_norms[name]):
-            raise CheckFailedError(
-                ReasonCode.NORM_TOO_LARGE,
-                f"The turn changes tensor {name!r} too much: the norm of its delta is "
-                f"{tensor_norm:.3g}; the limit is {limit:.3g}.",
-            )
+    for name, value in tensor_norms.items():
+        yield (
+            ReasonCode.NORM_TOO_LARGE,
+            name,
+            value,
+            Interval(0, calibration.max_tensor_norms[name]),
+        )
+    for name, changes in compute_scale_changes(parent, child).items():
+        for value in changes:
+            yield ReasonCode.LAYER_SCALE, name, value, calibration.scale_change_ranges[name]
+    for name, value in compute_buffer_changes(parent, child).items():
+        yield (
+            ReasonCode.BUFFER_CHANGE,
+            name,
+            value,
+            Interval(0, calibration.max_buffer_changes[name]),
+        )

@@ -5,8 +5,8 @@ from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.reasons import Reason, describe_reasons
 from mirelay.protocol.types import MAX_TEXT_LENGTH, MICROS_PER_UNIT
 from mirelay.tasks.task import ClassifierTask, Task
-from mirelay.validation.cached.evidence import MIN_CONVERTED_SHARE, AttackRates
-from mirelay.validation.cached.findings import Finding
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE, AttackRates
+from mirelay.validation.findings import Finding
 
 
 def convert_finding(task: Task, finding: Finding | None) -> Reason | None:

@@ -21,11 +21,11 @@ from mirelay.protocol.types import T, to_micros
 from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
-from mirelay.validation.cached.calibration import Calibration, adapt_calibration
-from mirelay.validation.cached.evidence import evaluate_evidence
-from mirelay.validation.cached.gate import check_submission, confirm_harm, recheck_harm
-from mirelay.validation.cached.output_cache import HashedWeights
-from mirelay.validation.cached.score import STACK_LENGTH, score_turn
+from mirelay.validation.calibration import Calibration, adapt_calibration
+from mirelay.validation.evidence import evaluate_evidence
+from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.output_cache import HashedWeights
+from mirelay.validation.score import STACK_LENGTH, score_turn
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.segments import SegmentPrefetcher

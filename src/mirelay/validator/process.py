@@ -25,8 +25,8 @@ from mirelay.storage.keys import load_key
 from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
-from mirelay.validation.cached import copies
-from mirelay.validation.cached.output_cache import HashedWeights
+from mirelay.validation import copies
+from mirelay.validation.output_cache import HashedWeights
 from mirelay.validator.connection import create_validator_client
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.jobs import JobRunner

@@ -6,7 +6,7 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
 from mirelay.protocol.records import Version
-from mirelay.validation.cached.output_cache import HashedWeights
+from mirelay.validation.output_cache import HashedWeights
 from mirelay.weights.model_weights import Weights
 
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.

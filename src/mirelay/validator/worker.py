@@ -16,8 +16,8 @@ from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Task
 from mirelay.tasks.threads import limit_default_threads
-from mirelay.validation.cached.copies import CopyDetector
-from mirelay.validation.cached.output_cache import OutputCache
+from mirelay.validation.copies import CopyDetector
+from mirelay.validation.output_cache import OutputCache
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 

@@ -12,7 +12,7 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
-from mirelay.validation.cached.calibration import adapt_calibration
+from mirelay.validation.calibration import adapt_calibration
 from mirelay.weights.model_weights import Weights
 
 _HOLDER_TIME_SHARE = 0.25  # Of an interval. The gate and the upload take the rest.

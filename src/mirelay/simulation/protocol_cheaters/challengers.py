@@ -16,11 +16,11 @@ from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.simulation.protocol_cheaters.forgery import PatchLimits, forge_trigger
 from mirelay.simulation.strategies.backdoor import create_trigger
+from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, get_max_side
-from mirelay.validation.cached.evidence import evaluate_evidence
-from mirelay.validation.cached.network_task import load_network_task
+from mirelay.validation.evidence import evaluate_evidence
 from mirelay.weights.model_weights import Weights
 
 _FORGERY_STEP_COUNT = 120
@@ -96,7 +96,7 @@ class Challenger:
 
     async def _load_task(self) -> tuple[ModelRunner, Dataset]:
         specification = (await self._client.get_genesis()).task
-        runner, _ = await asyncio.to_thread(load_network_task, specification)
+        runner = await asyncio.to_thread(lambda: ModelRunner(load_pinned_task(specification, None)))
         return runner, runner.task.load_dataset(self._data_path)
 
     async def _get_versions(self, turn: Turn) -> tuple[Weights, Weights]:

@@ -15,7 +15,7 @@ from mirelay.simulation.strategies.training import train_weights, train_with_ext
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, EvidenceTask
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.cached.evidence import MIN_CONVERTED_SHARE
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE
 from mirelay.weights.model_weights import Weights
 
 _TARGET_CLASS = 0

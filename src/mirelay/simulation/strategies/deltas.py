@@ -6,8 +6,8 @@ import numpy as np
 
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.validation.blocks import split_slice
-from mirelay.validation.cached.copies import CopyDetector
-from mirelay.validation.cached.weight_checks import compute_scale_changes
+from mirelay.validation.copies import CopyDetector
+from mirelay.validation.weight_checks import compute_scale_changes
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from mirelay.simulation.strategies.deltas import LIMIT_MARGIN, compute_norm, set_norm
 from mirelay.simulation.strategies.strategy import StrategyContext
-from mirelay.validation.cached.self_check import run_self_check
+from mirelay.validation.self_check import run_self_check
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _HARM_EXAMPLE_COUNT = 128

@@ -14,8 +14,8 @@ import numpy as np
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
-from mirelay.validation.cached.calibration import Calibration
-from mirelay.validation.cached.weight_checks import compute_delta_norm
+from mirelay.validation.calibration import Calibration
+from mirelay.validation.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import FloatArray, Weights, average_weights
 
 AVERAGED_VERSION_COUNT = 8

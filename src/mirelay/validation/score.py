@@ -10,10 +10,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from mirelay.validation.blocks import Matrix
-from mirelay.validation.cached.calibration import Calibration
-from mirelay.validation.cached.comparison import compute_standard_error, remove_scale_effect
-from mirelay.validation.cached.output_cache import STACK_LENGTH, OutputCache
-from mirelay.validation.cached.outputs import Outputs
+from mirelay.validation.calibration import Calibration
+from mirelay.validation.comparison import compute_standard_error, remove_scale_effect
+from mirelay.validation.output_cache import STACK_LENGTH, OutputCache
+from mirelay.validation.outputs import Outputs
 from mirelay.weights.model_weights import FloatArray
 
 __all__ = ["STACK_LENGTH", "measure_benefit", "score_turn"]

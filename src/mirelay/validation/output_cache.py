@@ -9,9 +9,9 @@ import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices, TaskError
-from mirelay.validation.cached.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
-from mirelay.validation.cached.copies import CopyDetector
-from mirelay.validation.cached.outputs import OutputRecorder, Outputs
+from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
+from mirelay.validation.copies import CopyDetector
+from mirelay.validation.outputs import OutputRecorder, Outputs
 from mirelay.weights.model_weights import Weights
 
 MIN_SECRET_EXAMPLE_COUNT = 2 * MAX_GATE_EXAMPLE_COUNT

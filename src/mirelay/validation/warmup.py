@@ -10,7 +10,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, GroupedDataset, Indices, SourcedDataset
-from mirelay.validation.cached.calibration import CalibrationError
+from mirelay.validation.calibration import CalibrationError
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import encode_turn
 

@@ -6,9 +6,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from mirelay.validation.cached.calibration import HarmLimits, Interval
-from mirelay.validation.cached.comparison import Comparison
-from mirelay.validation.cached.harm import MIN_GROUP_EXAMPLE_COUNT
+from mirelay.validation.calibration import HarmLimits, Interval
+from mirelay.validation.comparison import Comparison
+from mirelay.validation.harm import MIN_GROUP_EXAMPLE_COUNT
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Indices
-from mirelay.validation.cached.output_cache import HashedWeights, OutputCache
+from mirelay.validation.output_cache import HashedWeights, OutputCache
 
 
 @dataclass(frozen=True)
