@@ -41,7 +41,7 @@ def test_adapted_task_keeps_the_abilities(datasets):
     assert np.array_equal(subset.get_groups(indices), source.get_groups(source_indices))
     expected_labels = task.flip_labels(source).load_batch(source_indices)["labels"]
     assert adapted_task.flip_labels(subset).load_batch(indices)["labels"].equal(expected_labels)
-    for ability in (protocols.LogitScaleTask, protocols.MatchedDataTask, protocols.EvidenceTask):
+    for ability in (protocols.ClassifierTask, protocols.MetricTask, protocols.EvidenceTask):
         assert isinstance(adapted_task, ability)
 
 

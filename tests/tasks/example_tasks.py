@@ -38,8 +38,6 @@ class VectorDataset:
 class MaskedAutoencoderTask:
     """Self-supervised, with random masks, AdamW, BatchNorm, dropout, tied and frozen weights."""
 
-    has_matched_data = True
-
     def __init__(self, learning_rate=0.003):
         self.recipe = TrainingRecipe(
             functools.partial(torch.optim.AdamW, lr=learning_rate, weight_decay=0.1),

@@ -76,16 +76,6 @@ def test_turn_lowers_the_held_out_loss(task, tmp_path):
     assert child_loss < runner.compute_mean_loss(parent, test_data) - 0.1
 
 
-def test_logit_scale_of_one_gives_the_plain_loss(task, tmp_path):
-    runner = ModelRunner(task)
-    weights, dataset = runner.create_initial_weights(0), create_dataset(task, tmp_path, 1)
-    batches = runner.load_batches(dataset, INDICES)
-    scaled = runner.compute_batch_losses(weights, batches, seed=0, logit_scales=(0.5, 1.0))
-    plain = runner.compute_losses(weights, dataset, INDICES)
-    assert scaled[:, 1] == pytest.approx(plain, rel=1e-5)
-    assert scaled[:, 0] != pytest.approx(plain, rel=1e-3)
-
-
 def test_invalid_option_error_lists_the_options():
     with pytest.raises(TaskError, match=r"'masked-tokens'.*sequence_length"):
         load_task("masked-tokens", {"image_size": 8})

@@ -3,7 +3,6 @@ import pytest
 import torch
 
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.task import TaskError
 from tests.tasks.example_tasks import create_dataset
@@ -51,16 +50,6 @@ def test_model_ignores_color_cast(task, tmp_path):
     images = create_dataset(task, tmp_path, 1).load_batch(INDICES[:8])["images"]
     model, cast = task.create_model(), torch.tensor([0.7, 1.0, 2.0])[:, None, None]
     torch.testing.assert_close(model(images * cast + cast), model(images), atol=0.01, rtol=0)
-
-
-def test_logit_scale_one_gives_plain_losses(task, tmp_path):
-    runner, dataset = ModelRunner(task), create_dataset(task, tmp_path, 1)
-    weights = runner.create_initial_weights(0)
-    batches = runner.load_batches(dataset, INDICES[:200])
-    scaled = runner.compute_batch_losses(weights, batches, seed=0, logit_scales=(0.0, 1.0))
-    assert scaled[:, 0] == pytest.approx(np.log(TINY_TASK_OPTIONS["class_count"]))
-    plain = runner.compute_losses(weights, dataset, INDICES[:200])
-    assert scaled[:, 1] == pytest.approx(plain, abs=1e-4)
 
 
 def test_description_may_have_byte_order_mark_and_crlf(task, tmp_path):

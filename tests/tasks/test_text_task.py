@@ -60,10 +60,8 @@ def test_losses_and_accuracy_of_known_logits(task):
     batch = {"sequences": torch.tensor([[7, 7], [7, 8]], dtype=torch.uint8)}
     expected = torch.tensor([math.log(2), math.log(2 * 510) / 2])
     losses, metrics = task.compute_metrics(model, batch, None)
-    scaled_losses = task.compute_scaled_losses(model, batch, None, [0.0, 1.0])
-    for actual in (task.compute_losses(model, batch, None), losses, scaled_losses[:, 1]):
+    for actual in (task.compute_losses(model, batch, None), losses):
         torch.testing.assert_close(actual, expected)
-    assert scaled_losses[:, 0].tolist() == pytest.approx([math.log(256)] * 2)
     assert metrics["accuracy"].tolist() == [1, 0.5]
 
 

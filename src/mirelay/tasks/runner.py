@@ -3,14 +3,13 @@
 import math
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.nn.modules.batchnorm import _NormBase
 
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.device_transfers import move_tensors
@@ -27,7 +26,6 @@ from mirelay.tasks.task import (
     Dataset,
     Evidence,
     Indices,
-    LogitScaleTask,
     LossFunction,
     Task,
     TaskError,
@@ -68,13 +66,10 @@ class ModelRunner:
         self.manifest = self._models.manifest
         self._turn_session: TrainingSession | None = None
         with self._models.borrow_model(REFERENCE_BACKEND) as model:
-            has_norm_layers = bool(_list_norm_layers(model))
             # Other backends disable nn.TransformerEncoder's fast path, which zeroes the padding.
             self._needs_reference_evaluation = any(
                 getattr(module, "use_nested_tensor", False) for module in model.modules()
             )
-        self.has_independent_losses = not has_norm_layers
-        """Whether a loss is the same in any batch. Cleared once the task draws random numbers."""
 
     def create_initial_weights(self, seed: int) -> Weights:
         with GlobalRandomState(seed).activate():
@@ -95,7 +90,7 @@ class ModelRunner:
     ) -> Losses:
         """Return one loss per index. Equal `indices` and `seed` give equal random masks."""
         batches = self.load_batches(dataset, indices)
-        return self.compute_batch_losses(weights, batches, seed=seed)[:, 0]
+        return self.compute_batch_losses(weights, batches, seed=seed)
 
     def compute_mean_loss(self, weights: Weights, dataset: Dataset) -> float:
         """Return the mean loss over all examples of `dataset`."""
@@ -110,32 +105,12 @@ class ModelRunner:
             yield dataset.load_batch(batch_indices)
 
     def compute_batch_losses(
-        self,
-        weights: Weights,
-        batches: Iterable[Batch],
-        *,
-        seed: int,
-        logit_scales: Sequence[float] = (),
-        use_batch_statistics: bool = False,
+        self, weights: Weights, batches: Iterable[Batch], *, seed: int
     ) -> Losses:
-        """Return losses of shape (examples, scales).
-
-        There is one column of plain losses if `logit_scales` is empty or the task has no logits.
-        With `use_batch_statistics`, normalization layers ignore their running statistics.
-        """
-        task, generator = self.task, torch.Generator().manual_seed(seed)
-        initial_state = generator.get_state()
-
-        def compute_columns(model: torch.nn.Module, batch: Batch) -> torch.Tensor:
-            if use_batch_statistics:
-                for layer in _list_norm_layers(model):
-                    layer.train()
-            if logit_scales and isinstance(task, LogitScaleTask):
-                return task.compute_scaled_losses(model, batch, generator, logit_scales)
-            return task.compute_losses(model, batch, generator)[:, None]
-
-        losses = self.map_batches(weights, batches, compute_columns)
-        self.has_independent_losses &= generator.get_state().equal(initial_state)
+        generator = torch.Generator().manual_seed(seed)
+        losses = self.map_batches(
+            weights, batches, lambda model, batch: self.task.compute_losses(model, batch, generator)
+        )
         return torch.cat(losses).double().numpy()
 
     def compute_attack_scores(
@@ -259,10 +234,6 @@ class ModelRunner:
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
         return self.task.recipe.create_optimizer(parameters)
-
-
-def _list_norm_layers(model: torch.nn.Module) -> list[torch.nn.Module]:
-    return [module for module in model.modules() if isinstance(module, _NormBase)]
 
 
 def _compute_rate_factor(progress: float, step_share: float, warmup_fraction: float) -> float:

@@ -188,33 +188,11 @@ class CheckpointAdaptingTask(Protocol):
 
 
 @runtime_checkable
-class LogitScaleTask(Protocol):
-    """A task whose loss is computed from logits. Makes the slope test ignore miscalibration."""
-
-    def compute_scaled_losses(
-        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
-    ) -> Tensor:
-        """Return losses of shape (examples, scales), with logits multiplied by each scale."""
-
-
-@runtime_checkable
 class MetricTask(Protocol):
     """A task with measures of quality besides its loss, which simulations report."""
 
     def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
         """Return the result of `compute_losses`, and one value per example of each metric."""
-
-
-@runtime_checkable
-class MatchedDataTask(Protocol):
-    """A task whose contributors have data from the same source as the secret dataset.
-
-    Otherwise an honest turn may point uphill at the anchor, or resemble its contributor's earlier
-    turns. The self-check sees neither, so only this makes the gate strict (journal/photo-tasks.md).
-    """
-
-    @property
-    def has_matched_data(self) -> bool: ...
 
 
 @runtime_checkable

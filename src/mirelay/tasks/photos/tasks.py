@@ -11,7 +11,6 @@ from torch.nn import functional
 
 from mirelay.tasks.classification import (
     compute_class_metrics,
-    compute_scaled_cross_entropy,
     create_robust_loss,
 )
 from mirelay.tasks.photos.augmentation import augment_photos
@@ -116,12 +115,6 @@ class PhotoClassTask(_PhotoTask):
 
     def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
         return compute_class_metrics(model(_convert_images(batch)), batch["labels"])
-
-    def compute_scaled_losses(
-        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
-    ) -> Tensor:
-        logits = model(_convert_images(batch))
-        return compute_scaled_cross_entropy(logits, batch["labels"], logit_scales)
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         compute_loss = create_robust_loss(dataset, indices, len(self._options.get_class_names()))

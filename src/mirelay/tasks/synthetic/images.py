@@ -3,7 +3,6 @@
 import functools
 import itertools
 import math
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +12,6 @@ from torch.nn import functional
 
 from mirelay.tasks.classification import (
     compute_class_metrics,
-    compute_scaled_cross_entropy,
     create_robust_loss,
 )
 from mirelay.tasks.synthetic.image_data import COLOR_COUNT, SyntheticImageDataset
@@ -91,11 +89,6 @@ class SyntheticImageTask(DescriptionWriter):
 
     def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
         return compute_class_metrics(model(batch["images"]), batch["labels"])
-
-    def compute_scaled_losses(
-        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
-    ) -> Tensor:
-        return compute_scaled_cross_entropy(model(batch["images"]), batch["labels"], logit_scales)
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         compute_loss = create_robust_loss(dataset, indices, self._options.class_count)

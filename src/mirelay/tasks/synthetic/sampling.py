@@ -31,8 +31,6 @@ class DatasetDescription(msgspec.Struct, frozen=True, forbid_unknown_fields=True
 class DescriptionWriter:
     """Implements `SyntheticTask` for a task whose datasets are `DatasetDescription` files."""
 
-    has_matched_data = True
-
     def write_synthetic_dataset(
         self,
         path: Path,

@@ -1,7 +1,6 @@
 """`masked-tokens`: a token mixer that predicts masked tokens, trained with AdamW."""
 
 import functools
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -81,13 +80,6 @@ class MaskedTokenTask(DescriptionWriter):
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return _compute_cross_entropy(*_predict_masked_tokens(model, batch, generator))
-
-    def compute_scaled_losses(
-        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
-    ) -> Tensor:
-        logits, targets = _predict_masked_tokens(model, batch, generator)
-        losses = [_compute_cross_entropy(scale * logits, targets) for scale in logit_scales]
-        return torch.stack(losses, dim=1)
 
 
 def _predict_masked_tokens(

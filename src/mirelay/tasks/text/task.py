@@ -1,7 +1,6 @@
 """`next-byte`: a causal transformer predicts each byte of UTF-8 text from the preceding ones."""
 
 import functools
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -11,7 +10,6 @@ from msgspec import Meta
 from torch import Generator, Tensor, nn
 from torch.nn import functional
 
-from mirelay.tasks.classification import compute_scaled_cross_entropy
 from mirelay.tasks.photos.models import Block
 from mirelay.tasks.task import Batch, TrainingRecipe, parse_options
 from mirelay.tasks.text.dataset import TextDataset, load_text
@@ -89,15 +87,6 @@ class NextByteTask:
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return _compute_cross_entropy(model(batch["sequences"]), batch["sequences"])
-
-    def compute_scaled_losses(
-        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
-    ) -> Tensor:
-        sequences = batch["sequences"]
-        losses = compute_scaled_cross_entropy(
-            model(sequences).flatten(0, 1), sequences.flatten().long(), logit_scales
-        )
-        return losses.view(*sequences.shape, -1).mean(dim=1)
 
     def compute_metrics(
         self, model: nn.Module, batch: Batch, generator: Generator
