@@ -140,4 +140,4 @@ def test_warm_up_collections_are_skewed_and_disjoint():
     assert len(np.unique(collections)) == 2000
     largest_shares = [np.bincount(dataset.labels[item]).max() / 200 for item in collections]
     assert np.median(largest_shares) > 3 / CLASS_COUNT
-    assert len(set(dataset.labels[sampler.draw_group(5000)])) == 1
+    assert len(set(dataset.labels[sampler.draw_collection(5000, 0)])) == 1

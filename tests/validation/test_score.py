@@ -4,11 +4,24 @@ import statistics
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from torch import nn
 
-from mirelay.validation.output_cache import MAX_STACK_LENGTH, STACK_LENGTH, HashedWeights
-from mirelay.validation.score import score_turn
+from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.output_cache import (
+    MAX_STACK_LENGTH,
+    STACK_LENGTH,
+    HashedWeights,
+    OutputCache,
+)
+from mirelay.validation.score import measure_benefit, score_turn
 from mirelay.weights.model_weights import average_weights
-from tests.validation.offline_chain import STEP_COUNT, hash_weights
+from tests.validation.offline_chain import (
+    FEATURE_COUNT,
+    STEP_COUNT,
+    ClusterDataset,
+    ClusterTask,
+    hash_weights,
+)
 
 
 def compute_mean_score(chain, step_count):
@@ -54,3 +67,30 @@ def test_stack_grows_to_its_limit_while_the_cache_stays_bounded(chain):
         lineage = cache.extend_lineage(calibration, hashes[:count][-STACK_LENGTH - 1 :])
         assert lineage == hashes[:count][-MAX_STACK_LENGTH - 1 :]
     assert not cache.has_version(calibration, hashes[0])
+
+
+def test_benefit_approaches_the_gain_of_exact_least_squares(monkeypatch):
+    monkeypatch.setattr("mirelay.validation.score._CURVATURE_FLOOR", 0)
+    monkeypatch.setattr("mirelay.validation.score.compute_standard_error", lambda _: 0)
+    task, dataset = ClusterTask(), ClusterDataset(2, 1024)
+    task.create_model = lambda: nn.Linear(FEATURE_COUNT, 1, bias=False)
+    task.compute_losses = lambda model, batch, _: (
+        (model(batch["vectors"])[:, 0] - batch["vectors"][:, 0]) ** 2
+    )
+    runner = ModelRunner(task)
+    cache, versions = (
+        OutputCache(runner, dataset),
+        list(map(runner.create_initial_weights, range(6))),
+    )
+    versions[0].parameters[:] = 0  # Affine combinations then equal linear ones.
+    versions[-1].parameters[0] += 0.5
+    for name, weights in zip("abcdef", versions, strict=True):
+        cache.compute_outputs(HashedWeights(name, weights), range(1024))
+    vectors = dataset.load_batch(np.arange(1024))["vectors"].numpy()
+    outputs = vectors @ np.stack([weights.parameters for weights in versions[1:]], axis=1)
+    [before], [after] = (
+        np.linalg.lstsq(item, vectors[:, 0])[1] for item in (outputs[:, :-1], outputs)
+    )
+    assert measure_benefit(cache, "abcdef", 1024) == pytest.approx(
+        (before - after) / 1024, rel=0.02
+    )

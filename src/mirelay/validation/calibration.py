@@ -156,7 +156,7 @@ def _migrate_format_1(old: _Format1) -> Calibration:
         refusal_limits=refusal_limits,
         forfeit_limits=refusal_limits.scale_limits(4),
         unit_curvature=0.0,
-        reference_score=old.max_harm / 200,
+        reference_score=old.max_harm / 3,
         gate_example_count=256,
         score_example_count=1024,
     )

@@ -27,11 +27,7 @@ from mirelay.validation.limits import (
     derive_output_limits,
     derive_weight_limits,
 )
-from mirelay.validation.output_cache import (
-    MIN_SECRET_EXAMPLE_COUNT,
-    HashedWeights,
-    OutputCache,
-)
+from mirelay.validation.output_cache import MIN_SECRET_EXAMPLE_COUNT, HashedWeights, OutputCache
 from mirelay.validation.score import measure_benefit
 from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
 from mirelay.weights.model_weights import Weights, average_weights
@@ -107,10 +103,8 @@ def calibrate(
         bits_per_parameter=bits_per_parameter,
         random_generator=generator,
     )
-    sampler, cache = (
-        CollectionSampler(training_data, generator),
-        OutputCache(runner, secret_data, 0),
-    )
+    sampler = CollectionSampler(training_data, generator)
+    cache = OutputCache(runner, secret_data, seed=0)
     versions = [initial_weights or runner.create_initial_weights(seed)]
     timed_step_count, is_timed = 0, step_count is None or math.isfinite(turn_seconds)
     if is_timed:
@@ -124,11 +118,7 @@ def calibrate(
     for index, plan in enumerate(plans):
         planned_step_count = math.ceil(plan.step_share * step_count)
         size = math.ceil(planned_step_count * recipe.batch_size / recipe.epoch_limit)
-        size = max(size, _SMALL_COLLECTION_SIZE)
-        if plan.concentration:
-            indices = sampler.draw_collection(size, plan.concentration)
-        else:
-            indices = sampler.draw_group(size)
+        indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
         turn_step_count = min(planned_step_count, recipe.count_max_steps(len(indices)))
         if plan.is_probe:
             parents = [average_weights(versions[-_AVERAGED_VERSION_COUNT:])]
@@ -243,7 +233,10 @@ def _rehearse_turns(
     """Return warnings for the operator, or raise if the gate would refuse many honest turns."""
 
     def count_refusals(items: Sequence[MeasuredTurn]) -> int:
-        return sum(bool(judge_comparisons(calibration, t.norm, [t.comparison])) for t in items)
+        return sum(
+            judge_comparisons(calibration, turn.norm, [turn.comparison]) is not None
+            for turn in items
+        )
 
     warnings = []
     if count := count_refusals(turns):

@@ -5,15 +5,8 @@ journal/validation-rule.md has the measurements behind the constants.
 
 from collections.abc import Iterable
 
-from mirelay.validation.calibration import (
-    MAX_GATE_EXAMPLE_COUNT,
-    Calibration,
-)
-from mirelay.validation.comparison import (
-    Comparison,
-    compare_versions,
-    compute_standard_error,
-)
+from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
+from mirelay.validation.comparison import Comparison, compare_versions, compute_standard_error
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
 from mirelay.validation.output_cache import HashedWeights, OutputCache

@@ -74,8 +74,10 @@ class _Batch:
         self._gradients = _center_versions([item.gradients for item in versions])
 
     def compute_products(self) -> FloatArray:
-        count = len(self._values)
-        return self._values.reshape(count, -1)[:-1] @ self._gradients.reshape(count, -1).T
+        """Return the mean over the examples of each offset's product with each gradient."""
+        count, example_count, _ = self._values.shape
+        products = self._values.reshape(count, -1)[:-1] @ self._gradients.reshape(count, -1).T
+        return products / np.float32(example_count)
 
     def compute_slopes(self, stack: Matrix, direction: Matrix) -> Matrix:
         """Return each example's slope at `stack`, along `direction` and along the mean output."""

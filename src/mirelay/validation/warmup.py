@@ -40,6 +40,8 @@ class CollectionSampler:
 
     def draw_collection(self, size: int, concentration: float) -> Indices:
         """The shares of the groups follow a Dirichlet distribution with mean `concentration`."""
+        if concentration == 0:
+            return self._draw_group(size)
         generator, sizes = self._random_generator, self._group_sizes
         if len(self._unused) - size < len(self._indices) / 4:
             self._unused = np.arange(len(self._indices))
@@ -49,7 +51,7 @@ class CollectionSampler:
         selected, self._unused = np.split(self._unused[order], [size])
         return generator.permutation(self._indices[selected])
 
-    def draw_group(self, max_size: int) -> Indices:
+    def _draw_group(self, max_size: int) -> Indices:
         """Return examples of one group only."""
         group = self._random_generator.choice(self._groups)
         return self._indices[np.flatnonzero(self._groups == group)[:max_size]]
