@@ -67,6 +67,22 @@ def test_rehashed_entry_with_an_invented_transfer_fails(settled_driver):
         verify_ledger(settled_driver.export_lines())
 
 
+@pytest.mark.parametrize("header", [{"format_version": 1}, {"rules_version": 1}])
+@pytest.mark.parametrize(
+    ("forged_events", "expected_message"),
+    [
+        ((), "rules_version=1, but 2 is active"),
+        ((events.Transfer("external", "a", 1),), "do not follow from its commands"),
+    ],
+)
+def test_entry_that_claims_retired_rules_fails(driver, header, forged_events, expected_message):
+    driver.advance_time(1)
+    entry = forge_entry(driver.entries[-1], events=forged_events, **header)
+    driver.entries[-1] = driver.ledger.last_entry = entry
+    with pytest.raises(LedgerVerificationError, match=expected_message):
+        verify_ledger(driver.export_lines())
+
+
 def test_request_with_a_forged_signature_fails(driver):
     message = driver.sign(HOLDER, commands.FundPool(1))
     driver.apply(replace(message, signer=OPERATOR.public_key))

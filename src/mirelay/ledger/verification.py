@@ -99,7 +99,7 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
             require_unambiguous_json(line)
             entry = decode_entry(stored_entry)
             _check_index(ledger, entry)
-            if entry.rules_version == 1 or (ledger and ledger.state.rules_version == 1):
+            if (ledger.state.rules_version if ledger else entry.rules_version) == 1:
                 _check_format_1(format1_replay, entry)
             elif ledger is not None:
                 retired_count += ledger.has_retired_rules
