@@ -38,6 +38,7 @@ from tests.ledger.driver import (
     create_submission,
 )
 from tests.ledger.promise_oracle import PromiseOracle
+from tests.ledger.rejoins import check_rejoin_entries
 from tests.support.findings import FULL_SCORE, HARM
 
 KEYS = st.sampled_from(CONTRIBUTORS)
@@ -238,6 +239,10 @@ class LedgerMachine(RuleBasedStateMachine):
         for account_id in self.driver.state.tickets:
             cover = min(item.deposit for item in self.driver.state.parameter_history)
             assert balances[account_id] + balances[f"sponsored:{account_id}"] >= cover
+
+    @invariant()
+    def check_rejoins(self):
+        check_rejoin_entries(self.driver.ledger)
 
     @invariant()
     def check_statements(self):

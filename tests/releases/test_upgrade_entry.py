@@ -4,6 +4,7 @@ from mirelay.format1.replay import Replay
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.statement import create_statement
 from mirelay.protocol.entries import STORED_ENTRY_DECODER, Proposal, decode_body, decode_entry
+from tests.ledger.rejoins import check_rejoin_entries
 from tests.releases.test_stored_data import ARCHIVE_PATHS, extract_archive, load_lines
 
 
@@ -28,6 +29,7 @@ def check_upgrade(replay, ledger):
         assert item.vouchers + item.rewards + item.challenge_awards - debits == item.balance
     pending = [(turn.role, turn.state, turn.parent_version) for turn in state.pending_turns]
     assert pending in ([], [("holder", "submitted", state.head.version)])
+    check_rejoin_entries(ledger)
     ledger.apply_proposal(Proposal(state.time_ms + 10**9, ()))
 
 
