@@ -1,8 +1,12 @@
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
+from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from mirelay.validator.worker import PausableRunner
+from mirelay.validation.output_cache import HashedWeights
+from mirelay.validator.worker import PausableRunner, Worker
+from tests.contributor.network import write_dataset
 
 
 def test_runner_waits_for_permission_before_every_batch():
@@ -10,3 +14,29 @@ def test_runner_waits_for_permission_before_every_batch():
     runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), calls)
     runner.map_batches(runner.create_initial_weights(0), [{}, {}], calls.evaluate)
     assert [name for name, *_ in calls.method_calls] == ["wait", "evaluate"] * 2
+
+
+async def test_outputs_of_two_backends_are_never_compared(tmp_path, monkeypatch):
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+    path = write_dataset(tmp_path / "secret.json", 0, 1024)
+
+    def select_by_norm(runner, weights, dataset, delta_norm):
+        runner.evaluation_backend = Backend("cpu") if delta_norm > 1 else REFERENCE_BACKEND
+
+    monkeypatch.setattr("mirelay.validator.worker.load_pinned_task", lambda *_: task)
+    monkeypatch.setattr("mirelay.validator.worker.select_evaluation_backend", select_by_norm)
+    with ThreadPoolExecutor(1) as executor:
+        worker = Worker(Mock(secret_data=path, thread_count=0), None, executor)
+        await worker.load_secret(task.load_dataset(path).compute_fingerprint())
+    head, detector = (
+        HashedWeights("0", worker.runner.create_initial_weights(0)),
+        worker.cache.copy_detector,
+    )
+    forward_counts = []
+    for delta_norm in (4, 2, 1):
+        assert not worker.has_backend_for(delta_norm)
+        worker.select_backend(head.weights, delta_norm)
+        assert worker.has_backend_for(0.9 * delta_norm)
+        worker.cache.compute_outputs(head, range(64))
+        forward_counts.append(worker.cache.forward_count)
+    assert (forward_counts, worker.cache.copy_detector) == ([64, 64, 128], detector)

@@ -52,11 +52,18 @@ class JobRunner:
         self._reader = reader
         self._segments = segments
 
+    async def prepare_worker(self, version: int, head: HashedWeights) -> None:
+        """Select the backend and run the slow first batch, so that no gate waits for them."""
+        worker, (_, calibration) = self.worker, await self._fetch_settings(None, version)
+        await worker.run_function(worker.select_backend, head.weights, calibration.typical_norm)
+        await worker.run_function(worker.cache.compute_outputs, head, range(1))
+
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
-        record = await self._client.get_recipe(turn.recipe_revision)
-        recipe, calibration = load_turn_settings(self.worker.runner.task, record)
-        calibration = adapt_calibration(calibration, recipe, turn.parent_version)
+        recipe, calibration = await self._fetch_settings(turn.recipe_revision, turn.parent_version)
+        if not self.worker.has_backend_for(norm := calibration.typical_norm):
+            parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
+            await self.worker.run_function(self.worker.select_backend, parent.weights, norm)
         match job.kind:
             case JobKind.GATE:
                 finding = await self._run_gate(turn, calibration)
@@ -79,6 +86,13 @@ class JobRunner:
                 return commands.ReportEvaluation(turn.turn_id, subject_hash, evaluation)
             case _:
                 assert_never(job.kind)
+
+    async def _fetch_settings(
+        self, revision: int | None, parent_version: int
+    ) -> tuple[RecipeSettings, Calibration]:
+        record = await self._client.get_recipe(revision)
+        recipe, calibration = load_turn_settings(self.worker.runner.task, record)
+        return recipe, adapt_calibration(calibration, recipe, parent_version)
 
     async def _run_gate(self, turn: Turn, calibration: Calibration) -> Reason | None:
         worker = self.worker

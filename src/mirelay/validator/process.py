@@ -22,7 +22,6 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
-from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
 from mirelay.validation import copies
@@ -87,12 +86,14 @@ class _Validator:
         gate_worker, review_worker = self._gate_worker, self._review_worker
         for worker in (gate_worker, review_worker):
             await self._wait_for_secret(worker)
-        # The leader assigns turns once a validator polls, so the first poll waits for the head.
-        await self._select_backend()
-        _logger.info("Ready for jobs.")
-        usage, client, segments = UsageRecorder(self._directory), self._client, self._segments
+        client, segments = self._client, self._segments
         gates = JobRunner(client, gate_worker, self._head_reader, segments)
         reviews = JobRunner(client, review_worker, self._create_reader("review-weights"), segments)
+        # The leader assigns turns once a validator polls, so the first poll waits for the head.
+        await self._prepare_gates(gates)
+        review_worker.copy_backend(gate_worker)
+        _logger.info("Ready for jobs.")
+        usage = UsageRecorder(self._directory)
         try:
             await run_until_first_exit(
                 self._follow_head(),
@@ -124,17 +125,11 @@ class _Validator:
                         _logger.error("Taking no jobs: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-    async def _select_backend(self) -> None:
-        worker, head = self._gate_worker, None
-        while head is None:
+    async def _prepare_gates(self, runner: JobRunner) -> None:
+        while True:
             async with _suppress_transient_error("Downloading the head"):
-                head = await self._load_head(await self._client.get_head())
-        await worker.run_function(
-            select_evaluation_backend, worker.runner, head.weights, worker.secret_data
-        )
-        self._review_worker.runner.evaluation_backend = worker.runner.evaluation_backend
-        # The first batch of a process is slow, and no gate should wait for it.
-        await worker.run_function(worker.cache.compute_outputs, head, range(1))
+                head = await self._client.get_head()
+                return await runner.prepare_worker(head.version, await self._load_head(head))
 
     async def _load_head(self, head: Head) -> HashedWeights:
         weights = await self._head_reader.get_weights(head.version, head.weights_hash)

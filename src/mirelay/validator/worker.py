@@ -12,6 +12,7 @@ import torch
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import T
+from mirelay.tasks.backend_selection import select_evaluation_backend
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Task
@@ -20,6 +21,8 @@ from mirelay.validation.copies import CopyDetector
 from mirelay.validation.output_cache import OutputCache
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
+
+_MAX_NORM_RATIO = 1.5
 
 _P = ParamSpec("_P")
 
@@ -52,6 +55,7 @@ class Worker:
         self, config: ValidatorConfig, task: TaskSpecification, executor: ThreadPoolExecutor
     ) -> None:
         self.secret_data_hash: str | None = None
+        self._delta_norm = 0.0  # For which the backend was selected.
         self._config = config
         self._task = task
         self._executor = executor
@@ -71,6 +75,21 @@ class Worker:
         finally:
             self._may_run.set()
 
+    def has_backend_for(self, delta_norm: float) -> bool:
+        low, high = sorted((delta_norm, self._delta_norm))
+        return high <= _MAX_NORM_RATIO * low
+
+    def select_backend(self, weights: Weights, delta_norm: float) -> None:
+        previous_backend, self._delta_norm = self.runner.evaluation_backend, delta_norm
+        select_evaluation_backend(self.runner, weights, self.secret_data, delta_norm=delta_norm)
+        if self.runner.evaluation_backend != previous_backend:
+            self._clear_outputs()  # The outputs of two backends differ by more than a small delta.
+
+    def copy_backend(self, other: "Worker") -> None:
+        """Call it before the first evaluation."""
+        self.runner.evaluation_backend = other.runner.evaluation_backend
+        self._delta_norm = other._delta_norm
+
     def set_copy_detector(self, detector: CopyDetector) -> None:
         self.cache.copy_detector = detector
 
@@ -88,7 +107,15 @@ class Worker:
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if is_first:
             self.runner = PausableRunner(task, self._may_run)
+            self.cache = OutputCache(self.runner, self.secret_data)
+        else:
+            self._clear_outputs()
+        self.secret_data_hash = secret_data_hash
+
+    def _clear_outputs(self) -> None:
         cache = OutputCache(self.runner, self.secret_data)
-        if not is_first:
-            cache.copy_detector = self.cache.copy_detector
-        self.cache, self.secret_data_hash = cache, secret_data_hash
+        cache.copy_detector, cache.forward_count = (
+            self.cache.copy_detector,
+            self.cache.forward_count,
+        )
+        self.cache = cache
