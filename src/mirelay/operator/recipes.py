@@ -77,6 +77,7 @@ async def recalibrate_network(
 ) -> RecipeChange:
     """Measure new limits with trial turns on the head, whose weights are then discarded."""
     # Imported here, because they load torch.
+    from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
     from mirelay.validation.calibrator import calibrate
 
@@ -92,9 +93,12 @@ async def recalibrate_network(
         training_examples = await asyncio.to_thread(task.load_dataset, training_data)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
-    parameters = status.parameters
+    parameters, runner = status.parameters, ModelRunner(task)
+    # A network of format 1 has no label counts yet.
+    fields = {key: value for key, value in asdict(recipe).items() if value != ()}
+    recipe = fit_recipe(runner, training_examples, fields, seed=0, pretrained_weights=head)
     result = calibrate(
-        ModelRunner(task),
+        runner,
         recipe,
         training_data=training_examples,
         secret_data=secret_examples,
