@@ -106,7 +106,7 @@ def test_pay_formula(recent_scores, score, expected_reward):
     assert compute_reward(create_genesis().parameters, recent_scores, score) == expected_reward
 
 
-def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
+def test_score_of_an_overturned_turn_leaves_the_pay_history(driver):
     turn_id = driver.complete_turn()
     driver.report_audit(turn_id, 10 * FULL_SCORE)
     driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
@@ -115,10 +115,11 @@ def test_score_of_an_overturned_turn_never_enters_the_pay_median(driver):
     assert driver.state.get_recent_scores(driver.state.turns[2]) == (FULL_SCORE,)
 
 
-def test_audit_uses_the_scores_of_paid_turns(driver):
+@pytest.mark.parametrize("interval_ms", [0, WINDOW_MS])
+def test_audit_uses_the_scores_of_paid_and_open_turns(driver, interval_ms):
     for _ in range(5):
-        driver.report_audit(driver.complete_turn(), FULL_SCORE // 10)
-        driver.advance_time(WINDOW_MS)
+        driver.report_audit(driver.complete_turn(driver.add_account()), FULL_SCORE // 10)
+        driver.advance_time(interval_ms)
     assert [turn.audit.reward for turn in driver.state.turns.values()] == [10, 10, 10, 10, 50]
 
 

@@ -65,9 +65,8 @@ class LedgerState(Struct, kw_only=True):
     public_blob_hashes: PagedMap[str, None] = field(default_factory=PagedMap)
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
-    # Of paid turns only, so that a turn that is overturned never moves anyone's pay.
     # A calibration defines the unit of scores, so the key is the revision that introduced it.
-    _recent_scores_micros: dict[int, tuple[int, ...]] = field(default_factory=dict)
+    _paid_scores_micros: dict[int, tuple[int, ...]] = field(default_factory=dict)
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
@@ -140,8 +139,16 @@ class LedgerState(Struct, kw_only=True):
         return self.parameter_history[turn.parameters_revision]
 
     def get_recent_scores(self, turn: Turn) -> tuple[int, ...]:
-        """Return the scores of the latest paid turns that had the calibration of `turn`."""
-        return self._recent_scores_micros.get(self._find_calibration_revision(turn), ())
+        """Return the latest scores under the calibration of `turn`, except overturned ones."""
+        revision = self._find_calibration_revision(turn)
+        open_scores = [
+            item.audit.score_micros
+            for item in self.open_turns
+            if item.audit is not None
+            and item.audit.score_micros is not None
+            and self._find_calibration_revision(item) == revision
+        ]
+        return (*self._paid_scores_micros.get(revision, ()), *open_scores)[-PAY_HISTORY_LENGTH:]
 
     def _find_calibration_revision(self, turn: Turn) -> int:
         history, revision = self.recipe_history, turn.recipe_revision
@@ -393,8 +400,9 @@ class LedgerState(Struct, kw_only=True):
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
         if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
-            scores = (*self.get_recent_scores(turn), turn.audit.score_micros)[-PAY_HISTORY_LENGTH:]
-            self._recent_scores_micros[self._find_calibration_revision(turn)] = scores
+            revision = self._find_calibration_revision(turn)
+            scores = (*self._paid_scores_micros.get(revision, ()), turn.audit.score_micros)
+            self._paid_scores_micros[revision] = scores[-PAY_HISTORY_LENGTH:]
 
 
 def _is_pending(turn: Turn) -> bool:
