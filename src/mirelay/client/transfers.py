@@ -136,7 +136,8 @@ async def upload_segment(
     on_progress: Callable[[int], None] = lambda received_bytes: None,
 ) -> BlobReference:
     """Store `segment` on the leader, from whatever offset the current leader reports."""
-    reference = await asyncio.to_thread(describe_blob, segment)
+    # Not in a thread, because a poll would meanwhile take the idle connection to the leader.
+    reference = describe_blob(segment)
     declaration = UploadDeclaration(turn_id, reference)
     message = key.sign(client.network_id, Purpose.UPLOAD, declaration)
     uplink, offset = client.link.uplink, 0

@@ -32,7 +32,8 @@ _SIGN_OFF_TIMEOUT_S = 3.0
 _STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
 _STOP_CHECK_INTERVAL_S = 0.1
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
-_RECONNECT_INTERVAL_COUNT = 1.25
+_RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
+_MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
 
 _logger = logging.getLogger(__name__)
 
@@ -107,7 +108,9 @@ class Contributor(Worker):
     async def send_poll(self) -> PresenceReply:
         reply, delay_s = self.core.reply, None
         if reply is not None and reply.revision is not None:  # A lease is running, or may start.
-            delay_s = _RECONNECT_INTERVAL_COUNT * reply.poll_interval_ms / 1000
+            interval_ms = reply.poll_interval_ms
+            margin_ms = max(_RECONNECT_MARGIN_SHARE * interval_ms, _MIN_RECONNECT_MARGIN_MS)
+            delay_s = (interval_ms + margin_ms) / 1000
         return await self.client.send_presence(
             self.key, self.create_presence, reconnect_delay_s=delay_s
         )

@@ -7,7 +7,6 @@ MIN_BYTE_SHARE = 0.12  # Of the network's bits per parameter.
 # Of the time from the due time to the deadline. The rest is reserved for encoding and uploading.
 LATE_TRAINING_SHARE = 1 / 2
 
-_MIN_RESERVED_STEP_COUNT = 2  # For the head.
 _STEP_SMOOTHING = 0.25
 # Shares of the interval.
 _MIN_HOLD_SHARE = 1 / 2  # The ledger leaves this much between a promotion and the due time.
@@ -52,7 +51,7 @@ class Pacer:
         """Each rebase shrinks earlier steps, so run only those that later intervals cannot hold."""
         interval_ms = self.budget.interval_ms
         head_ms = _MIN_HOLD_SHARE * interval_ms - self.budget.encode_ms - self._upload_ms
-        head_ms = max(head_ms, _MIN_RESERVED_STEP_COUNT * self.step_ms)
+        head_ms = max(head_ms, self.step_ms)
         return self.remaining_step_count * self.step_ms > head_ms + (position - 1) * interval_ms
 
     def should_holder_train(self, due_in_ms: float, slack_ms: float) -> bool:
