@@ -43,7 +43,8 @@ class ContributorCore:
         self._reply_ms = 0.0
         self._poll_ms = 0.0  # When the running poll started, or the next one is due.
         self._seen_revision: str | None = None
-        self._refusal_count = 0
+        self._stale_count = 0
+        self._is_account_in_use = False
         self._announcement = self._get_announcement()  # Of the running poll.
         self._is_stop_announced = False
         self._held_version: int | None = None
@@ -76,7 +77,7 @@ class ContributorCore:
         """Whether the process can exit without letting a turn expire."""
         if self.stop_mode is None:
             return False
-        if self.reply is None or self._refusal_count:  # Any turn belongs to another device.
+        if self.reply is None or self._is_account_in_use:  # Any turn belongs to another device.
             return True
         if not self._is_stop_announced or self._is_called:  # An assignment may be uncommitted.
             return False
@@ -163,7 +164,8 @@ class ContributorCore:
     def _handle_reply(self, now_ms: float, reply: PresenceReply) -> None:
         previous, turn = self.turn, reply.turn
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
-        self._refusal_count, self._is_stop_announced = 0, self._announcement.is_stopping
+        self._stale_count, self._is_account_in_use = 0, False
+        self._is_stop_announced = self._announcement.is_stopping
         if reply.revision is None:  # Otherwise the leader holds the next poll.
             self._poll_ms += reply.poll_interval_ms
         has_ended = previous is not None and (turn is None or turn.turn_id != previous.turn_id)
@@ -180,14 +182,16 @@ class ContributorCore:
 
     def _handle_second_device(self, now_ms: float, error: RequestError) -> None:
         self._poll_ms = now_ms + _REFUSAL_RETRY_MS
-        self._refusal_count += 1
         if error.code is ErrorCode.ACCOUNT_IN_USE:
-            if self._refusal_count == 1:
+            if not self._is_account_in_use:
                 _logger.warning("%s This device waits until that one stops.", error.body.message)
-        elif self._refusal_count >= _MAX_STALE_COUNT:
+            self._is_account_in_use = True
+            return
+        self._stale_count += 1
+        if self._stale_count >= _MAX_STALE_COUNT:
             _logger.warning("The state directory is a copy, so it takes a new device id.")
             self._running.start_effect(effects.ReplaceDeviceId())
-            self._refusal_count = 0
+            self._stale_count = 0
 
     def _record_verdict(self, turn: Turn) -> None:
         self._unreported_ids.remove(turn.turn_id)
