@@ -35,7 +35,8 @@ stopped in good order, for two causes:
 | A member's heartbeats named the head. A revert voided her turn and gave her a priority ticket, and the leader assigned the next turn from that heartbeat. | Only a called, prepared and available device names weights. |
 
 Afterwards 1,000 seeds, with 5,140 crashes and 2,192 stops, charged no honest account. 144 of them ended early,
-because the fee rule had changed and its checker had not. RERUN
+because the fee rule had changed and its checker had not. With that corrected, seeds 1,000 to 2,499 passed, with
+7,693 crashes and 3,354 stops.
 
 ## Memory at 200M parameters
 
@@ -46,7 +47,7 @@ validator that accepts everything. Each row is one run, and gives the peak of bo
 |---|---|---|
 | The head is downloaded during the practice steps (stopped after 90 s) | AdamW | 5.07, 5.00 |
 | The practice steps come first | AdamW | 5.18, 5.25 |
-| Also one malloc arena, and a trim after the session's first step | AdamW | ADAMW |
+| Also one malloc arena, and a trim after the session's first step | AdamW | 4.67, 4.63 |
 | The same | Muon | 3.98, 4.06 |
 
 The last two changes were not measured apart. Waiting for the practice steps lengthens the first call of a

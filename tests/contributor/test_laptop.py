@@ -26,6 +26,15 @@ from tests.contributor.scripted import (
 )
 from tests.support.waiting import wait_until
 
+# The process is stopped during its download, so it need not import torch first.
+DOWNLOADING_PROGRAM = """
+import asyncio
+from mirelay.cli.main import main
+from mirelay.contributor.host import Contributor
+Contributor.load_trainer = lambda contributor: asyncio.sleep(0)
+main()
+"""
+
 
 async def run_check(state, data_path, limits):
     with state.lock_device() as device:
@@ -151,7 +160,7 @@ async def test_signals_lose_neither_the_ticket_nor_a_partial_download(tmp_path):
     async with run_network(tmp_path) as network:
         state, options = await network.create_account(), network.create_options()
         size_bytes = (await network.client.get_genesis()).weights.size_bytes
-        command = [sys.executable, "-m", "mirelay", "contribute", options.data_path, "--threads=1"]
+        command = [sys.executable, "-c", DOWNLOADING_PROGRAM, "contribute", options.data_path]
         command += ["--max-download=0.05", "--allow-battery", "--directory", state.path]
         log_path, sizes = tmp_path / "contributor.log", [0]
 
