@@ -86,5 +86,5 @@ continue until then. The limit stays.
 
 On three new splits and seeds, all 28 free-riding and public-data strategies were probed, in place of 8.
 Six earned money, and they are the same kinds: three train on the public set, two distill and one filters.
-So the earlier count of three was an effect of the selection. [docs/photos.md](../docs/photos.md#strategies)
+So the earlier count of three was an effect of the selection. docs/photos.md at commit 4cd41ba
 has the table. No contributor in those chains had three consecutive fees.
