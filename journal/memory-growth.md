@@ -63,7 +63,23 @@ and the arenas by 48 to 75 MB. The long run had no census. Each row is one run o
 | `malloc_trim(0)` every 5 s | 441 to 451, and 493 to 509 | 125, 229, 175 |
 | `MALLOC_ARENA_MAX=1` | 423 to 424, and 447 to 449 | 66, 72, 71 |
 
-One arena is not the default, because its cost for training on several threads was not measured.
+## One arena
+
+The contributor now sets `M_ARENA_MAX` to 1. Three `contribute` processes shared 2,000 overlapped turns of up to 2,560
+examples, with a validator that accepts everything. Each row is one run, in resident MB.
+
+| Variant | Turn 200 | Turn 1,200 | Turn 2,000 |
+|---|---|---|---|
+| Default arenas | 566 to 594 | 656 to 723 | Stopped |
+| One arena | 559 to 560 | 605 to 606 | 629 to 631 |
+| One arena, and only one used example recorded for each turn | 559 to 560 | | 560 to 561 |
+
+The last row is a diagnosis and not the product. It shows that the remaining 12% is the record of used examples: about 45 bytes
+for each of a process's 1.5 million, with the copies that saving and selecting make. Collecting garbage after each turn did not stop
+the arenas from growing.
+
+On four threads, the median small step took 26.9, 26.6 and 31.2 ms with one arena, and 29.6, 26.1 and 24.8 ms without, in alternating
+runs on a shared machine. A cost of a few percent is possible.
 
 ## What still grows
 

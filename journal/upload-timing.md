@@ -41,6 +41,8 @@ measurement she assumes that all bytes take half an interval.
 
 From the acceptance there are three round trips: half for the held poll, which carries the head's record, one for the
 download, one for the upload, and half for the submission. The self-check and the fsync of the result run beside the upload.
+At full size the computed roofline is 27.3 s and one step: 4.5 s down, 0.2 s to decode, 0.5 s to encode, 22 s up and the round
+trips. It was not measured on shaped links.
 
 The table is from `scenarios/real/classification.toml` without cheaters, with unscaled round trips of 40 ms, an
 interval of 1.25 s and a lease of 1 s. Each column is one run of 30 turns at a load average of 16 to 30, and has medians.
