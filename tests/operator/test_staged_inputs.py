@@ -33,7 +33,7 @@ def specification(tmp_path):
         task="custom-photos",
         task_file=tmp_path / "my task.py",
         task_options=OPTIONS,
-        training_data=write_photos(tmp_path / "training", range(4)),
+        training_data=write_photos(tmp_path / "training", range(12, 22)),
         secret_data=write_photos(tmp_path / "secret.2024", range(4, 8)),
         public_data=write_photos(tmp_path / "public", range(8, 12)),
     )
