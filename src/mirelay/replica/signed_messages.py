@@ -11,6 +11,7 @@ from nacl.signing import VerifyKey
 
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.client_versions import refuse_outdated_client
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.types import T, decode_json
@@ -25,7 +26,11 @@ def admit_message(
     """Return the signed message in `data` and its decoded payload, or raise `RequestError`."""
     message = _decode_unambiguous_json(data, SIGNED_MESSAGE_DECODER)
     message.verify_signature(core.network_id, purpose, _is_signature_strictly_valid)
-    payload = _decode_unambiguous_json(message.payload, decoder)
+    try:
+        payload = _decode_unambiguous_json(message.payload, decoder)
+    except RequestError:
+        refuse_outdated_client(message.payload)
+        raise
     if message.checkpoint is not msgspec.UNSET:
         require_checkpoint(core, Checkpoint.parse_text(message.checkpoint))
     match payload:
