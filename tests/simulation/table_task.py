@@ -17,6 +17,7 @@ SCENARIO = {
     "step_count": 8,
     "run_reference": True,
     "task": {"name": "tests.simulation.table_task:RegressionTask"},
+    "population": {"cheater_fraction": 0},
     "dataset": {
         "test_example_count": 128,
         "collection_count": 6,

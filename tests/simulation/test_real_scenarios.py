@@ -20,7 +20,7 @@ def test_task_and_data_suit_the_cheaters_and_the_baselines(name):
     runner, mix = ModelRunner(load_scenario_task(scenario, {})), scenario.population.cheater_mix
     assert mix.keys() <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
     assert ("flipped-labels" in mix) == isinstance(runner.task, LabelFlippingTask)
-    required_count = runner.count_required_examples(scenario.step_count)
+    required_count = runner.count_required_examples(scenario.reference.step_count)
     assert required_count <= scenario.dataset.cheater_example_count
     assert required_count <= scenario.dataset.training_example_count
     pooled_task = load_scenario_task(scenario, scenario.pooled.task_options)

@@ -54,8 +54,8 @@ def test_each_example_has_exactly_one_owner(group_count, concentration):
     )
     sets = list_sets(split_dataset(LabelledDataset(group_count), settings, seed=1))
     assert np.array_equal(np.sort(np.concatenate(sets)), np.arange(EXAMPLE_COUNT))
-    assert [len(indices) for indices in sets[:5]] == [4096, 4096, 1024, 2048, 1024]
-    assert all(2000 <= len(indices) <= 9000 for indices in sets[5:-1])
+    assert [len(indices) for indices in sets[:4]] == [4096, 1024, 2048, 1024]
+    assert all(2000 <= len(indices) <= 9000 for indices in sets[4:-1])
 
 
 @pytest.mark.parametrize(("exponent", "expected_median"), [(1, 194), (0, 548)])
@@ -94,7 +94,7 @@ def test_split_depends_only_on_the_seed():
 @pytest.mark.parametrize(
     ("settings", "message"),
     [
-        (DatasetSettings(secret_example_count=EXAMPLE_COUNT), "reserve 108192. The rest gives 0"),
+        (DatasetSettings(secret_example_count=EXAMPLE_COUNT), "reserve 107168. The rest gives 0"),
         (DatasetSettings(collection_count=900), "collection_count=900"),
     ],
 )

@@ -124,7 +124,7 @@ class PopulationSettings(Message, frozen=True, kw_only=True):
             raise ValueError(f"hostile_tickets has {behavior!r}, which is not a repeatable attack")
 
     def list_behaviors(self) -> list[str]:
-        return [*self.cheater_mix, *self.hostile_tickets]
+        return [*(self.cheater_mix if self.cheater_fraction else ()), *self.hostile_tickets]
 
 
 class LoadSettings(Message, frozen=True, kw_only=True):
