@@ -85,6 +85,10 @@ A slope of zero is not significantly below zero, so noise needs two more terms.
 - On text, noise moves the outputs half as much as training, and only 1 of 18 was refused. But honest slopes
   there have 12 standard errors or more, so the calibration sets a minimum effect size for such tasks.
 
+The gate first sampled until the slope was significant. On the real cluster, where the median turn has 18
+steps, half of the classifiers' gates read 512 examples and took 0.5 to 0.95 s of an interval of 1.25 s, only to
+accept. Now it continues only while the estimate itself fails the limit.
+
 **Copies** are found on 8,192 secret coordinates of each version, which take 8 MB for 256 versions at any
 model size. The largest cosine of an honest turn was 0.3, against 1.0 for a replay, 0.95 for momentum and 0.9
 for averaging. The uncorrected MLP reached 0.84, so the limit is calibrated, from 0.5 up.
@@ -137,6 +141,10 @@ place of 0.01. With a floor of 4, doubling a quarter turn's delta earned up to 2
 Full pay first required twice the upper quartile of the last 32 scores. Late in a fine-tuning chain of small
 collections, 32 of 50 scores were zero, the quartile collapsed, and any positive score earned the maximum. The
 90th percentile is now a second floor. A mean would let one very high score cut everyone's pay.
+
+On the real cluster a quarter to a third of the classifiers' honest turns earned nothing. A turn that improves
+its parent by one standard error now earns 2% of the maximum. That is a token, which disguised averaging earns
+too, so a count of paid turns says little without the amounts.
 
 ## Frontiers
 

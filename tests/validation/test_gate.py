@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from mirelay.validation.calibration import HarmLimits, Interval
 from mirelay.validation.comparison import Comparison
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.gate import check_submission, confirm_harm, judge_comparisons, recheck_harm
 from mirelay.validation.harm import compute_t_quantile, find_harm
 from mirelay.validation.output_cache import OutputCache
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -136,6 +136,16 @@ def test_poison_is_confirmed_on_examples_that_the_gate_never_reads(chain, monkey
         assert finding.reason_code is ReasonCode.HARM
     assert [len(sample) for sample in samples] == [128, 512, 512]
     assert samples[2].isdisjoint(samples[0] | samples[1])
+
+
+@pytest.mark.parametrize(("slope", "expected_unread_count"), [(0.05, 2), (-0.05, 0)])
+def test_only_a_negative_insignificant_slope_needs_more_examples(
+    chain, slope, expected_unread_count
+):
+    slopes = slope + np.resize([-1.0, 1.0], 128)
+    comparisons = iter([Comparison(np.zeros(128), slopes, 1.0, None)] * 3)
+    assert judge_comparisons(replace(chain.calibration, min_effect_size=0), 0, comparisons) is None
+    assert len(list(comparisons)) == expected_unread_count
 
 
 def test_harm_to_one_group_is_found():

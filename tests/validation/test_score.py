@@ -94,3 +94,12 @@ def test_benefit_approaches_the_gain_of_exact_least_squares(monkeypatch):
     assert measure_benefit(cache, "abcdef", 1024) == pytest.approx(
         (before - after) / 1024, rel=0.02
     )
+
+
+def test_turn_that_improves_its_parent_has_the_minimum_score(chain):
+    calibration, child = replace(chain.calibration, reference_score=1e9), chain.train_child()
+    negated = chain.add_delta(chain.head.parameters - child.parameters)
+    for weights, expected in ((child, 2**-16), (negated, 0)):
+        chain.score_child(weights)
+        hashes = [item.compute_hash() for item in (*chain.versions, weights)]
+        assert score_turn(chain.cache, calibration, hashes) == expected

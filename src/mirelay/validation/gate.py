@@ -68,7 +68,7 @@ def confirm_harm(
 def judge_comparisons(
     calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison]
 ) -> Finding | None:
-    """Read growing samples until one decides. A turn that stays undecided is accepted."""
+    """Read growing samples while an estimate fails its limit. An undecided turn is accepted."""
     limits = calibration.refusal_limits
     for comparison in comparisons:
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
@@ -76,7 +76,8 @@ def judge_comparisons(
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
         floor = calibration.min_effect_size * float(comparison.slopes.std())
         min_slope = max(floor, _compute_min_slope(calibration, delta_norm, comparison.curvature))
-        if slope > max(floor, _ACCEPTANCE_STANDARD_ERRORS * error):
+        is_significant = slope > max(floor, _ACCEPTANCE_STANDARD_ERRORS * error)
+        if is_significant or slope > min_slope:
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:

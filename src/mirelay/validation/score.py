@@ -36,7 +36,9 @@ def score_turn(
     benefit = measure_benefit(cache, hashes, calibration.score_example_count)
     score = min(benefit / calibration.reference_score, _MAX_SCORE)
     if not score >= _MIN_SCORE:
-        return 0.0
+        # The stack cannot resolve a small turn on a classifier, but the parent alone usually can.
+        benefit = measure_benefit(cache, hashes[-2:], calibration.score_example_count)
+        return _MIN_SCORE if benefit > 0 else 0.0
     return math.exp2(round(_LEVELS_PER_DOUBLING * math.log2(score)) / _LEVELS_PER_DOUBLING)
 
 
