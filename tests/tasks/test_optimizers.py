@@ -3,6 +3,7 @@ import torch
 from torch import nn
 
 from mirelay.tasks.backend import Backend
+from mirelay.tasks.input_whitening import InputWhitening
 from mirelay.tasks.optimizers import create_optimizer
 from mirelay.tasks.recipe import RecipeSettings
 
@@ -13,7 +14,7 @@ def compute_update(layer, gradient, precision):
     model = nn.ModuleList([nn.Linear(1, 1), layer, nn.Linear(1, 1)])
     nn.init.zeros_(layer.weight)
     layer.weight.grad = gradient.view_as(layer.weight).clone()
-    create_optimizer(None, RECIPE, Backend(precision=precision), model).step()
+    create_optimizer(None, RECIPE, model, Backend(precision=precision), {}).step()
     return -layer.weight.detach().flatten(1)
 
 
@@ -33,9 +34,32 @@ def test_muon_leaves_a_matrix_with_a_zero_gradient_unchanged(precision):
     assert not compute_update(nn.Linear(4, 4), torch.zeros(4, 4), precision).any()
 
 
+def compute_whitened_update(inputs, is_whitened):
+    model, whitening = nn.Sequential(nn.Linear(8, 1), nn.Linear(1, 1)), InputWhitening()
+    nn.init.zeros_(model[0].weight)
+    targets = torch.randn(len(inputs), 1, generator=torch.Generator().manual_seed(1))
+    compute_losses = whitening.measure_first_batch(lambda model, *_: model[0](inputs) * targets)
+    compute_losses(model, None, None).sum().backward()
+    assert not model[0]._forward_pre_hooks
+    factors = whitening.factors if is_whitened else {}
+    create_optimizer(None, RECIPE, model, Backend(), factors).step()
+    return model[0].weight.detach()
+
+
+def test_whitening_reduces_the_update_along_a_shared_input_direction():
+    inputs = torch.randn(512, 8, generator=torch.Generator().manual_seed(0))
+    inputs[:, 0] += 10
+    whitened, plain = (compute_whitened_update(inputs, item)[:, 0].norm() for item in (True, False))
+    assert whitened < 0.8 * plain
+
+
+def test_whitening_tolerates_inputs_without_variance():
+    assert not compute_whitened_update(torch.zeros(512, 8), is_whitened=True).any()
+
+
 def test_muon_trains_a_model_without_hidden_layers():
     model = nn.Linear(2, 1, bias=False)
     nn.init.zeros_(model.weight)
     model(torch.ones(2)).sum().backward()
-    create_optimizer(None, RECIPE, Backend(), model).step()
+    create_optimizer(None, RECIPE, model, Backend(), {}).step()
     assert (model.weight < 0).all()

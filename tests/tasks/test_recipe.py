@@ -1,5 +1,7 @@
 """The recipe's settings, and the defaults for a task that has only a model and a loss."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 import torch
@@ -172,6 +174,46 @@ def test_recipe_survives_encoding(network):
 def test_invalid_setting_is_named(network, overrides, message):
     with pytest.raises(TaskError, match=message):
         create_recipe(network[0].task, overrides)
+
+
+def test_small_turn_has_fewer_epochs():
+    recipe = RecipeSettings(optimizer="task", batch_size=16, epoch_limit=4)
+    assert [recipe.count_max_steps(count) for count in (1, 32, 128, 256, 512)] == [
+        1,
+        2,
+        16,
+        64,
+        128,
+    ]
+
+
+def test_each_epoch_reads_the_same_examples_in_a_new_order(network):
+    runner, dataset, recipe, weights = network
+    spy, indices = mock.Mock(wraps=dataset), np.arange(100, 420)
+    train_turn(runner, replace(recipe, label_counts=(), epoch_limit=2), weights, spy, indices)
+    batches = [call.args[0] for call in spy.load_batch.call_args_list]
+    first_epoch, second_epoch = np.reshape(batches, (2, -1)).tolist()
+    assert indices.tolist() == first_epoch == sorted(second_epoch) != second_epoch
+
+
+@pytest.mark.parametrize(
+    ("options", "overrides", "expected"),
+    [
+        ({}, {}, ("muon", 0.0015, 32, 20)),
+        ({"preset": "large"}, {}, ("adamw", 0.0001, 32, 20)),
+        ({"batch_size": 8, "epoch_count": 2}, {"epoch_limit": 5}, ("muon", 0.0015, 8, 5)),
+        ({"learning_rate": 0.01}, {}, ("task", None, 32, 6)),
+        ({}, {"optimizer": "task"}, ("task", None, 32, 6)),
+    ],
+)
+def test_overrides_precede_task_options_which_precede_defaults(options, overrides, expected):
+    recipe = create_recipe(load_task("masked-photos", options), overrides)
+    assert (
+        recipe.optimizer,
+        recipe.learning_rate,
+        recipe.batch_size,
+        recipe.epoch_limit,
+    ) == expected
 
 
 def test_export_averages_more_versions_as_the_chain_grows():

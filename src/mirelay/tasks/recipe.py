@@ -28,14 +28,20 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
     batch_size: _Count = 32
-    epoch_limit: _Count = 6
-    warmup_step_count: _Count = 4
-    decay_version_count: _Count = 200
+    epoch_limit: _Count = 3
+    full_epoch_example_count: _Count = 256
+    """A smaller turn has proportionally fewer epochs, because it reveals more of each example."""
+    warmup_step_count: _Count = 2
+    decay_version_count: _Count = 50
     """The rate at version n is `learning_rate / sqrt(1 + n / decay_version_count)`."""
-    rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.8
+    rebase_alpha: Annotated[float, Meta(ge=0, le=1)] = 0.7
     """The share of a member's unpublished delta that remains at each new version."""
     export_version_count: Annotated[int, Meta(ge=1, le=256)] = 32
     """The exported model is the mean of at most this many versions."""
+    whitens_inputs: bool = True
+    """Whether Muon decorrelates the inputs of linear layers."""
+    uses_training_loss: bool = True
+    """False ignores the task's `create_training_loss`."""
     label_counts: tuple[Annotated[int, Meta(ge=0, le=1 << 40)], ...] = ()
     """Of each class in unskewed data. If set, a plain cross-entropy is corrected for skew."""
 
@@ -45,7 +51,9 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
 
     def count_max_steps(self, example_count: int) -> int:
         """Return the number of steps that `epoch_limit` allows."""
-        return max(1, example_count * self.epoch_limit // self.batch_size)
+        epoch_share = min(1, example_count / self.full_epoch_example_count)
+        epoch_count = max(1, self.epoch_limit * epoch_share)
+        return max(1, int(example_count * epoch_count / self.batch_size))
 
     def count_export_versions(self, head_version: int) -> int:
         """Return how many of the latest versions the exported model averages."""

@@ -4,6 +4,7 @@ import numpy as np
 from torch import nn
 from torch.optim import Optimizer
 
+from mirelay.tasks.input_whitening import InputWhitening
 from mirelay.tasks.label_shift import compute_rate_share, correct_label_shift, count_labels
 from mirelay.tasks.optimizers import create_optimizer
 from mirelay.tasks.recipe import RecipeSettings
@@ -27,7 +28,7 @@ def create_recipe_loss(
 ) -> LossFunction:
     """Return the per-example loss of an honest turn on the examples at `indices`."""
     compute_losses: LossFunction = task.compute_losses
-    if isinstance(task, TrainingLossTask):
+    if recipe.uses_training_loss and isinstance(task, TrainingLossTask):
         compute_losses = task.create_training_loss(dataset, indices)
     elif recipe.label_counts:
         compute_losses = correct_label_shift(compute_losses, recipe.label_counts)
@@ -49,14 +50,19 @@ def start_recipe_session(
     compute_losses: LossFunction | None = None,
 ) -> TrainingSession:
     """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss."""
-    task, rate_share = runner.task, 1.0
+    task, whitening, rate_share = runner.task, InputWhitening(), 1.0
+    compute_losses = compute_losses or create_recipe_loss(task, recipe, dataset, indices)
+    if recipe.optimizer == "muon" and recipe.whitens_inputs:
+        compute_losses = whitening.measure_first_batch(compute_losses)
     if recipe.label_counts:
         sample = np.random.default_rng(0).permutation(indices)[:_LABEL_SAMPLE_SIZE]
         turn_counts = count_labels(runner, parent, dataset, sample)
         rate_share = compute_rate_share(turn_counts, recipe.label_counts)
 
     def create_turn_optimizer(model: nn.Module) -> Optimizer:
-        optimizer = create_optimizer(task, recipe, runner.training_backend, model)
+        optimizer = create_optimizer(
+            task, recipe, model, runner.training_backend, whitening.factors
+        )
         for group in optimizer.param_groups:
             group["lr"] = rate_share * group["lr"]
         return optimizer
@@ -67,7 +73,8 @@ def start_recipe_session(
         indices,
         seed=seed,
         batch_size=recipe.batch_size,
-        compute_losses=compute_losses or create_recipe_loss(task, recipe, dataset, indices),
+        is_reshuffled=True,
+        compute_losses=compute_losses,
         create_optimizer=create_turn_optimizer,
         is_optimizer_per_tensor=recipe.optimizer != "task" or task.recipe.is_optimizer_per_tensor,
     )

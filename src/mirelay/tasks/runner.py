@@ -157,11 +157,13 @@ class ModelRunner:
         compute_losses: LossFunction | None = None,
         create_optimizer: OptimizerFactory | None = None,
         is_optimizer_per_tensor: bool = True,
+        is_reshuffled: bool = False,
     ) -> TrainingSession:
         """Start to train a copy of `parent`, reading `indices` in order and cyclically.
 
         The optional arguments replace those of the task. `is_optimizer_per_tensor` describes the
-        result of `create_optimizer`, as in `TrainingRecipe`.
+        result of `create_optimizer`, as in `TrainingRecipe`. With `is_reshuffled`, each epoch after
+        the first has a new order.
         """
         if len(indices) == 0:
             raise TaskError("indices is empty, expected at least one example to train on")
@@ -180,6 +182,7 @@ class ModelRunner:
             compute_losses=compute_losses or self.create_training_loss(dataset, indices),
             create_optimizer=create_optimizer or self._create_task_optimizer,
             is_optimizer_per_tensor=is_optimizer_per_tensor,
+            is_reshuffled=is_reshuffled,
         )
 
     def train_turn(

@@ -52,12 +52,15 @@ class TrainingSession:
         compute_losses: LossFunction,
         create_optimizer: OptimizerFactory,
         is_optimizer_per_tensor: bool,
+        is_reshuffled: bool,
     ) -> None:
         self.step_count = 0
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
         is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
         self._is_saving_memory = backend.is_optimized and is_large
+        self._order_generator = np.random.default_rng(seed) if is_reshuffled else None
+        self._unread_indices = indices
         self._generator = torch.Generator().manual_seed(seed)
         self._random_state = GlobalRandomState(seed + 1, backend.device)
         with ExitStack() as resources:
@@ -99,8 +102,7 @@ class TrainingSession:
         _, optimizer = self._get_state()
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
             group["lr"] = peak_rate * rate_factor
-        offsets = self.step_count * self._batch_size + np.arange(self._batch_size)
-        batch = self._dataset.load_batch(self._indices[offsets % len(self._indices)])
+        batch = self._dataset.load_batch(self._take_batch_indices())
         self.step_count += 1
         compute_losses = functools.partial(self._run_forward_pass, batch)
         with self._random_state.activate():
@@ -146,6 +148,14 @@ class TrainingSession:
         """Free the optimizer state. Weights that the session has returned stay valid."""
         self._state = None
         self._resources.close()
+
+    def _take_batch_indices(self) -> Indices:
+        indices, generator = self._unread_indices, self._order_generator
+        while len(indices) < self._batch_size:
+            epoch = generator.permutation(self._indices) if generator else self._indices
+            indices = np.concatenate([indices, epoch])
+        self._unread_indices = indices[self._batch_size :]
+        return indices[: self._batch_size]
 
     def _run_forward_pass(self, batch: Batch) -> Tensor:
         batch = move_tensors(batch, self._backend.device)

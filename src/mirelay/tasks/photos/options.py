@@ -38,7 +38,7 @@ _DirectoryName = Annotated[str, Meta(pattern=r"^[^./][^/]*$")]  # One visible pa
 
 
 class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """The options of `masked-photos`. None selects the value of the preset."""
+    """The options of `masked-photos`. None selects the value of the preset or of the recipe."""
 
     learning_rate_share: ClassVar[float] = 1.0  # Of the preset's learning rate.
 
@@ -47,8 +47,8 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     image_size: Annotated[int, Meta(ge=8, le=512)] | None = None
     patch_size: Annotated[int, Meta(ge=2, le=64)] | None = None
     learning_rate: Annotated[float, Meta(gt=0, le=1)] | None = None
-    batch_size: Annotated[int, Meta(ge=1, le=4096)] = 32
-    epoch_count: Annotated[int, Meta(ge=1, le=1000)] = 6
+    batch_size: Annotated[int, Meta(ge=1, le=4096)] | None = None
+    epoch_count: Annotated[int, Meta(ge=1, le=1000)] | None = None
 
     def __post_init__(self) -> None:
         if self.preset not in PRESETS:

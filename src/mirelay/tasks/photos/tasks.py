@@ -16,7 +16,7 @@ from mirelay.tasks.classification import (
 from mirelay.tasks.photos.augmentation import augment_photos
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
-from mirelay.tasks.photos.options import PRESETS, PhotoClassOptions, PhotoOptions
+from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
 from mirelay.tasks.photos.positions import resample_positions
 from mirelay.tasks.task import (
     Batch,
@@ -30,6 +30,11 @@ from mirelay.tasks.task import (
 )
 
 _SIDE_PER_MAX_SHIFT = 16
+_BATCH_SIZE = 32
+_EPOCH_COUNT = 6
+_MAX_MUON_WIDTH = (
+    384  # On wider matrices, a CPU loses more time than Muon gains (journal/recipe.md).
+)
 
 
 def create_masked_task(**options: Any) -> "MaskedPhotoTask":
@@ -54,16 +59,24 @@ class _PhotoTask:
                 weight_decay=0.0,
                 fused=True,
             ),
-            batch_size=options.batch_size,
-            epoch_count=options.epoch_count,
+            batch_size=options.batch_size or _BATCH_SIZE,
+            epoch_count=options.epoch_count or _EPOCH_COUNT,
             is_optimizer_per_tensor=True,
         )
 
-    def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
-        rate = self._options.learning_rate_share * PRESETS[self._options.preset].learning_rate
-        if is_pretrained:
-            return {"optimizer": "adamw", "learning_rate": rate / 2, "epoch_limit": 4}
-        return {"optimizer": "muon", "learning_rate": 2 * rate, "epoch_limit": 4}
+    def _complete_defaults(
+        self, defaults: dict[str, Any], muon_rate_ratio: float
+    ) -> dict[str, Any]:
+        """Add the optimizer and its rate. The task's options take precedence."""
+        options, rate = self._options, self._preset.learning_rate
+        if options.learning_rate:
+            return {}
+        if self._preset.width <= _MAX_MUON_WIDTH:
+            defaults |= {"optimizer": "muon", "learning_rate": muon_rate_ratio * rate}
+        else:
+            defaults |= {"optimizer": "adamw", "learning_rate": rate, "batch_size": _BATCH_SIZE}
+        given = {"batch_size": options.batch_size, "epoch_limit": options.epoch_count}
+        return defaults | {name: value for name, value in given.items() if value}
 
     def load_dataset(self, path: Path) -> Dataset:
         return load_photos(path, self._options)
@@ -78,6 +91,10 @@ class _PhotoTask:
 
 class MaskedPhotoTask(_PhotoTask):
     """Predicts three quarters of a photo's patches from the other quarter."""
+
+    def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
+        defaults = {"epoch_limit": 20, "full_epoch_example_count": 160}
+        return self._complete_defaults(defaults, muon_rate_ratio=1.5)
 
     def create_model(self) -> nn.Module:
         return MaskedAutoencoder(self._preset)
@@ -101,6 +118,15 @@ class PhotoClassTask(_PhotoTask):
     @property
     def class_names(self) -> Sequence[str]:
         return self._options.get_class_names()
+
+    def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
+        defaults = {
+            "batch_size": 64,
+            "epoch_limit": 6,
+            "whitens_inputs": not is_pretrained,
+            "uses_training_loss": False,
+        }
+        return self._complete_defaults(defaults, muon_rate_ratio=2.5 if is_pretrained else 4)
 
     def create_model(self) -> nn.Module:
         return PhotoClassifier(self._preset, len(self.class_names))

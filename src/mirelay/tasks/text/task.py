@@ -17,6 +17,8 @@ from mirelay.tasks.text.dataset import TextDataset, load_text
 _BYTE_VALUE_COUNT = 256
 _START_BYTE = 0xFF  # UTF-8 never contains it.
 _HEAD_WIDTH = 32
+_ADAMW_RATE = 2e-3
+_MUON_RATE_TIMES_WIDTH = 1.2
 _EMBEDDING_DEVIATION = 0.1
 
 
@@ -24,9 +26,9 @@ class TextOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     sequence_length: Annotated[int, Meta(ge=16, le=4096)] = 64
     width: Annotated[int, Meta(ge=_HEAD_WIDTH, le=4096, multiple_of=_HEAD_WIDTH)] = 128
     depth: Annotated[int, Meta(ge=1, le=64)] = 3
-    learning_rate: Annotated[float, Meta(gt=0, le=1)] = 2e-3
+    learning_rate: Annotated[float, Meta(gt=0, le=1)] | None = None
     batch_size: Annotated[int, Meta(ge=1, le=4096)] = 32
-    epoch_count: Annotated[int, Meta(ge=1, le=1000)] = 1
+    epoch_count: Annotated[int, Meta(ge=1, le=1000)] | None = None
 
 
 class ByteTransformer(nn.Module):
@@ -63,18 +65,26 @@ class NextByteTask:
         self.recipe = TrainingRecipe(
             create_optimizer=functools.partial(
                 torch.optim.AdamW,
-                lr=options.learning_rate,
+                lr=options.learning_rate or _ADAMW_RATE,
                 betas=(0.9, 0.95),
                 weight_decay=0.0,
                 fused=True,
             ),
             batch_size=options.batch_size,
-            epoch_count=options.epoch_count,
+            epoch_count=options.epoch_count or 1,
             is_optimizer_per_tensor=True,
         )
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
-        return {"optimizer": "muon", "learning_rate": 0.01, "batch_size": 16, "epoch_limit": 3}
+        if self._options.learning_rate:
+            return {}
+        return {
+            "optimizer": "muon",
+            "learning_rate": _MUON_RATE_TIMES_WIDTH / self._options.width,
+            "epoch_limit": self._options.epoch_count or 2,
+            "full_epoch_example_count": 1024,
+            "decay_version_count": 20,
+        }
 
     def create_model(self) -> nn.Module:
         return ByteTransformer(self._options)

@@ -1,0 +1,80 @@
+"""Muon: momentum whose update of each weight matrix is nearly orthogonal.
+
+`torch.optim.Muon` accepts neither convolution kernels nor whitening, and iterates in bfloat16 even
+on a processor that emulates it.
+"""
+
+import math
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+from torch.optim import Optimizer
+
+from mirelay.tasks.backend import Backend
+
+MOMENTUM = 0.8
+
+_UPDATE_RMS = 0.2  # About that of AdamW.
+_NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.7750, 2.0315)
+_ITERATION_COUNT = 3
+_WHITENED_ITERATION_COUNT = 2
+_MIN_NORM = 1e-30
+
+
+class Muon(Optimizer):
+    def __init__(
+        self, matrices: list[Tensor], whitening_factors: dict[Tensor, Tensor], backend: Backend
+    ) -> None:
+        """A matrix takes its entry out of `whitening_factors` at its first update."""
+        super().__init__([{"params": matrices}], {"lr": 1.0})
+        self._whitening_factors, self._backend = whitening_factors, backend
+        self._dtype = getattr(torch, backend.precision)
+
+    @torch.no_grad()
+    def step(self, closure: None = None) -> None:  # type: ignore[override]
+        (group,) = self.param_groups
+        for matrix in group["params"]:
+            if matrix.grad is not None:
+                self._update_matrix(matrix, matrix.grad, group["lr"])
+
+    def _update_matrix(self, matrix: Tensor, gradient: Tensor, rate: float) -> None:
+        state = self.state[matrix]
+        if not state:
+            state["momentum"] = torch.zeros_like(matrix)
+            if matrix in self._whitening_factors:
+                state["factor"] = self._whitening_factors.pop(matrix).to(self._dtype)
+        momentum = state["momentum"].lerp_(gradient, 1 - MOMENTUM)
+        update = gradient.lerp_(momentum, MOMENTUM).flatten(1).to(self._dtype)
+        with self._backend.use_kernels():
+            if (factor := state.get("factor")) is None:
+                update = _orthogonalize(update, _ITERATION_COUNT)
+            else:
+                update = _orthogonalize(_multiply(update, factor.T), _WHITENED_ITERATION_COUNT)
+        update = gradient.copy_(update.view_as(gradient))
+        norm = torch.linalg.vector_norm(update).clamp(min=_MIN_NORM)
+        matrix.addcdiv_(update, norm, value=-rate * _UPDATE_RMS * math.sqrt(matrix.numel()))
+
+
+def _orthogonalize(matrix: Tensor, iteration_count: int) -> Tensor:
+    """Move the larger singular values close to 1, and amplify the others."""
+    is_tall = matrix.shape[0] > matrix.shape[1]
+    linear, cubic, quintic = _NEWTON_SCHULZ_COEFFICIENTS
+    matrix = matrix / torch.linalg.vector_norm(matrix).clamp(min=_MIN_NORM)
+    for index in range(iteration_count):
+        gram = _multiply(matrix.T, matrix) if is_tall else _multiply(matrix, matrix.T)
+        if index == 0:
+            # This bounds the squared spectral norm more tightly than the norm of `matrix` does.
+            bound = torch.linalg.vector_norm(gram).clamp(min=_MIN_NORM)
+            gram /= bound
+        polynomial = _multiply(gram, gram.T).mul_(quintic).add_(gram, alpha=cubic)
+        polynomial.diagonal().add_(linear)
+        if index == 0:
+            polynomial /= bound.sqrt()
+        matrix = _multiply(matrix, polynomial.T) if is_tall else _multiply(polynomial, matrix)
+    return matrix
+
+
+def _multiply(left: Tensor, right: Tensor) -> Tensor:
+    """In float32, a backend has a faster kernel only for `linear`."""
+    return left @ right if left.dtype is torch.bfloat16 else functional.linear(left, right.T)
