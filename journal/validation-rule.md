@@ -139,8 +139,9 @@ The curvature has a floor of a quarter of a typical turn's. Without it, noise ea
 place of 0.01. With a floor of 4, doubling a quarter turn's delta earned up to 2.9 full turns.
 
 Full pay first required twice the upper quartile of the last 32 scores. Late in a fine-tuning chain of small
-collections, 32 of 50 scores were zero, the quartile collapsed, and any positive score earned the maximum. The
-90th percentile is now a second floor. A mean would let one very high score cut everyone's pay.
+collections, 32 of 50 scores were zero, the quartile collapsed, and any positive score earned the maximum. Now
+negligible scores do not count. A mean would let one very high score cut everyone's pay, and the 90th percentile
+an eighth of the turns.
 
 On the real cluster a quarter to a third of the classifiers' honest turns earned nothing. A turn that improves
 its parent by one standard error now earns 2% of the maximum. That is a token, which disguised averaging earns

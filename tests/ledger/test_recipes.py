@@ -17,13 +17,13 @@ def test_only_the_operator_records_the_next_revision(driver):
 
 def test_pay_compares_only_scores_of_the_same_calibration(driver):
     for _ in range(4):
-        driver.report_audit(driver.complete_turn(), FULL_SCORE // 100)
+        driver.report_audit(driver.complete_turn(), FULL_SCORE // 10)
         driver.advance_time(WINDOW_MS)
     driver.change_recipe("other rate")
     driver.complete_turn()
     driver.change_recipe("other rate", "other calibration")
     driver.complete_turn()
-    for turn_id, revision, reward in ((5, 1, 50), (6, 2, 1)):
-        driver.report_audit(turn_id, FULL_SCORE // 100)
+    for turn_id, revision, reward in ((5, 1, 50), (6, 2, 10)):
+        driver.report_audit(turn_id, FULL_SCORE // 10)
         turn = driver.state.turns[turn_id]
         assert (turn.recipe_revision, turn.reward) == (revision, reward)

@@ -98,6 +98,8 @@ def test_low_audit_score_lowers_pay_and_keeps_the_deposit(driver, score, reward)
         pytest.param([20_000] * 9, 5000, 12, id="proportional"),
         pytest.param([8000] * 25 + [10**9] * 7, 8000, 50, id="a fifth cannot raise it"),
         pytest.param([8000] * 8 + [0] * 24, 8000, 50, id="three quarters cannot lower it"),
+        pytest.param([8000] * 4 + [15] * 28, 8000, 50, id="negligible scores do not count"),
+        pytest.param([20_000] * 9, 15, 2, id="minimum reward"),
         pytest.param([0] * 9, 61, 25, id="lower bound"),
         pytest.param([10**9] * 9, 500_000, 50, id="upper bound"),
     ],

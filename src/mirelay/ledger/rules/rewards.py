@@ -10,18 +10,22 @@ PAY_HISTORY_LENGTH = 32
 _MIN_HISTORY_LENGTH = 4
 _QUARTILE_FACTOR = 2
 _MIN_FULL_PAY_SCORE_MICROS = MICROS_PER_UNIT // 4096
+_MIN_REWARD_DIVISOR = 50
 
 
 def compute_reward(
     parameters: Parameters, recent_scores_micros: Sequence[int], score_micros: int
 ) -> int:
-    """Return `max_reward * min(score / full_pay_score, 1)`.
+    """Return `max_reward * min(score / full_pay_score, 1)`, and at least 2% for a positive score.
 
-    `full_pay_score` follows the recent scores, so that late turns earn as much as early ones. It
-    is above nearly all of them, so that pay is linear, and splitting a collection gains nothing.
+    `full_pay_score` follows the recent scores, so that late turns earn about as much as early ones.
+    Negligible scores do not count: if most were, any other score would earn `max_reward`.
     """
     full_pay_score = MICROS_PER_UNIT
-    if len(scores := sorted(recent_scores_micros)) >= _MIN_HISTORY_LENGTH:
-        target = _QUARTILE_FACTOR * scores[3 * len(scores) // 4]
-        full_pay_score = min(max(target, _MIN_FULL_PAY_SCORE_MICROS), MICROS_PER_UNIT)
-    return parameters.max_reward * min(score_micros, full_pay_score) // full_pay_score
+    if len(recent_scores_micros) >= _MIN_HISTORY_LENGTH:
+        targets = [_QUARTILE_FACTOR * score for score in sorted(recent_scores_micros)]
+        targets = [target for target in targets if target > _MIN_FULL_PAY_SCORE_MICROS]
+        target = targets[3 * len(targets) // 4] if targets else _MIN_FULL_PAY_SCORE_MICROS
+        full_pay_score = min(target, MICROS_PER_UNIT)
+    reward = parameters.max_reward * min(score_micros, full_pay_score) // full_pay_score
+    return max(reward, parameters.max_reward // _MIN_REWARD_DIVISOR) if score_micros else 0
