@@ -70,11 +70,10 @@ def test_refusal_without_any_validator_forfeits_no_deposit(driver):
     assert get_refusal_code(driver.report_confirmation(1)) is ErrorCode.TURN_CLOSED
 
 
-@pytest.mark.parametrize(("held_ms", "expected_fee"), [(1000, 10), (1900, 90)])
-def test_refused_turn_pays_for_the_time_after_it_was_due(driver, held_ms, expected_fee):
-    refuse_turn(driver, held_ms)
+def test_late_refused_turn_pays_only_the_minimum_fee(driver):
+    refuse_turn(driver, held_ms=1900)
     driver.report_confirmation(1, None)
-    assert driver.get_settlement(1)[3] == expected_fee
+    assert driver.get_settlement(1) == UNCONFIRMED
 
 
 def test_confirmation_requires_a_first_finding(driver):

@@ -1,7 +1,7 @@
 """The second test, without which no statistical finding costs a deposit (journal/verdicts.md)."""
 
 from mirelay.ledger.rules import review
-from mirelay.ledger.rules.fees import compute_fee
+from mirelay.ledger.rules.fees import Fee
 from mirelay.ledger.rules.settlement import abandon_turn, close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
@@ -66,10 +66,6 @@ def close_unconfirmed_turns(state: LedgerState) -> list[Event]:
 
 
 def _abandon_refused_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:
-    """A punctual turn pays the minimum fee, so that harmless noise and copies lose money.
-
-    A late one pays for its delay, or submitting noise would be the cheap end of a stall.
-    """
-    planned_ms = (turn.due_ms or 0) - (turn.promoted_ms or 0)
-    fee = compute_fee(state, turn, excused_ms=planned_ms)
+    """Without a fee, harmless noise and copies would cost their author nothing."""
+    fee = Fee(state.get_terms(turn).withdrawal_fee, Reason("fee_minimum"))
     return abandon_turn(state, turn, REFUSED_REASON_CODE, (reason,), fee)

@@ -104,12 +104,10 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
     if ledger.get_turn_events("turn_disrupted", turn_id):
         return [] if is_expiry else [min_fee]
     promotions = ledger.get_turn_events("role_changed", turn_id)
-    if not promotions or not _is_awaited(ledger, closed):
+    if closed["reason_code"] == "refused" or not promotions or not _is_awaited(ledger, closed):
         return [min_fee]
     end = (ledger.get_turn_events("turn_submitted", turn_id) or [closed])[0]
     held_ms = end.time_ms - promotions[0].time_ms - (terms["lease_ms"] if is_expiry else 0)
-    if closed["reason_code"] == "refused":
-        held_ms = end.time_ms - promotions[0]["due_ms"]
     price = terms["expiry_fee"] * held_ms // (terms["turn_duration_ms"] // terms["pipeline_depth"])
     return [min(max(price, min_fee), terms["deposit"])]
 
