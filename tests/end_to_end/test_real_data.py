@@ -55,3 +55,13 @@ def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_pat
     assert report["surviving_step_share"] == 1
     assert report["progress_efficiency"] > 0
     assert report["quality_gap"]["test_loss"] < 0
+
+
+def test_ideal_relay_without_a_large_enough_collection_is_refused_before_the_run(tmp_path):
+    path = tmp_path / "scenario.toml"
+    path.write_text(tomli_w.dumps(SETTINGS | {"reference": {"step_count": 1000}}))
+    arguments = [path, "--data", write_table(tmp_path / "a.npy"), "--directory", tmp_path / "run"]
+    environment = create_thread_environment(1)
+    result = CliRunner().invoke(main, ["simulate", *map(str, arguments)], env=environment)
+    assert "Lower reference.step_count" in result.output
+    assert "Starting processes" not in result.output

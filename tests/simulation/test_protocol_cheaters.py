@@ -3,9 +3,10 @@
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome
 from mirelay.simulation.progress import RunProgress
-from mirelay.simulation.protocol_cheaters import holders
+from mirelay.simulation.protocol_cheaters import holders, idlers
 from mirelay.simulation.protocol_cheaters.challengers import Challenger
-from tests.contributor.network import BALANCE, run_in_background, run_network
+from tests.contributor.network import BALANCE, open_device, run_in_background, run_network
+from tests.support.waiting import wait_until
 
 
 async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp_path):
@@ -37,3 +38,22 @@ async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp
     assert -BALANCE <= net_credits == -sum(bonds) <= -300
     assert 1 <= progress.max_challenge_backlog <= 3
     assert progress.expected_turn_counts == {"honest": 1, "copier": 2}
+
+
+async def test_hostile_tickets_pay_for_a_stall_and_an_idle_ticket_blocks_nobody(tmp_path):
+    terms = {"turn_duration_ms": 400, "turn_timeout_ms": 500}
+    async with run_network(tmp_path, **terms) as network:
+        idle_state, options = await network.create_account("idle"), network.create_options()
+        async with (
+            open_device(idle_state) as (client, device),
+            run_in_background(idlers.IdleTicket(client, device, options).run()),
+        ):
+            await wait_until(lambda: network.get_account(idle_state), lambda item: item.ticket)
+            for member_type in (idlers.FalseHeadTicket, idlers.IdleMember):
+                state = await network.create_account(member_type.__name__)
+                (turn,) = await network.contribute(state, options, member_type)
+                assert (turn.settlement.outcome, turn.submission) == (Outcome.ABANDONED, None)
+                assert turn.settlement.time_ms >= turn.deadline_ms
+                assert turn.settlement.forfeited > 0
+                assert any(state.weights_directory.glob("*")) == (member_type is idlers.IdleMember)
+            assert not (await network.get_account(idle_state)).turn_ids

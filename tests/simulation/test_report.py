@@ -127,6 +127,7 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
         PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, False, False),
         PenalizedTurn(3, "honest", True, "paid", "code", 0, False, True),
     ]
+    assert report.honest_reward_counts == {0: 1, 40: 1, 90: 1}
     assert report.validator_cpu_share == 2 / 8
     assert report.pay_by_collection_size == [PayBucket(400, 3, 500, 20 / 3, 40)]
     assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)

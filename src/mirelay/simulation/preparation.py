@@ -22,7 +22,11 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, issue_certificate
 from mirelay.protocol.types import T
-from mirelay.simulation.baselines.runs import BaselineInputs, load_scenario_task
+from mirelay.simulation.baselines.runs import (
+    BaselineInputs,
+    check_reference_data,
+    load_scenario_task,
+)
 from mirelay.simulation.data.files import ContributorData, SplitWriter
 from mirelay.simulation.data.synthetic import SyntheticWriter
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
@@ -92,6 +96,8 @@ async def prepare_network(
 
     def create_network(on_progress: Callable[[float], None]) -> PreparedNetwork:
         inputs = prepare_inputs(scenario, directory, model_directory, on_progress)
+        if scenario.run_reference:
+            check_reference_data(scenario, inputs.baseline_inputs)
         specification = replace(inputs.specification, replicas=replicas)
         layout = write_network(specification, inputs.model, directory / NETWORK_DIRECTORY_NAME)
         _certify_loopback(layout, replicas)

@@ -95,6 +95,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     progress_targets: list[ProgressTarget]
     quality_gap: QualityGap | None
     paid_contributors_per_hour: float
+    honest_reward_counts: dict[int, int]
     surviving_step_share: float | None
     consumed_example_count: int
     collections: CollectionSummary | None
@@ -196,11 +197,7 @@ def create_report(
     is_exhausted = collections is not None and collections.is_exhausted
     penalized_turns = list_penalized_turns(progress, history)
     performance = summarize_performance(scenario, progress, history, start_s, elapsed_s)
-    paid_count = sum(
-        bool(turn.settlement and turn.settlement.reward)
-        for turn in turns
-        if turn.behavior == HONEST
-    )
+    rewards = [t.settlement.reward for t in turns if t.behavior == HONEST and t.settlement]
     behaviors = _summarize_behaviors(progress)
     honest = behaviors[HONEST]
     cheaters = [
@@ -212,7 +209,8 @@ def create_report(
         progress_efficiency=get_headline_target(targets).efficiency if targets else None,
         progress_targets=targets,
         quality_gap=compute_quality_gap(pooled, final_score) if pooled and is_exhausted else None,
-        paid_contributors_per_hour=paid_count / elapsed_s * SECONDS_PER_HOUR,
+        paid_contributors_per_hour=sum(map(bool, rewards)) / elapsed_s * SECONDS_PER_HOUR,
+        honest_reward_counts=dict(Counter(sorted(rewards))),
         surviving_step_share=performance.surviving_step_count / performance.honest_step_count
         if records
         else None,

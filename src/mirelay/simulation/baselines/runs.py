@@ -64,6 +64,12 @@ def resolve_reference_limits(scenario: Scenario, inputs: BaselineInputs) -> Refe
     )
 
 
+def check_reference_data(scenario: Scenario, inputs: BaselineInputs) -> None:
+    """Raise `ConfigError` if the ideal relay could take no turn."""
+    task = load_scenario_task(scenario, scenario.reference.task_options)
+    next(_iterate_holders(scenario, inputs, task))
+
+
 def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[ReferenceTurn]:
     """Relay with one honest holder at a time, lossless deltas and no handoff time."""
     test_set = load_test_set(scenario, inputs)
@@ -148,7 +154,7 @@ def _iterate_holders(scenario: Scenario, inputs: BaselineInputs, task: Task) -> 
     if not orders:
         raise ConfigError(
             f"No collection has the {example_count} examples that a turn of the ideal relay needs "
-            f"at step_count={limits.step_count}."
+            f"at step_count={limits.step_count}. Lower reference.step_count."
         )
     account_indices = list(orders) if scenario.dataset else itertools.cycle(list(orders))
     for index in itertools.islice(account_indices, limits.turn_count):

@@ -20,7 +20,7 @@ from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.parallel import lower_thread_priority
 
-_MAX_THREAD_COUNT = 8  # Each has a copy of the model.
+_MAX_SHARD_COUNT = 8
 
 _BatchScore = tuple[torch.Tensor, Mapping[str, torch.Tensor]]
 
@@ -40,7 +40,8 @@ class ScoringSet:
         self._batches = list(self._runner.load_batches(dataset, np.arange(len(dataset))))
 
     def score_weights(self, weights: Weights, thread_count: int = 1) -> Score:
-        shard_count = min(thread_count, _MAX_THREAD_COUNT, len(self._batches))
+        shard_count = max(thread_count // torch.get_num_threads(), 1)
+        shard_count = min(shard_count, _MAX_SHARD_COUNT, len(self._batches))
         shards = np.array_split(np.arange(len(self._batches)), shard_count)
         with ThreadPoolExecutor(shard_count, initializer=lower_thread_priority) as executor:
             results = executor.map(

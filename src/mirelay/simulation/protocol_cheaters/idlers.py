@@ -47,6 +47,11 @@ class IdleMember(Contributor):
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         return result
 
+    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
+        if cause is WithdrawalCause.OUT_OF_TIME:  # That would spare the chain the rest of a stall.
+            await _wait_for_cancellation()
+        await super().withdraw_turn(turn_id, cause)
+
     async def hold_turn(self, turn: Turn) -> None:
         """Runs once she is the holder."""
 
@@ -98,6 +103,3 @@ class FalseHeadTicket(IdleTicket):
     def create_presence(self) -> Presence:
         reply = self.core.reply
         return replace(super().create_presence(), weights_hash=reply.head_hash if reply else None)
-
-    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
-        await _wait_for_cancellation()
