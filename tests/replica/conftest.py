@@ -4,6 +4,7 @@ import pytest
 
 from mirelay.protocol.network import Role
 from tests.replica.raw_http import Endpoint
+from tests.replica.workers import wait_for_workers
 from tests.support.networks import connect_network, run_replicas
 
 
@@ -13,13 +14,17 @@ async def start_network(tmp_path):
     async with AsyncExitStack() as stack:
         log_paths = []
 
-        async def start_replicas(replica_count=1, **parameters):
-            cluster = stack.enter_context(run_replicas(tmp_path, replica_count, parameters))
+        async def start_replicas(replica_count=1, worker_count=None, **parameters):
+            cluster = stack.enter_context(
+                run_replicas(tmp_path, replica_count, parameters, worker_count)
+            )
             log_paths.extend(cluster.get_log_path(Role.REPLICA, i) for i in range(replica_count))
             network = await stack.enter_async_context(connect_network(cluster, tmp_path))
             network.endpoints = [
                 Endpoint(url, cluster.invite.ca_pem) for url in cluster.invite.urls
             ]
+            for index in range(replica_count if worker_count else 0):
+                await wait_for_workers(cluster, index, worker_count)
             return network
 
         yield start_replicas

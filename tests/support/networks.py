@@ -38,11 +38,13 @@ _TINY_STEP_COUNT = 24
 
 
 @contextmanager
-def run_replicas(directory, replica_count, parameters=None):
+def run_replicas(directory, replica_count, parameters=None, worker_count=None):
     """Yield a cluster of replicas with the hand-made model. The test is its validator."""
     with reserve_replicas(replica_count) as replicas:
         specification = create_specification(directory, replicas, parameters)
-        with run_cluster(specification, create_handmade_model(), directory) as cluster:
+        with run_cluster(
+            specification, create_handmade_model(), directory, worker_count
+        ) as cluster:
             yield cluster
 
 
@@ -70,12 +72,14 @@ def run_tiny_task(directory, replica_count, parameters=None):
 
 
 @contextmanager
-def run_cluster(specification, model, directory):
+def run_cluster(specification, model, directory, worker_count=None):
     layout = write_network(specification, model, directory / "network")
     for index in range(len(specification.replicas)):
         # The default path is in shared memory, where it would outlive the test.
         path = layout.get_config_path(Role.REPLICA, index)
         path.write_text(f'write_counter_file = "{WRITE_COUNTER_FILE}"\n{path.read_text()}')
+        if worker_count is not None:
+            path.write_text(f"worker_count = {worker_count}\n{path.read_text()}")
     with LocalCluster(layout) as cluster:
         cluster.start_nodes(Role.REPLICA)
         yield cluster

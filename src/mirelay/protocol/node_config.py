@@ -42,6 +42,8 @@ class ReplicaConfig(NodeConfig, frozen=True, kw_only=True):
     port: _Port
     internal_port: _Port
     write_counter_file: Path | None = None  # Default: `replica.disk.trust.open_write_counter`.
+    # Started with the replica. Default: one for each core but the first, once a crowd connects.
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
 
     def __post_init__(self) -> None:
         if self.index >= len(self.replicas):

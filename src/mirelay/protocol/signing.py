@@ -8,7 +8,10 @@ import msgspec
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
 
+from mirelay.protocol.check_cache import cache_success
 from mirelay.protocol.checkpoints import Checkpoint, CheckpointText
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import (
@@ -34,8 +37,20 @@ class Purpose(StrEnum):
     HEAD = "head"
 
 
+@cache_success
+def is_signature_strictly_valid(public_key: bytes, signature: bytes, data: bytes) -> bool:
+    """Unlike OpenSSL, libsodium refuses a key or an R of small order, and a non-canonical key."""
+    try:
+        VerifyKey(public_key).verify(data, signature)
+    except CryptoError:
+        return False
+    return True
+
+
 def _is_signature_valid(public_key: bytes, signature: bytes, data: bytes) -> bool:
     """The ledger's rule. It accepts keys of small order, which committed entries may have."""
+    if is_signature_strictly_valid(public_key, signature, data):
+        return True  # OpenSSL accepts all of these too, in twice the time.
     try:
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, data)
     except InvalidSignature:

@@ -23,8 +23,11 @@ from mirelay.scheduling.scheduler import Scheduler
 
 MAX_QUEUE_LENGTH = 2048
 _MAX_URGENT_REQUESTS_PER_SIGNER = 16
-_MAX_BATCH_LENGTH = 128
-_MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES // 6  # The entry also has the events, which quote requests.
+_MAX_BATCH_LENGTH = 512  # One batch is committed per round trip (journal/write-throughput.md).
+# Upper bounds of a request's share of its entry, as multiples of its size. Events can quote a
+# request or close many turns, but those of registrations and tickets have a small, fixed size.
+_ENTRY_SIZE_FACTOR = 6
+_ENTRY_SIZE_FACTORS = {"redeem_voucher": 2, "join_queue": 3, "leave_queue": 3}
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
 # While turns are open, ledger time is recorded this many times per window. A new leader resumes
@@ -146,10 +149,13 @@ class Proposer:
         signers: set[str] = set()
         size_bytes = 0
         for request_id, message in list(self._queue.items()):
-            if len(batch) == _MAX_BATCH_LENGTH or size_bytes > _MAX_BATCH_BYTES:
-                break
             if message.signer in signers:
                 continue
+            request_type = decode_operation(message.payload).type
+            factor = _ENTRY_SIZE_FACTORS.get(request_type, _ENTRY_SIZE_FACTOR)
+            request_bytes = factor * len(encode_canonical_json(message))
+            if len(batch) == _MAX_BATCH_LENGTH or size_bytes + request_bytes > MAX_PAYLOAD_BYTES:
+                break
             del self._queue[request_id]
             try:
                 self._check_request(message)
@@ -158,7 +164,7 @@ class Proposer:
                 continue
             batch[request_id] = message
             signers.add(message.signer)
-            size_bytes += len(encode_canonical_json(message))
+            size_bytes += request_bytes
         return batch, refusals
 
     def _is_tick_due(self) -> bool:

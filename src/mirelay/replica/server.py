@@ -3,7 +3,7 @@
 import asyncio
 import random
 import secrets
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from contextlib import AsyncExitStack, closing, contextmanager
 
 import aiohttp
@@ -27,13 +27,16 @@ from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_c
 from mirelay.replica.routes.applications import create_applications
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.connections import ConnectionTable
+from mirelay.replica.serving.delay_probes import DelayProbes
 from mirelay.replica.serving.listeners import (
     raise_file_descriptor_limit,
     serve_internal_port,
     serve_public_port,
 )
+from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.poll_batches import PollBatcher
 from mirelay.replica.serving.quotas import Quotas
+from mirelay.replica.workers.pool import WorkerPool
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import lock_directory
 from mirelay.storage.snapshots import SnapshotCache
@@ -76,20 +79,39 @@ async def run_replica(
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, snapshots, repair, quotas)
         batcher = PollBatcher(runtime, session)
-        connections = ConnectionTable(raise_file_descriptor_limit())
+        pacer = BulkPacer()
+        probes = DelayProbes(core.peers, session, pacer.is_active)
+        connections = ConnectionTable(raise_file_descriptor_limit(), pacer.acquire_bytes)
+        workers = WorkerPool(config, connections)
         public_app, internal_app = create_applications(
             config, runtime, blobs, repair, files, quotas, batcher, session
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)
         internal_context = tls_contexts.create_mutual_server_context(ca_pem, *credentials)
-        await stack.enter_async_context(
-            serve_public_port(public_app, config.host, config.port, public_context, connections)
+        public_handler = await stack.enter_async_context(
+            serve_public_port(
+                public_app,
+                config.host,
+                config.port,
+                public_context,
+                connections,
+                workers.hand_over_socket,
+            )
         )
         await stack.enter_async_context(
             serve_internal_port(internal_app, config.host, config.internal_port, internal_context)
         )
-        await _run_until_failure(runtime, repair, files, connections, batcher)
+        await _run_until_failure(
+            runtime,
+            repair,
+            files,
+            batcher.run(),
+            connections.close_expired_connections(),
+            workers.run(public_handler),
+            probes.run(),
+            pacer.adapt_rate(probes.get_delay_s),
+        )
 
 
 @contextmanager
@@ -133,18 +155,17 @@ async def _run_until_failure(
     runtime: ReplicaRuntime,
     repair: BlobRepair,
     files: ServedFiles,
-    connections: ConnectionTable,
-    batcher: PollBatcher,
+    *serving_loops: Coroutine[None, None, None],
 ) -> None:
     try:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(runtime.run())
             tasks.create_task(runtime.transport.run())
             tasks.create_task(repair.run())
-            tasks.create_task(batcher.run())
             scrub_index = random.randint(1, runtime.core.node.last_index + 1)
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
             tasks.create_task(files.keep_recent_snapshot())
-            tasks.create_task(connections.close_expired_connections())
+            for serving_loop in serving_loops:
+                tasks.create_task(serving_loop)
     except ExceptionGroup as group:
         raise group.exceptions[0] from None

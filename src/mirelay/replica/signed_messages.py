@@ -4,35 +4,67 @@ They are stricter than the ledger's rules, which must still accept every entry t
 release committed (journal/message-admission.md).
 """
 
+import contextlib
+
 import msgspec
 from nacl.bindings import crypto_core_ed25519_is_valid_point
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
 
-from mirelay.protocol import commands
+from mirelay.protocol import api, commands
+from mirelay.protocol.check_cache import cache_success, record_passed_checks
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.client_versions import refuse_outdated_client
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
+from mirelay.protocol.signing import (
+    SIGNED_MESSAGE_DECODER,
+    Purpose,
+    SignedMessage,
+    is_signature_strictly_valid,
+)
 from mirelay.protocol.types import T, decode_json
 from mirelay.protocol.unambiguous_json import require_unambiguous_json
+from mirelay.protocol.vouchers import verify_redemption
 from mirelay.replica.checkpoints import require_checkpoint
 from mirelay.replica.core import ReplicaCore
+
+REQUESTS_PATH = "/v1/requests"
+PRESENCE_PATH = "/v1/presence"
+PRESENCE_DECODER = msgspec.json.Decoder(api.Presence)
 
 
 def admit_message(
     core: ReplicaCore, data: bytes | str, purpose: Purpose, decoder: msgspec.json.Decoder[T]
 ) -> tuple[SignedMessage, T]:
     """Return the signed message in `data` and its decoded payload, or raise `RequestError`."""
+    message, payload = _verify_message(core.network_id, data, purpose, decoder)
+    if message.checkpoint is not msgspec.UNSET:
+        require_checkpoint(core, Checkpoint.parse_text(message.checkpoint))
+    return message, payload
+
+
+def precheck_message(network_id: str, path: str, body: bytes) -> list[bytes]:
+    """Run the signature checks of a POST in a worker. Return the digests of those that passed."""
+    with record_passed_checks() as digests, contextlib.suppress(RequestError):
+        if path == PRESENCE_PATH:
+            _verify_message(network_id, body, Purpose.PRESENCE, PRESENCE_DECODER)
+        elif path == REQUESTS_PATH:
+            message, request = _verify_message(
+                network_id, body, Purpose.REQUEST, commands.REQUEST_DECODER
+            )
+            if isinstance(request, commands.RedeemVoucher):
+                verify_redemption(request, network_id, message.signer)
+    return digests
+
+
+def _verify_message(
+    network_id: str, data: bytes | str, purpose: Purpose, decoder: msgspec.json.Decoder[T]
+) -> tuple[SignedMessage, T]:
     message = _decode_unambiguous_json(data, SIGNED_MESSAGE_DECODER)
-    message.verify_signature(core.network_id, purpose, _is_signature_strictly_valid)
+    message.verify_signature(network_id, purpose, _is_signature_admissible)
     try:
         payload = _decode_unambiguous_json(message.payload, decoder)
     except RequestError:
         refuse_outdated_client(message.payload)
         raise
-    if message.checkpoint is not msgspec.UNSET:
-        require_checkpoint(core, Checkpoint.parse_text(message.checkpoint))
     match payload:
         case commands.RedeemVoucher(voucher=signed_voucher):
             _require_valid_key("signer", message.signer)
@@ -50,18 +82,20 @@ def _decode_unambiguous_json(data: bytes | str, decoder: msgspec.json.Decoder[T]
     return value
 
 
-def _is_signature_strictly_valid(public_key: bytes, signature: bytes, data: bytes) -> bool:
-    """Unlike OpenSSL, libsodium refuses a key or an R of small order, and a non-canonical key."""
-    try:
-        VerifyKey(public_key).verify(data, signature)
-    except BadSignatureError:
+def _is_signature_admissible(public_key: bytes, signature: bytes, data: bytes) -> bool:
+    if not is_signature_strictly_valid(public_key, signature, data):
         _require_valid_key("signer", public_key.hex())  # Only to name the cause.
         return False
     return True
 
 
+@cache_success
+def _is_key_valid(public_key: bytes) -> bool:
+    return crypto_core_ed25519_is_valid_point(public_key)
+
+
 def _require_valid_key(field_name: str, public_key: str) -> None:
-    if not crypto_core_ed25519_is_valid_point(bytes.fromhex(public_key)):
+    if not _is_key_valid(bytes.fromhex(public_key)):
         raise RequestError(
             ErrorCode.INVALID_SIGNATURE,
             f"{field_name}={public_key} is not a valid Ed25519 public key: it must be the "

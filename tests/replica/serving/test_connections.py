@@ -21,7 +21,7 @@ from mirelay.replica.serving import (
     fair_queue,
     http,
     listeners,
-    traffic,
+    pacing,
 )
 from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
@@ -35,7 +35,8 @@ PING = format_request("POST", "/body")
 
 class Server:
     def __init__(self, directory):
-        self.table = connections.ConnectionTable(CAPACITY)
+        self.pacer = pacing.BulkPacer()
+        self.table = connections.ConnectionTable(CAPACITY, self.pacer.acquire_bytes)
         self.download_ended = asyncio.Event()
         self._path = directory / "file"
         with self._path.open("wb") as file:
@@ -159,7 +160,7 @@ async def test_late_socket_is_closed_only_behind_a_backlog(server, monkeypatch):
 
 async def test_crowd_of_sockets_is_shed_and_turn_traffic_passes_it(server, monkeypatch):
     monkeypatch.setattr(admission, "MAX_WAITING_COUNT", 4)
-    monkeypatch.setattr(server.table, "_capacity", 100)
+    monkeypatch.setattr(server.table, "capacity", 100)
     classes = [tls_contexts.TrafficClass.BYSTANDER] * 20 + [tls_contexts.TrafficClass.TURN]
     with contextlib.ExitStack() as stack:
         # Without an await, all are in the listen queue before the server accepts one.
@@ -195,12 +196,11 @@ async def test_late_read_is_shed_unless_it_is_turn_traffic(server, monkeypatch):
     assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
 
 
-async def test_download_of_turn_traffic_paces_only_the_bystanders(server, monkeypatch):
-    monkeypatch.setattr(traffic, "BYSTANDER_BYTES_PER_S", 1)
-    monkeypatch.setattr(traffic, "_ACTIVITY_GAP_S", 3600)
+async def test_only_the_downloads_of_bystanders_are_paced(server):
     read = format_request("GET", "/file", headers={"Range": "bytes=0-999999"})
     assert (await server.endpoint.exchange(read)).outcome == "ok"
     assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
+    server.pacer.controller.bytes_per_s = 1
     paced = asyncio.create_task(server.endpoint.exchange(read))
     for _ in range(3):
         assert (await server.turn_endpoint.exchange(read)).outcome == "ok"

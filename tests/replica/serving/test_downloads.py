@@ -1,12 +1,9 @@
-"""How a download reads its file, and the rate that bystanders get."""
+"""How a download reads its file."""
 
 import os
 import random
-from types import SimpleNamespace
 
-import pytest
-
-from mirelay.replica.serving import downloads, traffic
+from mirelay.replica.serving import downloads
 from mirelay.replica.serving.downloads import BLOCK_BYTES
 
 
@@ -32,26 +29,3 @@ async def test_file_is_read_by_a_python_that_was_built_without_preadv2(tmp_path,
     (path := tmp_path / "blob").write_bytes(b"content")
     monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
     assert [block async for block in downloads._read_blocks(path, 1, 7)] == [b"ontent"]
-
-
-async def test_bystanders_are_paced_during_a_turn_download_and_more_during_a_crowd(monkeypatch):
-    clock = SimpleNamespace(time_s=0.0, delay_s=0.0)
-
-    async def record_delay(delay_s):
-        clock.delay_s = delay_s
-
-    async def measure_delay_s(*events):
-        """Return the delay of the block that follows one megabyte."""
-        clock.time_s, clock.delay_s = clock.time_s + 10, 0.0
-        for record_event in events:
-            record_event()
-        for _ in range(2):
-            await pacer.delay_bystander_block(1_000_000)
-        return clock.delay_s
-
-    monkeypatch.setattr(traffic, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
-    monkeypatch.setattr(traffic, "asyncio", SimpleNamespace(sleep=record_delay))
-    pacer = traffic.DownloadPacer()
-    assert await measure_delay_s(pacer.record_turn_download) == pytest.approx(0.02)
-    assert await measure_delay_s(pacer.record_shed_socket) == pytest.approx(0.05)
-    assert await measure_delay_s() == 0

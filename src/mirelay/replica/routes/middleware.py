@@ -19,6 +19,7 @@ from mirelay.replica.serving.http import (
     wait_until,
 )
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas
+from mirelay.replica.serving.relayed_connection import RelayedConnection
 
 MAX_BUFFERED_RESPONSE_BYTES = 32 * 1024
 INVALID_REQUEST_DELAY_S = 1.0
@@ -43,7 +44,7 @@ class ProtocolMiddleware:
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)
             if isinstance(response, Download):
                 with _acquire_client_quota(request, self._quotas.downloads):
-                    await response.send(request)
+                    await _send_download(request, response)
         except RequestError as error:
             response = create_error_response(error)
             connection = request.get(CONNECTION)
@@ -132,6 +133,13 @@ def _acquire_client_quota(
         has_priority=connection.has_priority,
         claims_turn_traffic=connection.claims_turn_traffic,
     )
+
+
+async def _send_download(request: web.Request, download: Download) -> None:
+    if isinstance(connection := request.get(CONNECTION), RelayedConnection):
+        await connection.send_response(request, download, download.source)
+    else:
+        await download.send(request)
 
 
 def _stream_if_large(response: web.StreamResponse) -> web.StreamResponse:

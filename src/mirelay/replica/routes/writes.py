@@ -2,7 +2,6 @@
 
 import math
 
-import msgspec
 from aiohttp import web
 
 from mirelay.ledger.decisions import decide_command
@@ -32,12 +31,16 @@ from mirelay.replica.serving.poll_batches import (
     answer_poll,
 )
 from mirelay.replica.serving.quotas import Quotas
-from mirelay.replica.signed_messages import admit_message
+from mirelay.replica.signed_messages import (
+    PRESENCE_DECODER,
+    PRESENCE_PATH,
+    REQUESTS_PATH,
+    admit_message,
+)
 from mirelay.scheduling.scheduler import Scheduler
 
 # Clients reuse a connection for this long. Idle ones lengthen every full garbage collection.
 _MAX_KEEP_ALIVE_MS = 15_000
-_PRESENCE_DECODER = msgspec.json.Decoder(api.Presence)
 
 
 class WriteApi:
@@ -57,8 +60,8 @@ class WriteApi:
     @property
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.post("/v1/requests", self.post_request),
-            web.post("/v1/presence", self.post_presence),
+            web.post(REQUESTS_PATH, self.post_request),
+            web.post(PRESENCE_PATH, self.post_presence),
         ]
 
     @property
@@ -84,7 +87,7 @@ class WriteApi:
 
     async def post_presence(self, request: web.Request) -> web.Response:
         body = await read_body(request, api.MAX_REQUEST_BYTES)
-        message, presence = admit_message(self._core, body, Purpose.PRESENCE, _PRESENCE_DECODER)
+        message, presence = admit_message(self._core, body, Purpose.PRESENCE, PRESENCE_DECODER)
         account_id = message.signer
         if (leader_id := self._forwarder.find_target(request)) is not None:
             return await self._forward_with_quota(leader_id, request, account_id, body)

@@ -20,22 +20,26 @@ from mirelay.replica.serving.traffic import find_claimed_class
 # Of each class. An address that already has a socket waiting may use only half.
 MAX_WAITING_COUNT = 512
 MAX_WAIT_S = 1.0
-_ACCEPTS_PER_ITERATION = 64
+ACCEPTS_PER_ITERATION = 64
 _LISTEN_BACKLOG = 4096
 _HELLO_BYTES = 4096
 _HELLO_DELAY_S = 0.02  # The first packet follows the TCP handshake at once.
 _ACCEPT_RETRY_S = 0.1
+
+# Takes a socket and the number of waiting ones. Returns whether another process serves it.
+SocketHandover = Callable[[socket.socket, int], bool]
 
 
 class Admission:
     """Each loop iteration admits one socket of each class, round-robin over addresses."""
 
     def __init__(
-        self, create_connection: Callable[[], Connection], on_shed: Callable[[], None]
+        self, create_connection: Callable[[], Connection], hand_over_socket: SocketHandover | None
     ) -> None:
+        """Turn traffic is never handed over, so it does not wait for a worker that a crowd uses."""
         self._loop = asyncio.get_running_loop()
         self._create_connection = create_connection
-        self._on_shed = on_shed
+        self._hand_over_socket = hand_over_socket
         self._queues = {item: FairQueue(1, 0.001) for item in TrafficClass}
         self._listeners: list[socket.socket] = []
         self._waiting_sockets: set[socket.socket] = set()
@@ -48,10 +52,20 @@ class Admission:
         listener.listen(_LISTEN_BACKLOG)
         self._resume_accepting(listener)
 
+    def adopt_socket(self, client: socket.socket) -> None:
+        """Take ownership of a socket that another process has accepted."""
+        try:
+            source = get_source(client.getpeername()[0])
+        except OSError:  # The client has reset it.
+            client.close()
+            return
+        client.setblocking(False)
+        self._waiting_sockets.add(client)
+        self._enqueue_socket(client, source, _peek_hello(client))
+
     def close(self) -> None:
-        for listener in self._listeners:
-            self._loop.remove_reader(listener)
         for item in (*self._listeners, *self._waiting_sockets):
+            self._loop.remove_reader(item.fileno())
             item.close()
         self._listeners.clear()
         self._waiting_sockets.clear()
@@ -61,7 +75,7 @@ class Admission:
             self._loop.add_reader(listener, self._accept_sockets, listener)
 
     def _accept_sockets(self, listener: socket.socket) -> None:
-        for _ in range(_ACCEPTS_PER_ITERATION):
+        for _ in range(ACCEPTS_PER_ITERATION):
             try:
                 client, address = listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
@@ -73,22 +87,37 @@ class Admission:
             client.setblocking(False)
             self._waiting_sockets.add(client)
             source, hello = get_source(address[0]), _peek_hello(client)
-            if not hello and self._queues[TrafficClass.BYSTANDER].has_backlog:
-                self._loop.call_later(_HELLO_DELAY_S, self._enqueue_socket, client, source)
-            else:
+            if hello:
                 self._enqueue_socket(client, source, hello)
+            else:
+                self._wait_for_hello(client, source)
 
-    def _enqueue_socket(self, client: socket.socket, source: str, hello: bytes = b"") -> None:
-        queue = self._queues[find_claimed_class(hello or _peek_hello(client))]
+    def _wait_for_hello(self, client: socket.socket, source: str) -> None:
+        def finish_waiting() -> None:
+            timer.cancel()
+            if client in self._waiting_sockets:
+                self._loop.remove_reader(client.fileno())
+                self._enqueue_socket(client, source, _peek_hello(client))
+
+        timer = self._loop.call_later(_HELLO_DELAY_S, finish_waiting)
+        self._loop.add_reader(client.fileno(), finish_waiting)
+
+    def _enqueue_socket(self, client: socket.socket, source: str, hello: bytes) -> None:
+        claimed_class = find_claimed_class(hello)
+        hand_over = None if claimed_class is TrafficClass.TURN else self._hand_over_socket
+        if hand_over and hand_over(client, len(self._waiting_sockets)):
+            self._close_socket(client)
+            return
+        queue = self._queues[claimed_class]
         if queue.length < MAX_WAITING_COUNT // (2 if source in queue else 1):
             queue.enqueue(source, partial(self._admit_socket, client, queue, time.monotonic()))
         else:
-            self._shed_socket(client)
+            self._close_socket(client)
 
     def _admit_socket(self, client: socket.socket, queue: FairQueue, start_time: float) -> bool:
         is_late = time.monotonic() - start_time > MAX_WAIT_S and queue.has_backlog
         if is_late or client not in self._waiting_sockets:
-            self._shed_socket(client)
+            self._close_socket(client)
             return False
         self._waiting_sockets.remove(client)
         task = asyncio.create_task(self._start_connection(client))
@@ -102,10 +131,9 @@ class Admission:
         except OSError:
             client.close()
 
-    def _shed_socket(self, client: socket.socket) -> None:
+    def _close_socket(self, client: socket.socket) -> None:
         self._waiting_sockets.discard(client)
         client.close()
-        self._on_shed()
 
 
 def _peek_hello(client: socket.socket) -> bytes:

@@ -7,14 +7,14 @@ import ssl
 import time
 from asyncio.sslproto import SSLProtocol
 from collections import OrderedDict, deque
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import cast
 
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.fair_queue import FairQueue
-from mirelay.replica.serving.traffic import DownloadPacer, TrafficQueues, find_claimed_class
+from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
@@ -52,6 +52,7 @@ class Connection(SSLProtocol):
         self.deadline = time.monotonic() + FIRST_REQUEST_TIMEOUT_S
         self.claimed_class = TrafficClass.BYSTANDER
         self._has_request = False
+        self._queued_data = b""
         self._next_request_time = 0.0
         self._data_time = 0.0  # When the last data was read from the socket.
 
@@ -82,12 +83,8 @@ class Connection(SSLProtocol):
     @property
     def is_overloaded(self) -> bool:
         """Whether the request that just got its turn has waited too long behind other requests."""
-        queue = self._select_queue()
-        return (
-            queue is self._table.queues.requests
-            and queue.has_backlog
-            and time.monotonic() - max(self._data_time, self._next_request_time) > MAX_READ_DELAY_S
-        )
+        start_time = max(self._data_time, self._next_request_time)
+        return self._table.is_overdue(self._select_queue(), start_time)
 
     def grant_priority(self, account_id: str) -> None:
         self._table.grant_priority(self, account_id)
@@ -103,14 +100,11 @@ class Connection(SSLProtocol):
     async def wait_for_download_dispatch(self) -> None:
         await self._table.queues.downloads.wait_for_dispatch(self.quota_key)
 
-    async def wait_for_block_dispatch(self, size_bytes: int) -> None:
-        """Wait until a block of a download may be encrypted and sent."""
-        if self.is_bystander:
-            await self._table.pacer.delay_bystander_block(size_bytes)
-            await self.wait_for_download_dispatch()
-        else:
-            self._table.pacer.record_turn_download()
-            await self.wait_for_dispatch()
+    async def acquire_block(self, max_bytes: int) -> int:
+        """Wait until a block of a download may be encrypted and sent, and return its size."""
+        size_bytes = await self._table.acquire_bytes(max_bytes, self.is_bystander)
+        await (self.wait_for_download_dispatch() if self.is_bystander else self.wait_for_dispatch())
+        return size_bytes
 
     @contextmanager
     def suspend_timeout(self) -> Iterator[None]:
@@ -148,25 +142,26 @@ class Connection(SSLProtocol):
         return self._table.read_buffer[: None if self.has_priority else self.max_size]
 
     def buffer_updated(self, nbytes: int) -> None:
-        """Queue the handshake, decryption and parsing. Meanwhile, the kernel holds further data."""
-        self._socket_transport.pause_reading()
-        data = bytes(self._table.read_buffer[:nbytes])
+        """Queue the handshake, decryption and parsing. The kernel holds data past a second read."""
+        is_queued = bool(self._queued_data)
+        self._queued_data += self._table.read_buffer[:nbytes]
         is_client_hello, self._data_time = not self._data_time, time.monotonic()
         # The first message may span several packets.
         if not self._has_request and self.claimed_class is TrafficClass.BYSTANDER:
-            self.claimed_class = find_claimed_class(data)
+            self.claimed_class = find_claimed_class(self._queued_data)
+        if is_queued:
+            self._socket_transport.pause_reading()  # Not earlier, since it costs two system calls.
+            return
         queue = self._select_queue()
         if is_client_hello and self.claimed_class is TrafficClass.BYSTANDER:
             queue = self._table.queues.handshakes
-        queue.enqueue(self.quota_key, partial(self._process_data, data))
+        queue.enqueue(self.quota_key, self._process_data)
 
     def _select_queue(self) -> FairQueue:
-        queues = self._table.queues
-        if self.has_priority:
-            return queues.priority
-        return queues.claimed.get(self.claimed_class, queues.requests)
+        return self._table.queues.select_queue(self.claimed_class, self.has_priority)
 
-    def _process_data(self, data: bytes) -> None:
+    def _process_data(self) -> None:
+        data, self._queued_data = self._queued_data, b""
         self._socket_transport.resume_reading()  # First, since flow control may pause it again.
         for offset in range(0, len(data), self.max_size):
             if self._socket_transport.is_closing():
@@ -179,12 +174,13 @@ class Connection(SSLProtocol):
 class ConnectionTable:
     """A full table evicts instead of refusing, so that idle connections cannot lock anyone out."""
 
-    def __init__(self, capacity: int) -> None:
+    def __init__(self, capacity: int, acquire_bytes: Callable[[int, bool], Awaitable[int]]) -> None:
+        """`acquire_bytes` is `BulkPacer.acquire_bytes`, in a worker through its channel."""
         self.queues = TrafficQueues()
-        self.pacer = DownloadPacer()
+        self.acquire_bytes = acquire_bytes
         self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
-        self._capacity = capacity
+        self.capacity = capacity
         # The connections of each source, least recently active first.
         self._sources: dict[str, OrderedDict[Connection, None]] = {}
         self._priority_connections: OrderedDict[str, deque[Connection]] = OrderedDict()
@@ -192,7 +188,7 @@ class ConnectionTable:
     def add(self, connection: Connection) -> None:
         self._sources.setdefault(connection.source, OrderedDict())[connection] = None
         self.connection_count += 1
-        if self.connection_count > self._capacity:
+        if self.connection_count > self.capacity:
             candidates = max(self._sources.values(), key=len)
             next((item for item in candidates if not item.has_priority), connection).abort()
 
@@ -206,6 +202,13 @@ class ConnectionTable:
     def record_activity(self, connection: Connection) -> None:
         if connection in self._sources.get(connection.source, ()):
             self._sources[connection.source].move_to_end(connection)
+
+    def is_overdue(self, queue: FairQueue, start_time: float) -> bool:
+        return (
+            queue is self.queues.requests
+            and queue.has_backlog
+            and time.monotonic() - start_time > MAX_READ_DELAY_S
+        )
 
     def has_priority(self, connection: Connection) -> bool:
         return connection in self._priority_connections.get(connection.account_id, ())

@@ -10,6 +10,8 @@ from pathlib import Path
 from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.replica.serving.channel import FileRange
+from mirelay.replica.serving.connections import Connection
 from mirelay.replica.serving.http import CONNECTION
 
 BLOCK_BYTES = 128 * 1024
@@ -20,40 +22,40 @@ _WRITE_BUFFER_BYTES = 64 * 1024
 class Download(web.StreamResponse):
     """A response that the middleware sends once it has acquired the client's quota."""
 
-    def __init__(self, blocks: AsyncGenerator[bytes, None], size_bytes: int) -> None:
+    def __init__(self, source: bytes | FileRange) -> None:
         super().__init__()
-        self.content_length = size_bytes
-        self._blocks = blocks
+        self.source = source
+        self.content_length = (
+            len(source) if isinstance(source, bytes) else source.stop - source.start
+        )
 
-    async def send(self, request: web.Request) -> None:
+    async def send(self, request: web.BaseRequest) -> None:
         """Close the connection if the client stalls or the source fails after the headers."""
+        connection, blocks = request.get(CONNECTION), _iterate_blocks(self.source)
         try:
-            block = await anext(self._blocks, b"")
+            block = await anext(blocks, b"")
             if (transport := request.transport) is None or transport.is_closing():
                 return
             transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
             try:
                 await self.prepare(request)
                 while block and request.method != hdrs.METH_HEAD:
-                    if connection := request.get(CONNECTION):
-                        await connection.wait_for_block_dispatch(len(block))
+                    size_bytes = len(block)
+                    if isinstance(connection, Connection):
+                        size_bytes = await connection.acquire_block(size_bytes)
                     else:
                         await asyncio.sleep(0)  # Neither a cached read nor a write has to yield.
                     async with asyncio.timeout(BLOCK_TIMEOUT_S):
-                        await self.write(block)
-                    block = await anext(self._blocks, b"")
+                        await self.write(block[:size_bytes])
+                    block = block[size_bytes:] or await anext(blocks, b"")
             except (OSError, RequestError):
                 transport.abort()
         finally:
-            await self._blocks.aclose()
+            await blocks.aclose()
 
 
 def create_json_download(body: bytes) -> Download:
-    async def iterate_blocks() -> AsyncGenerator[bytes, None]:
-        for offset in range(0, len(body), BLOCK_BYTES):
-            yield body[offset : offset + BLOCK_BYTES]
-
-    download = Download(iterate_blocks(), len(body))
+    download = Download(body)
     download.content_type = "application/json"
     return download
 
@@ -75,12 +77,23 @@ def create_file_download(request: web.Request, path: Path) -> Download:
             f"Range must be one interval of bytes that starts below {size_bytes}, "
             f"got {request.headers.get(hdrs.RANGE, '')[:80]!r}.",
         )
-    download = Download(_read_blocks(path, start, stop), stop - start)
+    download = Download(FileRange(os.fsencode(path), start, stop))
     download.headers[hdrs.ACCEPT_RANGES] = "bytes"
     if hdrs.RANGE in request.headers:
         download.set_status(web.HTTPPartialContent.status_code)
         download.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{size_bytes}"
     return download
+
+
+def _iterate_blocks(source: bytes | FileRange) -> AsyncGenerator[bytes, None]:
+    if isinstance(source, bytes):
+        return _split_body(source)
+    return _read_blocks(Path(os.fsdecode(source.path)), source.start, source.stop)
+
+
+async def _split_body(body: bytes) -> AsyncGenerator[bytes, None]:
+    for offset in range(0, len(body), BLOCK_BYTES):
+        yield body[offset : offset + BLOCK_BYTES]
 
 
 async def _read_blocks(path: Path, start: int, stop: int) -> AsyncGenerator[bytes, None]:

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 import msgspec
-from aiohttp import web
+from aiohttp import StreamReader, web
 from aiohttp.http_exceptions import HttpProcessingError
 from msgspec.structs import replace
 
@@ -14,12 +14,14 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.connections import Connection
+from mirelay.replica.serving.relayed_connection import RelayedConnection
 
 # A 1 MiB chunk arrives within this time at 0.3 Mbit/s.
 BODY_TIMEOUT_S = 30
 _MAX_ERROR_MESSAGE_LENGTH = 1000
 
-CONNECTION = web.RequestKey("connection", Connection)  # Absent on the internal port.
+# Absent on the internal port.
+CONNECTION: web.RequestKey[Connection | RelayedConnection] = web.RequestKey("connection")
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -43,25 +45,33 @@ def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INT
     )
 
 
-async def read_body(request: web.Request, max_bytes: int) -> bytes:
-    too_large = RequestError(ErrorCode.REQUEST_TOO_LARGE, f"The body exceeds {max_bytes} bytes.")
-    if (request.content_length or 0) > max_bytes:
-        raise too_large
+async def read_body(request: web.BaseRequest, max_bytes: int) -> bytes:
+    if (request.content_length or 0) <= max_bytes:
+        connection = request.get(CONNECTION)
+        if isinstance(connection, RelayedConnection):
+            body = await connection.read_body(max_bytes)
+        else:
+            body = await _read_stream(request.content, max_bytes + 1)
+        if len(body) <= max_bytes:
+            return body
+    raise RequestError(ErrorCode.REQUEST_TOO_LARGE, f"The body exceeds {max_bytes} bytes.")
+
+
+async def _read_stream(stream: StreamReader, max_bytes: int) -> bytes:
+    body = bytearray()
     try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            # aiohttp treats a limit of 0 as no limit, so the exact limit is checked below.
-            body = await request.clone(client_max_size=max_bytes + 1).read()
-    except web.HTTPRequestEntityTooLarge:
-        raise too_large from None
+        async with asyncio.timeout(None if stream.is_eof() else BODY_TIMEOUT_S):
+            while block := await stream.readany():
+                body += block
+                if len(body) >= max_bytes:
+                    break
     except TimeoutError:
         raise RequestError(
             ErrorCode.REQUEST_TIMEOUT, f"The body did not arrive within {BODY_TIMEOUT_S} s."
         ) from None
     except (web.RequestPayloadError, HttpProcessingError, OSError) as error:
         raise RequestError(ErrorCode.MALFORMED_REQUEST, f"Unreadable body: {error}") from error
-    if len(body) > max_bytes:
-        raise too_large
-    return body
+    return bytes(body)
 
 
 async def wait_until(

@@ -13,7 +13,7 @@ from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.replica.serving.admission import Admission
+from mirelay.replica.serving.admission import Admission, SocketHandover
 from mirelay.replica.serving.connections import MAX_READ_DELAY_S, Connection, ConnectionTable
 from mirelay.replica.serving.http import CONNECTION, create_error_response
 
@@ -29,7 +29,7 @@ _READ_BUFFER_BYTES = 16 * 1024
 # How long the rest of a refused body is discarded, so that the client can read the refusal.
 _LINGERING_TIME_S = 2.0
 
-_RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
 
 
 def get_max_file_descriptor_limit() -> int:
@@ -89,30 +89,52 @@ class _HttpProtocol(web.RequestHandler):
         return response
 
 
+def create_admission(
+    server: web.Server,
+    context: ssl.SSLContext,
+    table: ConnectionTable,
+    hand_over_socket: SocketHandover | None = None,
+) -> Admission:
+    """Apply the limits of the public port to `server`, and return the entry for its sockets."""
+    # Outside the application, which answers `Expect` before any middleware runs.
+    server.request_handler = partial(_handle_public_request, server.request_handler)
+
+    def create_connection() -> Connection:
+        protocol = _HttpProtocol(server)
+        connection = Connection(table, protocol, context)
+        protocol.get_connection = weakref.ref(connection)
+        return connection
+
+    return Admission(create_connection, hand_over_socket)
+
+
+def create_overload_response() -> web.Response:
+    message = f"Reads wait for more than {MAX_READ_DELAY_S} s. Retry later."
+    return create_error_response(RequestError(ErrorCode.OVERLOADED, message))
+
+
 @contextlib.asynccontextmanager
 async def serve_public_port(
-    app: web.Application, host: str, port: int, context: ssl.SSLContext, table: ConnectionTable
-) -> AsyncIterator[None]:
+    app: web.Application,
+    host: str,
+    port: int,
+    context: ssl.SSLContext,
+    table: ConnectionTable,
+    hand_over_socket: SocketHandover | None = None,
+) -> AsyncIterator[RequestHandler]:
+    """Yield the handler of `app`, for the requests of the sockets that were handed over."""
     async with _create_http_server(app) as server:
-        # Outside the application, which answers `Expect` before any middleware runs.
-        server.request_handler = partial(_handle_public_request, server.request_handler)
-
-        def create_connection() -> Connection:
-            protocol = _HttpProtocol(server)
-            connection = Connection(table, protocol, context)
-            protocol.get_connection = weakref.ref(connection)
-            return connection
-
+        handler = server.request_handler
         # asyncio only resolves `host` and binds the sockets.
         binder = await asyncio.get_running_loop().create_server(
-            create_connection, host, port, start_serving=False
+            asyncio.Protocol, host, port, start_serving=False
         )
-        admission = Admission(create_connection, table.pacer.record_shed_socket)
+        admission = create_admission(server, context, table, hand_over_socket)
         with contextlib.closing(admission):
             with contextlib.closing(binder):
                 for socket in binder.sockets:
                     admission.listen(socket.dup())
-            yield
+            yield handler
 
 
 @contextlib.asynccontextmanager
@@ -140,7 +162,7 @@ async def _create_http_server(app: web.Application) -> AsyncIterator[web.Server]
 
 
 async def _handle_public_request(
-    handler: _RequestHandler, request: web.BaseRequest
+    handler: RequestHandler, request: web.BaseRequest
 ) -> web.StreamResponse:
     protocol = request.protocol
     if not isinstance(protocol, _HttpProtocol) or not (connection := protocol.get_connection()):
@@ -159,8 +181,7 @@ async def _handle_public_request(
             raise web.HTTPRequestTimeout
         # Writes have their own limits, and a late poll is answered with a longer interval.
         if connection.is_overloaded and request.method == hdrs.METH_GET:
-            message = f"Reads wait for more than {MAX_READ_DELAY_S} s. Retry later."
-            return create_error_response(RequestError(ErrorCode.OVERLOADED, message))
+            return create_overload_response()
         if (value := request.headers.get(hdrs.EXPECT, "100-continue")).lower() != "100-continue":
             message = f"The header Expect is {value!r}; only '100-continue' is supported."
             return create_error_response(RequestError(ErrorCode.MALFORMED_REQUEST, message))

@@ -1,0 +1,1 @@
+"""Worker processes, which take TLS, HTTP and signatures off the consensus loop."""

@@ -1,0 +1,124 @@
+"""Runs the public routes, in the main process, for the requests that workers relay.
+
+Workers have no ledger and no cache. Every answer, checkpoint and quota is decided here, so two
+workers cannot disagree, and none can answer for a process that is paused or dead.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Coroutine
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+from aiohttp import EMPTY_PAYLOAD, HttpVersion11, hdrs, web
+from aiohttp.http import RawRequestMessage
+from multidict import CIMultiDict, CIMultiDictProxy
+from yarl import URL
+
+from mirelay.protocol.check_cache import add_passed_checks
+from mirelay.replica.serving.channel import (
+    BlockGrant,
+    BlockQuery,
+    Channel,
+    ChannelClosedError,
+    ChannelMessage,
+    RelayedRequest,
+    RequestShed,
+)
+from mirelay.replica.serving.connections import ConnectionTable
+from mirelay.replica.serving.http import CONNECTION
+from mirelay.replica.serving.listeners import RequestHandler
+from mirelay.replica.serving.relayed_connection import RelayedConnection
+
+# A relayed request has no socket in this process. `web.Request` reads only these attributes.
+_NO_PROTOCOL: Any = SimpleNamespace(ssl_context=None, peername=None, sockname=None, transport=None)
+_UNUSED: Any = None
+
+_logger = logging.getLogger(__name__)
+
+
+class Dispatcher:
+    def __init__(self, handler: RequestHandler, table: ConnectionTable) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._handler = handler
+        self._table = table
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start_exchange(self, channel: Channel, exchange_id: int, message: ChannelMessage) -> None:
+        if isinstance(message, RelayedRequest):
+            connection = RelayedConnection(channel, exchange_id, message, self._table.queues)
+            arguments = (channel, exchange_id, connection, message, time.monotonic())
+            connection.queue.enqueue(message.quota_key, partial(self._start_request, *arguments))
+        elif isinstance(message, BlockQuery):
+            self._start_task(self._grant_block(channel, exchange_id, message))
+        else:
+            raise TypeError(f"A {type(message).__name__} cannot start an exchange.")
+
+    async def cancel_requests(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.remove)
+
+    def _start_request(
+        self,
+        channel: Channel,
+        exchange_id: int,
+        connection: RelayedConnection,
+        message: RelayedRequest,
+        arrival_time: float,
+    ) -> bool:
+        """Return False for a shed request, which is too cheap to count toward a batch."""
+        connection.is_overloaded |= self._table.is_overdue(connection.queue, arrival_time)
+        is_shed = connection.is_overloaded and message.method == hdrs.METH_GET
+        if is_shed or channel.closed.is_set():
+            channel.send_message(exchange_id, RequestShed())
+            return False
+        self._start_task(self._answer_request(connection, message))
+        return True
+
+    async def _answer_request(self, connection: RelayedConnection, message: RelayedRequest) -> None:
+        add_passed_checks(message.passed_checks)
+        head = _create_request_head(message)
+        request = web.Request(head, EMPTY_PAYLOAD, _NO_PROTOCOL, _UNUSED, _UNUSED, self._loop)
+        request[CONNECTION] = connection
+        try:
+            response = await self._handler(request)
+        except ChannelClosedError:
+            return
+        except Exception:
+            _logger.exception("Cannot answer %s %r", request.method, request.path)
+            response = web.Response(status=web.HTTPInternalServerError.status_code)
+        if not connection.is_answered:
+            await connection.send_response(request, response)
+
+    async def _grant_block(self, channel: Channel, exchange_id: int, query: BlockQuery) -> None:
+        size_bytes = await self._table.acquire_bytes(query.max_bytes, query.is_bulk)
+        channel.send_message(exchange_id, BlockGrant(size_bytes))
+
+
+def _create_request_head(message: RelayedRequest) -> RawRequestMessage:
+    path = _decode_text(message.path)
+    headers = [(_decode_text(name), _decode_text(value)) for name, value in message.headers]
+    return RawRequestMessage(
+        method=message.method,
+        path=path,
+        version=HttpVersion11,
+        headers=CIMultiDictProxy(CIMultiDict(headers)),
+        raw_headers=tuple(message.headers),
+        should_close=False,
+        compression=None,
+        upgrade=False,
+        chunked=False,
+        url=URL.build(path=path, query_string=_decode_text(message.query), encoded=True),
+    )
+
+
+def _decode_text(data: bytes) -> str:
+    return data.decode("utf-8", "surrogateescape")
