@@ -1,4 +1,4 @@
-"""An HTTP client that sends exactly the given bytes, to a replica on loopback."""
+"""An HTTP client that sends exactly the given bytes, to a replica."""
 
 import asyncio
 import re
@@ -31,7 +31,7 @@ class RawReply(NamedTuple):
 
 class Endpoint:
     def __init__(self, url, ca_pem, traffic_class=TrafficClass.BYSTANDER):
-        self.address = ("127.0.0.1", urlsplit(url).port)
+        self.address = (urlsplit(url).hostname, urlsplit(url).port)
         self._context = get_public_client_context(ca_pem, traffic_class)
 
     async def connect(self, *, is_encrypted=True):

@@ -1,0 +1,152 @@
+"""Measures the chain's rate and the public port's throughput under crowds. See docs/scale.md.
+
+Phases: idle:SECONDS, downloads:SECONDS:COUNT, joins:SECONDS:COUNT, rates:SECONDS:READS:WRITES and
+surge:SECONDS:ONLINE:DOWNLOADS.
+"""
+
+import asyncio
+import functools
+import signal
+from collections import defaultdict
+from pathlib import Path
+
+import click
+import numpy as np
+
+from benchmarks.serving import crowds, preparation
+from benchmarks.serving.chain import run_chain
+from benchmarks.serving.monitor import monitor_replica
+from benchmarks.serving.schedule import Schedule, start_process
+from mirelay.client.exports import export_ledger
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.layout import NetworkLayout
+from mirelay.simulation.checker.promises import find_violations, load_run
+from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.simulation.history import LEDGER_FILE_NAME
+from mirelay.simulation.observers.replicas import observe_replica
+
+CROWD_PROCESS_COUNT = 4
+PROBE_READER_COUNT = 10  # Of each machine, in the phases without a read rate.
+
+directory_argument = click.argument("directory", type=click.Path(path_type=Path))
+replica_option = click.option("--replica-id", type=int, required=True)
+main = click.Group(help=__doc__)
+
+
+def add_scheduled_command(function):
+    @main.command(function.__name__.replace("_", "-"))
+    @directory_argument
+    @click.argument("unix_time", type=float)
+    @click.argument("phases", nargs=-1, required=True)
+    @functools.wraps(function)
+    def run_command(directory, unix_time, phases, **options):
+        function(Schedule.parse_arguments(directory, unix_time, phases), **options)
+
+
+@main.command()
+@directory_argument
+@click.argument("hosts", nargs=-1, required=True)
+@click.option("--port", default=9000, help="The first of two ports for each replica.")
+def create_network(directory, hosts, port):
+    """Write the network, which every machine needs a copy of."""
+    preparation.create_network(directory, hosts, port)
+
+
+@main.command()
+@directory_argument
+@click.option("--registered-count", default=40_000, type=click.IntRange(crowds.READ_ACCOUNT_COUNT))
+@click.option("--ticket-count", default=2000)
+def register_accounts(directory, registered_count, ticket_count):
+    """Write the initial ledger. Run it on each replica's machine."""
+    preparation.register_accounts(directory, registered_count, ticket_count)
+
+
+@add_scheduled_command
+@replica_option
+@click.option("--interface", default="eth0")
+def run_replica(schedule, replica_id, interface):
+    """Run a replica until SIGINT or SIGTERM."""
+    with LocalCluster(NetworkLayout(schedule.directory)) as cluster:
+        asyncio.run(monitor_replica(cluster, schedule, replica_id, interface))
+        signal.pause()
+
+
+@add_scheduled_command
+@click.option("--turn-seconds", default=1.0)
+def run_holders(schedule, turn_seconds):
+    """Run the chain, on a machine of its own."""
+    run_chain(schedule, turn_seconds)
+
+
+@add_scheduled_command
+@replica_option
+@click.option("--online-count", default=2000, help="Tickets that poll throughout the run.")
+def run_crowd(schedule, replica_id, online_count):
+    """Run the share of the clients that is near one replica."""
+    machine_count = len(NetworkLayout(schedule.directory).load_invite().urls)
+    indices = range(preparation.FRONT_COUNT, online_count)[replica_id::machine_count]
+    start_process(crowds.poll_accounts, schedule, indices, schedule.phases[-1].end_time)
+    processes = {
+        phase: [
+            start_process(function, schedule, phase, *arguments)
+            for function, *arguments in list_loads(phase, replica_id, machine_count)
+        ]
+        for phase in schedule.phases
+    }
+    for phase, result_getters in processes.items():
+        results = defaultdict(list)
+        for get_result in result_getters:
+            for outcome, latencies_s in get_result().items():
+                results[outcome] += latencies_s
+        summaries = [describe_latencies(phase, *item) for item in sorted(results.items())]
+        click.echo(f"{phase.name}: {'; '.join(summaries)}")
+
+
+def list_loads(phase, replica_id, machine_count):
+    stride = machine_count * CROWD_PROCESS_COUNT
+    shares = [slice(start, None, stride) for start in range(replica_id, stride, machine_count)]
+    if phase.kind == "rates":
+        readers = range(phase.arguments[0] // crowds.READS_PER_CLIENT_S)
+        yield from ((crowds.run_reads, len(readers[share]), replica_id) for share in shares)
+    else:
+        yield crowds.run_reads, PROBE_READER_COUNT, replica_id
+    if phase.kind != "idle":
+        functions = {"downloads": crowds.run_downloads, "rates": crowds.run_writes}
+        yield from ((functions.get(phase.kind, crowds.run_arrivals), share) for share in shares)
+
+
+def describe_latencies(phase, outcome, latencies_s):
+    rate = len(latencies_s) / (phase.end_time - phase.start_time)
+    median_ms, tail_ms = 1000 * np.percentile(latencies_s, [50, 99])
+    return f"{outcome} {len(latencies_s)} ({rate:.0f}/s) p50 {median_ms:.0f} p99 {tail_ms:.0f} ms"
+
+
+@main.command()
+@directory_argument
+@click.option("--weights", "checks_weights", is_flag=True, help="Needed on one machine only.")
+def check_promises(directory, checks_weights):
+    """Check this machine's recorded requests against the ledger."""
+    invite = NetworkLayout(directory).load_invite()
+
+    async def load_observations():
+        async with NetworkClient(invite) as client:
+            await export_ledger(client, directory / LEDGER_FILE_NAME)
+        ledger, history = load_run(directory)
+        replica_ids = range(len(invite.urls) if checks_weights else 0)
+        observations = (
+            observe_replica(invite, i, ledger.last_index, directory) for i in replica_ids
+        )
+        history.records += filter(None, await asyncio.gather(*observations))
+        return ledger, history
+
+    ledger, history = asyncio.run(load_observations())
+    violations = [
+        violation
+        for violation in find_violations(ledger, history)
+        if checks_weights or violation.check != "check_stored_weights"
+    ]
+    click.echo(f"{len(history.records)} records, {len(violations)} violations: {violations[:3]}")
+
+
+if __name__ == "__main__":
+    main()
