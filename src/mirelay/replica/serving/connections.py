@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+import itertools
 import math
 import ssl
 import time
@@ -19,8 +20,9 @@ from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
 IDLE_TIMEOUT_S = 30.0
-# A bystander's read that was queued for longer is shed, before its client would hedge.
+# A bystander's read that was queued for longer is late. Its client would soon hedge.
 MAX_READ_DELAY_S = 0.25
+_SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 _MAX_IDLE_CONNECTIONS = 512
 _MAX_PRIORITY_ACCOUNTS = 16
@@ -85,6 +87,10 @@ class Connection(SSLProtocol):
         """Whether the request that just got its turn has waited too long behind other requests."""
         start_time = max(self._data_time, self._next_request_time)
         return self._table.is_overdue(self._select_queue(), start_time)
+
+    def should_shed_read(self) -> bool:
+        """A refusal costs as much TLS and HTTP as an answer. It only makes its client back off."""
+        return self.is_overloaded and next(self._table.late_read_counter) % _SHED_INTERVAL == 0
 
     def grant_priority(self, account_id: str) -> None:
         self._table.grant_priority(self, account_id)
@@ -180,6 +186,7 @@ class ConnectionTable:
         self.acquire_bytes = acquire_bytes
         self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
+        self.late_read_counter = itertools.count()
         self.capacity = capacity
         # The connections of each source, least recently active first.
         self._sources: dict[str, OrderedDict[Connection, None]] = {}

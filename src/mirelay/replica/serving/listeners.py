@@ -180,7 +180,7 @@ async def _handle_public_request(
         if request.transport is None:  # The client gave up while it waited.
             raise web.HTTPRequestTimeout
         # Writes have their own limits, and a late poll is answered with a longer interval.
-        if connection.is_overloaded and request.method == hdrs.METH_GET:
+        if request.method == hdrs.METH_GET and connection.should_shed_read():
             return create_overload_response()
         if (value := request.headers.get(hdrs.EXPECT, "100-continue")).lower() != "100-continue":
             message = f"The header Expect is {value!r}; only '100-continue' is supported."

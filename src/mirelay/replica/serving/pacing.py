@@ -37,7 +37,7 @@ class RateController:
 
     def __init__(self) -> None:
         self.bytes_per_s: float = INITIAL_BYTES_PER_S
-        self._base_bytes_per_s = self.bytes_per_s  # The integral term.
+        self._base_bytes_per_s: float = INITIAL_BYTES_PER_S  # The integral term.
         self._search_count = round(_MAX_STEP / _SEARCH_ACCELERATION)
 
     def update_rate(self, delay_s: float, sent_bytes_per_s: float) -> None:

@@ -75,9 +75,9 @@ class Dispatcher:
         arrival_time: float,
     ) -> bool:
         """Return False for a shed request, which is too cheap to count toward a batch."""
-        connection.is_overloaded |= self._table.is_overdue(connection.queue, arrival_time)
-        is_shed = connection.is_overloaded and message.method == hdrs.METH_GET
-        if is_shed or channel.closed.is_set():
+        is_overdue = self._table.is_overdue(connection.queue, arrival_time)
+        connection.is_overloaded |= is_overdue
+        if is_overdue and message.method == hdrs.METH_GET:
             channel.send_message(exchange_id, RequestShed())
             return False
         self._start_task(self._answer_request(connection, message))
