@@ -204,7 +204,6 @@ class NetworkClient(BaseClient):
         self, message: SignedMessage, *, timeout_s: float | None = None
     ) -> Receipt:
         """Commit `message` at most once. A refusal is raised, also one that the ledger recorded."""
-        self.retry_policy.record_request(message)
         call = Call(
             "POST",
             "/v1/requests",

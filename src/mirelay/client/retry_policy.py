@@ -4,7 +4,6 @@ import random
 import time
 
 from mirelay.protocol.api import DRAW_SIZE, MAX_WAIT_MS, PresenceReply, QueueState
-from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tls_contexts import TrafficClass
 
 PROBE_INTERVAL_S = 0.2
@@ -18,7 +17,6 @@ _MAX_SLOW_BACKOFF_S = 60.0
 _SHED_BACKOFF_STEP_S = 4.0
 _INITIAL_BACKOFF_S = 0.01
 _INITIAL_SLOW_BACKOFF_S = 0.25
-_NEWCOMER_TAGS = ('"type":"redeem_voucher"', '"type":"join_queue"')  # In canonical JSON.
 
 
 class RetryPolicy:
@@ -59,10 +57,6 @@ class RetryPolicy:
         if self._reply is None or self._reply.revision is None:
             return 0.0
         return min(self._reply.poll_interval_ms, MAX_WAIT_MS) / 1000
-
-    def record_request(self, message: SignedMessage) -> None:
-        """Newcomers arrive in crowds, whose probes would cost every replica a handshake each."""
-        self._is_contributor |= any(tag in message.payload for tag in _NEWCOMER_TAGS)
 
     def record_poll(self) -> None:
         self._is_contributor = True
