@@ -18,7 +18,6 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, MetricTask, Task
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights, average_weights
-from mirelay.weights.parallel import lower_thread_priority
 
 _MAX_SHARD_COUNT = 8
 
@@ -43,7 +42,7 @@ class ScoringSet:
         shard_count = max(thread_count // torch.get_num_threads(), 1)
         shard_count = min(shard_count, _MAX_SHARD_COUNT, len(self._batches))
         shards = np.array_split(np.arange(len(self._batches)), shard_count)
-        with ThreadPoolExecutor(shard_count, initializer=lower_thread_priority) as executor:
+        with ThreadPoolExecutor(shard_count) as executor:
             results = executor.map(
                 lambda shard: self._score_batches(weights, shard.tolist()), shards
             )
