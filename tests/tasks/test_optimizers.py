@@ -57,6 +57,16 @@ def test_whitening_tolerates_inputs_without_variance():
     assert not compute_whitened_update(torch.zeros(512, 8), is_whitened=True).any()
 
 
+@pytest.mark.parametrize("optimizer", ["muon", "adamw"])
+def test_rows_of_the_last_layer_move_in_proportion_to_their_gradients(optimizer):
+    model = nn.Linear(1, 2, bias=False)
+    nn.init.zeros_(model.weight)
+    model.weight.grad = torch.tensor([[1.0], [0.001]])
+    recipe = RecipeSettings(optimizer=optimizer, learning_rate=1.0)
+    create_optimizer(None, recipe, model, Backend(), {}).step()
+    assert (model.weight[1] / model.weight[0]).item() == pytest.approx(0.001)
+
+
 def test_muon_trains_a_model_without_hidden_layers():
     model = nn.Linear(2, 1, bias=False)
     nn.init.zeros_(model.weight)

@@ -26,15 +26,17 @@ def create_optimizer(
     parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
     if recipe.optimizer == "task":
         optimizer = task.recipe.create_optimizer(parameters)
-    elif recipe.optimizer == "adamw":
-        optimizer = _create_adamw([*parameters])
     else:
-        matrices, head = _find_matrices_and_head(model, len(recipe.label_counts))
-        optimizer = _CombinedOptimizer(
-            Muon([item for item in parameters if item in matrices], whitening_factors, backend),
+        matrices, head = _find_matrices_and_head(model)
+        matrices = matrices if recipe.optimizer == "muon" else set()
+        parts = [
             _SharedVarianceAdam([item for item in parameters if item in head]),
             _create_adamw([item for item in parameters if not (item in matrices or item in head)]),
-        )
+        ]
+        if recipe.optimizer == "muon":
+            muon_parameters: list[Tensor] = [item for item in parameters if item in matrices]
+            parts.append(Muon(muon_parameters, whitening_factors, backend))
+        optimizer = _CombinedOptimizer(*parts)
     if recipe.learning_rate is not None:
         max_rate = max(group["lr"] for group in optimizer.param_groups)
         for group in optimizer.param_groups:
@@ -47,14 +49,13 @@ def _create_adamw(parameters: list[Tensor]) -> Optimizer:
     return AdamW([{"params": parameters}], _ADAM_RATE_SHARE, betas, _EPSILON, 0.0, fused=True)
 
 
-def _find_matrices_and_head(model: nn.Module, class_count: int) -> tuple[set[Tensor], set[Tensor]]:
-    """Return the weights of all layers but the last, and the last one's if it is a classifier."""
-    layer_types = (nn.Embedding, nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
+def _find_matrices_and_head(model: nn.Module) -> tuple[set[Tensor], set[Tensor]]:
+    """Return the weights of all layers but the last, and the parameters of the last."""
+    layer_types = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
     layers = [module for module in model.modules() if isinstance(module, layer_types)]
-    excluded = [layer for layer in layers if isinstance(layer, nn.Embedding) or layer is layers[-1]]
-    has_head = bool(layers) and len(layers[-1].weight) == class_count
-    matrices = {layer.weight for layer in layers} - {layer.weight for layer in excluded}
-    return matrices, set(layers[-1].parameters() if has_head else ())
+    embeddings = {item.weight for item in model.modules() if isinstance(item, nn.Embedding)}
+    head: set[Tensor] = {item for layer in layers[-1:] for item in layer.parameters()}
+    return {layer.weight for layer in layers} - embeddings - head, head
 
 
 class _CombinedOptimizer(Optimizer):
@@ -68,9 +69,10 @@ class _CombinedOptimizer(Optimizer):
 
 
 class _SharedVarianceAdam(Optimizer):
-    """Adam for a classifier's last layer, with one second moment for all classes.
+    """Adam for the last layer, with one second moment for all outputs.
 
-    With its own, the row of a class that the collection lacks would move as fast as the others.
+    With its own, the row of a class that the collection lacks would move as fast as the others,
+    and the logit of a rare class would fall without bound in a long chain.
     """
 
     def __init__(self, parameters: list[Tensor]) -> None:
