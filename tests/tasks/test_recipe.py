@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from torch import nn
 from torch.nn import functional
 
+from mirelay.tasks.distillation import add_distillation
 from mirelay.tasks.label_shift import count_labels
 from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe, encode_recipe
 from mirelay.tasks.recipe_fitting import fit_recipe
@@ -86,6 +87,24 @@ def test_skewed_collection_harms_the_model_only_without_the_correction(network, 
         for item in (recipe, replace(recipe, label_counts=()))
     )
     assert corrected_loss < 1.15 * runner.compute_mean_loss(parent, dataset) < plain_loss
+
+
+def test_distillation_limits_the_harm_of_an_uncorrected_skewed_turn(network):
+    runner, dataset, recipe, parent = network
+    indices, harms = np.flatnonzero(dataset.labels == 3), []
+    for weight in 0, 1:
+        settings = replace(recipe, label_counts=(), distillation_weight=weight)
+        child = train_turn(runner, settings, parent, dataset, indices)
+        harms.append(
+            runner.compute_mean_loss(child, dataset) - runner.compute_mean_loss(parent, dataset)
+        )
+    assert harms[1] < harms[0] / 2
+
+
+def test_distillation_names_a_model_without_logits():
+    compute_losses = add_distillation(lambda model, batch, _: model(batch), 0.3)
+    with pytest.raises(TaskError, match="returns logits of shape"):
+        compute_losses(nn.Identity(), torch.ones(4), None)
 
 
 def compute_module_losses(logits, labels, reduction):

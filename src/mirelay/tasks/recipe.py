@@ -42,6 +42,12 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """Whether Muon decorrelates the inputs of linear layers."""
     uses_training_loss: bool = True
     """False ignores the task's `create_training_loss`."""
+    distillation_weight: Annotated[float, Meta(ge=0, le=100)] = 0.0
+    """Of the cross-entropy with the model's own predictions at the start of the turn.
+
+    It stops a long turn from forgetting absent classes (journal/recipe.md). Off by default, because
+    it needs a model that returns logits, and a copy of the weights. Try 0.3 for a classifier.
+    """
     label_counts: tuple[Annotated[int, Meta(ge=0, le=1 << 40)], ...] = ()
     """Of each class in unskewed data. If set, a plain cross-entropy is corrected for skew."""
 

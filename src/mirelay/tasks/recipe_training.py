@@ -4,6 +4,7 @@ import numpy as np
 from torch import nn
 from torch.optim import Optimizer
 
+from mirelay.tasks.distillation import add_distillation
 from mirelay.tasks.input_whitening import InputWhitening
 from mirelay.tasks.label_shift import compute_rate_share, correct_label_shift, count_labels
 from mirelay.tasks.optimizers import create_optimizer
@@ -32,6 +33,8 @@ def create_recipe_loss(
         compute_losses = task.create_training_loss(dataset, indices)
     elif recipe.label_counts:
         compute_losses = correct_label_shift(compute_losses, recipe.label_counts)
+    if recipe.distillation_weight:
+        compute_losses = add_distillation(compute_losses, recipe.distillation_weight)
     if not isinstance(task, AugmentingTask):
         return compute_losses
     return lambda model, batch, generator: compute_losses(

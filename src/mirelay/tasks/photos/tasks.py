@@ -121,12 +121,15 @@ class PhotoClassTask(_PhotoTask):
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
         defaults = {
-            "batch_size": 64,
+            "batch_size": 64 if is_pretrained else 128,
             "epoch_limit": 6,
+            "full_epoch_example_count": 256 if is_pretrained else 192,
             "whitens_inputs": not is_pretrained,
             "uses_training_loss": False,
+            # Muon's state is one copy of the weights smaller than AdamW's.
+            "distillation_weight": 0.3 if self._preset.width <= _MAX_MUON_WIDTH else 0.0,
         }
-        return self._complete_defaults(defaults, muon_rate_ratio=2.5 if is_pretrained else 4)
+        return self._complete_defaults(defaults, muon_rate_ratio=3.5 if is_pretrained else 6)
 
     def create_model(self) -> nn.Module:
         return PhotoClassifier(self._preset, len(self.class_names))
