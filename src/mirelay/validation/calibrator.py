@@ -2,6 +2,7 @@
 
 import math
 import time
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -117,7 +118,9 @@ def calibrate(
     lineage_hashes: list[str] = []
     for index, plan in enumerate(plans):
         planned_step_count = math.ceil(plan.step_share * step_count)
-        size = math.ceil(planned_step_count * recipe.batch_size / recipe.epoch_limit)
+        size = bisect_left(
+            range(len(training_data)), planned_step_count, key=recipe.count_max_steps
+        )
         indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
         turn_step_count = min(planned_step_count, recipe.count_max_steps(len(indices)))
         if plan.is_probe:
