@@ -10,7 +10,7 @@ from mirelay.validation.calibration import (
     decode_calibration,
     encode_calibration,
 )
-from mirelay.validation.findings import ReasonCode
+from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.gate import check_submission
 from mirelay.validation.warmup import CollectionSampler
 from tests.validation.offline_chain import (
@@ -47,10 +47,18 @@ def test_calibration_survives_encoding(any_chain):
     assert decode_calibration(encode_calibration(calibration)) == calibration
 
 
-def test_operator_is_warned_only_of_turns_that_would_fail():
-    [warning] = get_chain("classifier").warnings
-    assert "refuse a collection from a single class" in warning
-    assert get_chain("autoencoder").warnings == ()
+def test_operator_is_warned_only_of_turns_that_would_fail(chain, monkeypatch):
+    assert chain.warnings == ()
+    finding = Finding(ReasonCode.HARM)
+    findings = iter([finding, *[None] * 10, finding, *[finding, None] * 5])
+    monkeypatch.setattr(
+        "mirelay.validation.calibrator.judge_comparisons", lambda *_: next(findings)
+    )
+    *_, result = run_calibration(ClusterTask(), step_count=8)
+    assert "would refuse 1 of 10 honest" in result.warnings[0]
+    assert "would refuse a collection from a single class" in result.warnings[1]
+    with pytest.raises(CalibrationError, match="would refuse 5 of 10 honest"):
+        run_calibration(ClusterTask(), step_count=8)
 
 
 def test_fixed_step_count_gives_a_reproducible_result():

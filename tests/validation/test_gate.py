@@ -1,11 +1,13 @@
 """Acceptance, rejection, refusal and its confirmation."""
 
+import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from mirelay.validation.calibration import HarmLimits, Interval
-from mirelay.validation.comparison import Comparison
+from mirelay.validation.comparison import Comparison, compute_standard_error, remove_scale_effect
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.gate import check_submission, confirm_harm, judge_comparisons, recheck_harm
 from mirelay.validation.harm import compute_t_quantile, find_harm
@@ -29,6 +31,28 @@ def test_skewed_and_uneven_turns_are_accepted(any_chain):
         child = any_chain.train_child(step_count=step_count)
         assert run_self_check(any_chain.calibration, any_chain.head, child) is None
         assert any_chain.check_child(child) is None
+
+
+def test_converged_model_still_accepts_honest_turns(chain):
+    late = copy.copy(chain)
+    late.versions, late.cache = (
+        [chain.train_child(3, 1000, concentration=100)],
+        chain.create_cache(),
+    )
+    findings = []
+    for seed in range(50):
+        child = late.train_child(seed + 200, step_count=8)
+        findings.append(late.check_child(child))
+        late.versions.append(child)
+    assert findings.count(None) >= 49
+
+
+def test_standard_error_covers_a_regression_that_one_example_dominates():
+    slopes, scale_slopes = np.random.default_rng(0).normal([[0], [1]], 0.01, (2, 128))
+    slopes[0], scale_slopes[0] = -50, -50
+    results = remove_scale_effect(slopes, scale_slopes)
+    assert results.mean() == pytest.approx(-1, abs=0.05)
+    assert compute_standard_error(results) > 0.5
 
 
 def test_single_class_collection_does_not_forfeit(chain):
@@ -138,12 +162,12 @@ def test_poison_is_confirmed_on_examples_that_the_gate_never_reads(chain, monkey
     assert samples[2].isdisjoint(samples[0] | samples[1])
 
 
-@pytest.mark.parametrize(("slope", "expected_unread_count"), [(0.05, 2), (-0.05, 0)])
+@pytest.mark.parametrize(("slope", "expected_unread_count"), [(0.05, 2), (-0.1, 0)])
 def test_only_a_negative_insignificant_slope_needs_more_examples(
     chain, slope, expected_unread_count
 ):
     slopes = slope + np.resize([-1.0, 1.0], 128)
-    comparisons = iter([Comparison(np.zeros(128), slopes, 1.0, None)] * 3)
+    comparisons = iter([Comparison(-slopes, slopes, 1.0, None)] * 3)
     assert judge_comparisons(replace(chain.calibration, min_effect_size=0), 0, comparisons) is None
     assert len(list(comparisons)) == expected_unread_count
 

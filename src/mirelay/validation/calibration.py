@@ -69,6 +69,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     """The smallest allowed mean slope, in standard deviations of the examples' slopes."""
     unit_curvature: float
     """The typical curvature of the loss along a trained delta, per squared norm."""
+    gradient_size: float = 0.0
+    """The warm-up's. The two limits above fall in proportion as the model converges."""
     reference_score: _Positive
     """The decrease in loss that has a score of 1."""
     gate_example_count: Annotated[int, msgspec.Meta(gt=0, le=MAX_GATE_EXAMPLE_COUNT)]

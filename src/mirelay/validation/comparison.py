@@ -19,6 +19,8 @@ class Comparison:
     curvature: float
     """The mean second derivative of the loss on that line."""
     groups: Indices | None
+    gradient_size: float = math.inf
+    """The mean absolute gradient at the parent's outputs, which falls as the model converges."""
     is_finite: bool = True
     """False if the child has a non-finite result for an example and the parent does not."""
 
@@ -35,7 +37,7 @@ def compare_versions(
 ) -> Comparison:
     """An example on which the parent has a non-finite result counts as unchanged."""
     is_finite = True
-    harms, slopes, scale_slopes, curvatures = [], [], [], []
+    harms, slopes, scale_slopes, curvatures, gradient_sizes = [], [], [], [], []
     for before, after in zip(
         cache.compute_outputs(parent, offsets), cache.compute_outputs(child, offsets), strict=True
     ):
@@ -45,11 +47,13 @@ def compare_versions(
         slopes.append(-(change * before.gradients).sum(axis=1))
         scale_slopes.append(-(before.values * before.gradients).sum(axis=1))
         curvatures.append((change * after.gradients).sum(axis=1) + slopes[-1])
+        gradient_sizes.append(np.abs(before.gradients).mean())
     return Comparison(
         np.hstack(harms),
         remove_scale_effect(np.hstack(slopes), np.hstack(scale_slopes)),
         float(np.mean(curvatures)),
         cache.get_groups(offsets),
+        float(np.mean(gradient_sizes)),
         is_finite,
     )
 
@@ -58,9 +62,15 @@ def remove_scale_effect(slopes: Losses, scale_slopes: Losses) -> Losses:
     """Regress out `scale_slopes`, the slopes of multiplying all outputs by one factor.
 
     Any damage lowers the loss of an overconfident model, which is no evidence of training.
+    The results are jackknife values, whose standard error includes that of the regression.
     """
-    centered = scale_slopes - scale_slopes.mean()
-    return slopes - scale_slopes * float(centered @ slopes / (centered @ centered or 1))
+    count, centered = len(slopes), scale_slopes - scale_slopes.mean()
+    regression_weights = centered / (centered @ centered or 1)
+    residuals = slopes - scale_slopes * (regression_weights @ slopes)
+    leverages = (1 / count + centered * regression_weights).clip(max=1 - 1e-6)
+    mean_weights = 1 - count * scale_slopes.mean() * regression_weights
+    influences: Losses = (residuals - residuals.mean()) * mean_weights / (1 - leverages)
+    return influences + float(residuals.mean() - influences.mean())
 
 
 def compute_standard_error(values: Losses) -> float:

@@ -17,10 +17,11 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _REFUSAL_ERROR_RATE = 0.1
 _FORFEIT_ERROR_RATE = 1e-4
-_ACCEPTANCE_STANDARD_ERRORS = 2
+_SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
 _MIN_SLOPE_PER_CURVATURE = 0.15
+_UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
 _MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
 
@@ -74,10 +75,8 @@ def judge_comparisons(
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
-        floor = calibration.min_effect_size * float(comparison.slopes.std())
-        min_slope = max(floor, _compute_min_slope(calibration, delta_norm, comparison.curvature))
-        is_significant = slope > max(floor, _ACCEPTANCE_STANDARD_ERRORS * error)
-        if is_significant or slope > min_slope:
+        min_slope = _compute_min_slope(calibration, delta_norm, comparison)
+        if max(slope, -comparison.harms.mean()) > min_slope:
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
@@ -85,7 +84,18 @@ def judge_comparisons(
     return None
 
 
-def _compute_min_slope(calibration: Calibration, delta_norm: float, curvature: float) -> float:
-    """Return zero, unless the delta moves the outputs less than training does, as noise would."""
-    norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
-    return _MIN_SLOPE_PER_CURVATURE * max(0.0, calibration.unit_curvature * norm**2 - curvature)
+def _compute_min_slope(
+    calibration: Calibration, delta_norm: float, comparison: Comparison
+) -> float:
+    """Earlier turns can only lower this limit, by reducing the parent's gradient."""
+    slopes, factor = comparison.slopes, 1.0
+    if comparison.gradient_size < calibration.gradient_size:
+        factor = comparison.gradient_size / calibration.gradient_size
+    min_slope = factor * calibration.min_effect_size * float(slopes.std())
+    if slopes.mean() <= _SIGNIFICANT_STANDARD_ERRORS * compute_standard_error(slopes):
+        # Noise moves the outputs less than a trained delta of the same norm does.
+        norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
+        missing_curvature = factor * calibration.unit_curvature * norm**2 - comparison.curvature
+        min_slope = max(min_slope, _MIN_SLOPE_PER_CURVATURE * missing_curvature)
+    # On a converged model, an honest turn can point slightly uphill.
+    return min_slope or -_UPHILL_LIMIT_SHARE * calibration.refusal_limits.overall
