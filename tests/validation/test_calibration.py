@@ -17,7 +17,6 @@ from tests.validation.offline_chain import (
     CLASS_COUNT,
     ClusterDataset,
     ClusterTask,
-    get_chain,
     hash_weights,
     run_calibration,
 )

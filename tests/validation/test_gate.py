@@ -135,6 +135,23 @@ def test_most_noise_is_refused(any_chain, scale):
     assert [item and item.reason_code for item in findings].count(ReasonCode.NO_BENEFIT) >= 14
 
 
+def test_rollback_inside_training_is_refused(chain):
+    long_chain = copy.copy(chain)
+    long_chain.versions, long_chain.cache = chain.versions[:1], chain.create_cache()
+    for seed in range(32):
+        long_chain.cache.record_version(hash_weights(long_chain.head))
+        long_chain.versions.append(long_chain.train_child(seed + 300, step_count=6))
+    delta = long_chain.train_child().parameters - long_chain.head.parameters
+    rollback = long_chain.compute_delta(-1, 0)
+    rollback *= 0.45 * np.linalg.norm(delta) / np.linalg.norm(rollback)
+    long_chain.initial_calibration = replace(chain.initial_calibration, max_cosine=0.5)
+    assert long_chain.check_child(long_chain.add_delta(delta)) is None
+    delta -= rollback * (delta @ rollback) / (rollback @ rollback)
+    finding = long_chain.check_child(long_chain.add_delta(delta + rollback))
+    assert finding.reason_code is ReasonCode.COPIED_DELTA
+    assert finding.limit < finding.value < 0.5
+
+
 def test_negated_turn_is_refused(any_chain):
     delta = any_chain.head.parameters - any_chain.train_child().parameters
     finding = any_chain.check_child(any_chain.add_delta(delta))

@@ -6,6 +6,9 @@ from mirelay.weights.model_weights import FloatArray, Weights
 
 VERSION_COUNT = 256
 _COORDINATE_COUNT = 8192  # The standard error of a cosine is about 0.01.
+# An honest turn partly reverts its nearest ancestors, so a rollback is measured beyond them.
+_ROLLBACK_ORIGIN_LAG = 12
+_MIN_ROLLBACK_LAG = 24
 
 
 class CopyDetector:
@@ -30,9 +33,20 @@ class CopyDetector:
         origin = parent.parameters[self._coordinates]
         delta = child.parameters[self._coordinates] - origin
         offsets = np.stack([*self._samples.values(), origin]) - origin
-        return max(_compute_max_cosine(rows, delta) for rows in (offsets, np.diff(offsets, axis=0)))
+        cosines = [_compute_cosines(rows, delta) for rows in (offsets, np.diff(offsets, axis=0))]
+        return float(np.abs(np.hstack(cosines)).max(initial=0))
+
+    def compute_rollback(self, parent: Weights, child: Weights) -> float:
+        """Return the largest signed cosine with the way back to an old version."""
+        samples = list(self._samples.values())
+        if len(samples) <= _MIN_ROLLBACK_LAG:
+            return 0.0
+        delta = child.parameters[self._coordinates] - parent.parameters[self._coordinates]
+        offsets = np.stack(samples[:-_MIN_ROLLBACK_LAG]) - samples[-_ROLLBACK_ORIGIN_LAG]
+        return float(_compute_cosines(offsets, delta).max(initial=0))
 
 
-def _compute_max_cosine(rows: FloatArray, vector: FloatArray) -> float:
+def _compute_cosines(rows: FloatArray, vector: FloatArray) -> FloatArray:
     norms = np.sqrt(np.einsum("ij,ij->i", rows, rows)) * np.linalg.norm(vector)
-    return min(1.0, float((np.abs(rows @ vector)[norms > 0] / norms[norms > 0]).max(initial=0)))
+    cosines: FloatArray = (rows @ vector)[norms > 0] / norms[norms > 0]
+    return cosines.clip(-1, 1)
