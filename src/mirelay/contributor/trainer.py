@@ -21,7 +21,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import ExampleIds, Indices
+from mirelay.tasks.task import ExampleIds, Indices, MinimumTurnTask
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -62,10 +62,13 @@ class Trainer:
     def select_examples(self, used_ids: ExampleIds) -> None:
         """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
         self.indices = self._order.list_unused_indices(used_ids)
-        if len(self.indices) < MIN_EXAMPLE_COUNT:
+        task, min_count = self.runner.task, MIN_EXAMPLE_COUNT
+        if isinstance(task, MinimumTurnTask):
+            min_count = max(min_count, task.min_example_count)
+        if len(self.indices) < min_count:
             raise InsufficientDataError(
                 f"{self._data_path} has {len(self.indices)} unused examples of "
-                f"{len(self._order.indices)}, and a turn needs {MIN_EXAMPLE_COUNT}. A turn on "
+                f"{len(self._order.indices)}, and a turn needs {min_count}. A turn on "
                 "used examples risks the deposit, so continue with new data."
             )
 

@@ -211,6 +211,14 @@ class AugmentingTask(Protocol):
         """Return a new batch for one training step."""
 
 
+@runtime_checkable
+class MinimumTurnTask(Protocol):
+    """A task whose turns need more examples than usual, or they would reveal which were used."""
+
+    @property
+    def min_example_count(self) -> int: ...
+
+
 class Evidence(Protocol):
     """An attack that a challenger claims one turn made possible, such as a backdoor's trigger."""
 

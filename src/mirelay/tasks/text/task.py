@@ -60,6 +60,8 @@ def create_task(**options: Any) -> "NextByteTask":
 class NextByteTask:
     """The loss of a sequence is its mean cross-entropy, in nats per byte."""
 
+    min_example_count = 1024  # journal/membership-inference.md
+
     def __init__(self, options: TextOptions) -> None:
         self._options = options
         self.recipe = TrainingRecipe(
