@@ -6,7 +6,7 @@ from click.testing import CliRunner
 
 from mirelay.cli.main import main
 from mirelay.protocol.config_files import load_config
-from mirelay.simulation.actors.schedule import ScriptedTurn, create_schedule
+from mirelay.simulation.actors.schedule import create_schedule
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, PopulationSettings, Scenario
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
@@ -103,13 +103,12 @@ def test_hostile_tickets_queue_from_the_start_and_never_leave():
     population = PopulationSettings(
         cheater_fraction=0, vanish_fraction=0, hostile_tickets={"false-head": 2}
     )
-    assert (
-        create_schedule(Scenario(population=population))
-        == [ScriptedTurn("false-head", 0, None)] * 2
-    )
+    schedule = create_schedule(Scenario(population=population))
+    assert [(turn.release_version, turn.turn_count) for turn in schedule] == [(0, None)] * 2
 
 
 def test_first_round_of_turns_has_its_share_of_cheaters():
     population = PopulationSettings(honest_count=12, cheater_fraction=0.25, vanish_fraction=0)
     schedule = create_schedule(Scenario(turn_count=300, population=population))
     assert sum(turn.release_version == 0 for turn in schedule) in (4, 5)
+    assert [turn.queue_position // 3 for turn in schedule[:4]] == pytest.approx([0, 1, 2, 3], abs=1)

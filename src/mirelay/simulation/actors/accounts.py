@@ -89,6 +89,7 @@ class Accounts:
             behavior=turn.behavior,
             share=SCRIPTED_SHARE,
             release_version=turn.release_version,
+            queue_position=turn.queue_position,
             turn_count=turn.turn_count,
             state_directory=state_directory,
             data_path=str(shard.relative_to(self._directory)),

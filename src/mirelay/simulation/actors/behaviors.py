@@ -41,6 +41,7 @@ async def run_behavior(
         contributor = _create_contributor(client, device, options, plan, history)
         # The harness takes a ticket as the sign that the account is ready to train.
         await contributor.load_trainer()
+        await _wait_for_tickets(client, plan.queue_position)
         try:
             await contributor.run(plan.turn_count)
         except InsufficientDataError:
@@ -48,6 +49,11 @@ async def run_behavior(
                 raise
     if plan.behavior in (*scenario.CHALLENGER_BEHAVIORS, scenario.SELF_CHALLENGE):
         await _run_challenger(client, device, plan)
+
+
+async def _wait_for_tickets(client: NetworkClient, ticket_count: int) -> None:
+    while ticket_count and (await client.get_status()).ticket_count < ticket_count:
+        await client.get_head(min_index=client.index + 1)
 
 
 def _create_contributor(

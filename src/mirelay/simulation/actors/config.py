@@ -12,6 +12,7 @@ class AccountPlan(Message, frozen=True):
     behavior: str
     share: str  # The entry of a scenario's `machines` that selects the account.
     release_version: int  # The account joins the queue when the head reaches this version.
+    queue_position: int  # At version 0, it joins once the queue has this many tickets.
     turn_count: int | None  # None: until the process ends.
     state_directory: str
     data_path: str

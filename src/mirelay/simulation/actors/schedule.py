@@ -22,6 +22,7 @@ class ScriptedTurn(Message, frozen=True):
     behavior: str
     release_version: int
     turn_count: int | None = 1  # None: it queues again throughout the run.
+    queue_position: int = 0  # Otherwise an account that loads no torch would always be the first.
 
 
 def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
@@ -41,16 +42,23 @@ def create_schedule(scenario: Scenario) -> list[ScriptedTurn]:
     # Each account waits behind the honest ones, so without a lead the first turns would be honest.
     lead_count = population.honest_count
     version_count = get_release_limit(scenario) + lead_count
-    schedule = [
-        ScriptedTurn(behavior, 0, None)
-        for behavior in Counter(population.hostile_tickets).elements()
-    ]
+    light_count = scenario.light_clients.online_count if scenario.light_clients else 0
+
+    def create_turn(behavior: str, version: int, turn_count: int | None) -> ScriptedTurn:
+        if turn_count is None:
+            version = generator.randint(0, lead_count)
+        if version > lead_count:
+            return ScriptedTurn(behavior, version - lead_count, turn_count)
+        return ScriptedTurn(
+            behavior, 0, turn_count, light_count + min(version, scenario.turn_count)
+        )
+
+    schedule = []
     for index, behavior in enumerate(behaviors):
         version = int((index + generator.random()) * version_count / len(behaviors))
-        turn_count = _TURN_COUNTS.get(behavior, 1)
-        schedule.append(
-            ScriptedTurn(behavior, max(version - lead_count, 0) if turn_count else 0, turn_count)
-        )
+        schedule.append(create_turn(behavior, version, _TURN_COUNTS.get(behavior, 1)))
+    for behavior in Counter(population.hostile_tickets).elements():
+        schedule.append(create_turn(behavior, 0, None))
     return sorted(schedule, key=lambda turn: turn.release_version)
 
 
