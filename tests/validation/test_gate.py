@@ -57,7 +57,7 @@ def test_standard_error_covers_a_regression_that_one_example_dominates():
 
 def test_single_class_collection_does_not_forfeit(chain):
     for seed in range(3, 7):
-        child = chain.train_child(seed, concentration=0.001)
+        child = chain.train_child(seed, chain.calibration.max_step_count, concentration=0)
         assert run_self_check(chain.calibration, chain.head, child) is None
         assert chain.check_child(child, confirm_harm) is None
 

@@ -55,6 +55,8 @@ class _TurnPlan(NamedTuple):
     is_probe: bool = False
     """A probe starts from the mean of recent versions, where a turn does the most harm. It does
     not enter the lineage."""
+    has_epoch_limit: bool = True
+    """False stands in for a larger collection than the operator's data contains."""
 
 
 # The first turns from random weights are unlike all later ones, so they are not measured.
@@ -64,7 +66,10 @@ _TYPICAL_PLANS = [
     _TurnPlan(1, 0.1, is_probe=True),
     _TurnPlan(2, 0.3, is_probe=True),
 ]
-_SINGLE_GROUP_PLANS = [_TurnPlan(0.5, 0, is_probe=True)] * 2
+_SINGLE_GROUP_PLANS = [
+    _TurnPlan(0.5, 0, is_probe=True),
+    _TurnPlan(2, 0, is_probe=True, has_epoch_limit=False),
+]
 
 
 class CalibrationResult(NamedTuple):
@@ -117,12 +122,11 @@ def calibrate(
     turns: list[MeasuredTurn] = []
     lineage_hashes: list[str] = []
     for index, plan in enumerate(plans):
-        planned_step_count = math.ceil(plan.step_share * step_count)
-        size = bisect_left(
-            range(len(training_data)), planned_step_count, key=recipe.count_max_steps
-        )
+        turn_step_count = math.ceil(plan.step_share * step_count)
+        size = bisect_left(range(len(training_data)), turn_step_count, key=recipe.count_max_steps)
         indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
-        turn_step_count = min(planned_step_count, recipe.count_max_steps(len(indices)))
+        if plan.has_epoch_limit:
+            turn_step_count = min(turn_step_count, recipe.count_max_steps(len(indices)))
         if plan.is_probe:
             parents = [average_weights(versions[-_AVERAGED_VERSION_COUNT:])]
         else:
@@ -141,7 +145,7 @@ def calibrate(
         _MAX_SPEED_RATIO * step_count,
         min(_MAX_SPEED_RATIO * timed_step_count, recipe.count_max_steps(_LARGE_COLLECTION_SIZE)),
     )
-    weight_limits = derive_weight_limits(turns, versions[-1], max_step_count)
+    weight_limits = derive_weight_limits(turns[:-1], versions[-1], max_step_count)
     if is_timed:
         norm = weight_limits["typical_norm"]
         select_evaluation_backend(runner, versions[-1], secret_data, delta_norm=norm)
@@ -164,7 +168,7 @@ def calibrate(
         **weight_limits,
         **derive_output_limits(typical_turns, extreme_turns),
     )
-    warnings = _rehearse_turns(calibration, typical_turns, extreme_turns)
+    warnings = _rehearse_turns(calibration, typical_turns, extreme_turns[:-1])
     return CalibrationResult(versions[-1], calibration, warnings)
 
 

@@ -6,9 +6,6 @@ from mirelay.weights.model_weights import FloatArray, Weights
 
 VERSION_COUNT = 256
 _COORDINATE_COUNT = 8192  # The standard error of a cosine is about 0.01.
-# An honest turn partly reverts its nearest ancestors, so a rollback is measured beyond them.
-_ROLLBACK_ORIGIN_LAG = 12
-_MIN_ROLLBACK_LAG = 24
 
 
 class CopyDetector:
@@ -36,13 +33,15 @@ class CopyDetector:
         cosines = [_compute_cosines(rows, delta) for rows in (offsets, np.diff(offsets, axis=0))]
         return float(np.abs(np.hstack(cosines)).max(initial=0))
 
-    def compute_rollback(self, parent: Weights, child: Weights) -> float:
-        """Return the largest signed cosine with the way back to an old version."""
+    def compute_rollback(
+        self, parent: Weights, child: Weights, origin_lag: int, min_lag: int
+    ) -> float:
+        """Return the largest signed cosine with the way back from one version to an older one."""
         samples = list(self._samples.values())
-        if len(samples) <= _MIN_ROLLBACK_LAG:
+        if len(samples) <= min_lag:
             return 0.0
         delta = child.parameters[self._coordinates] - parent.parameters[self._coordinates]
-        offsets = np.stack(samples[:-_MIN_ROLLBACK_LAG]) - samples[-_ROLLBACK_ORIGIN_LAG]
+        offsets = np.stack(samples[:-min_lag]) - samples[-1 - origin_lag]
         return float(_compute_cosines(offsets, delta).max(initial=0))
 
 

@@ -21,8 +21,9 @@ _SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
 _MIN_SLOPE_PER_CURVATURE = 0.15
-# A rollback exceeds this share of `max_cosine`, and its projection that of a typical norm.
-_ROLLBACK_SHARE = 0.3
+# The lags of `compute_rollback`, and the share of `max_cosine` and, as a projection, of a typical
+# norm that a rollback exceeds. An honest turn partly reverts its nearest ancestors.
+_ROLLBACK_TESTS = ((0, 6, 0.6), (11, 24, 0.3))
 _UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
 _MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
@@ -38,10 +39,12 @@ def check_submission(
     if cosine > calibration.max_cosine:
         return Finding(ReasonCode.COPIED_DELTA, cosine, calibration.max_cosine)
     norm = compute_delta_norm(parent.weights, child.weights)
-    cosine = cache.copy_detector.compute_rollback(parent.weights, child.weights)
-    limit = _ROLLBACK_SHARE * max(calibration.max_cosine, calibration.typical_norm / norm)
-    if cosine > limit:
-        return Finding(ReasonCode.COPIED_DELTA, cosine, limit)
+    for origin_lag, min_lag, share in _ROLLBACK_TESTS:
+        cosine = cache.copy_detector.compute_rollback(
+            parent.weights, child.weights, origin_lag, min_lag
+        )
+        if cosine > (limit := share * max(calibration.max_cosine, calibration.typical_norm / norm)):
+            return Finding(ReasonCode.COPIED_DELTA, cosine, limit)
     counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
     return judge_comparisons(
         calibration,

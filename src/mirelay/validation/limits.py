@@ -89,7 +89,7 @@ def derive_output_limits(
     return {
         "max_cosine": _COSINE_LIMIT_RANGE.clip_value(2 * max(turn.cosine for turn in turns)),
         "refusal_limits": _derive_harm_limits(turns),
-        "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns]).scale_limits(2),
+        "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns]).scale_limits(4),
         # Zero for a classifier, whose weakest honest turns have no measurable slope.
         "min_effect_size": max(0.0, 0.4 * compute_effect_size(turns) - 0.2),
         "unit_curvature": statistics.median(
