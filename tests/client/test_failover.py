@@ -249,3 +249,19 @@ def test_replica_that_was_only_busy_is_measured_again():
         selector.record_latency(replica_id, 0.5 if replica_id == 1 and read_number < 4 else 0.001)
     assert set(selected_ids[5:30]) == {0}
     assert set(selected_ids[-2:]) == {0, 1}
+
+
+@pytest.mark.parametrize(
+    ("code", "max_attempt_count"),
+    [(ErrorCode.REPLICA_RECOVERING, 6), (ErrorCode.REPLICA_BEHIND, 12)],
+)
+async def test_reads_reach_the_far_replica_if_the_near_ones_refuse(mock, code, max_attempt_count):
+    mock.interceptors = dict.fromkeys((0, 1), refuse_with(code))
+    async with mock.create_client() as client:
+        for replica_id, latency_s in 9 * list(enumerate([0.001, 0.001, 0.15])):
+            client._selector.record_latency(replica_id, latency_s)
+        client._selector.record_latency = lambda replica_id, latency_s: None
+        for _ in range(4):
+            assert await client.get_versions(0) == mock.versions
+
+    assert len(mock.list_requests("/versions")) <= max_attempt_count

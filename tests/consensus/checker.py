@@ -43,6 +43,7 @@ class Checker:
         self.majority = replica_count // 2 + 1
         self.history = [genesis_entry]
         self.leaders = {}
+        self.transfer_terms = set()
         # The term in which each prefix length of `history` was first seen committed.
         self._commit_terms = {1: 1}
         self._writers = defaultdict(set)
@@ -65,6 +66,16 @@ class Checker:
             self._check_leader(process)
         if process.limit is not None:
             self._check_limit(process, messages)
+
+    def check_transfer(self, request, previous_term, node):
+        """Only the current leader may make a node skip the pre-vote, and only one that can win."""
+        if node.term <= max(previous_term, request.term):
+            return
+        self.transfer_terms.add(node.term)
+        if node.term != request.term + 1:
+            raise ViolationError("stale_transfer", f"{request} started term {node.term}")
+        if node.last_index < request.last_index or not node.is_active:
+            raise ViolationError("unfit_successor", f"{request} at index {node.last_index}")
 
     def _check_commits(self, process):
         node, checked_index = process.node, self._checked_indexes[process.boot_nonce]

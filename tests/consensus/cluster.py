@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from mirelay.consensus.log import WriteId, create_genesis_write
-from mirelay.consensus.messages import AppendRequest
+from mirelay.consensus.messages import AppendRequest, TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.write_counter import is_state_current
 from tests.consensus.checker import Checker, GuardedLogStore, ViolationError, read_entries
@@ -45,13 +45,15 @@ class Process:
         self.resume_ms = 0
         self._clock_offset_ms = cluster.random.randrange(100_000)
         self._fetching = set()
+        self._transfer_deadline_ms = 0
         hard_state = machine.store.load_hard_state()
         is_trusted = is_override or is_state_current(hard_state, machine.counter)
         if not is_trusted:
             machine.counter = None
         cluster.statistics["trusted_starts" if is_trusted else "recovering_starts"] += 1
+        self._config = RaftConfig(replica_id, len(cluster.machines), **cluster.config)
         self.node = cluster.node_type(
-            RaftConfig(replica_id, len(cluster.machines), **cluster.config),
+            self._config,
             machine.store,
             hard_state,
             boot_nonce=self.boot_nonce,
@@ -96,9 +98,16 @@ class Process:
             self._schedule_step(self.machine.fetch_delay_ms, self.receive_message, message)
             prefix = entries[: missing[0].index - entries[0].index]
             message = msgspec.structs.replace(message, entries=prefix)
+        previous_term = self.node.term
         self.node.receive(message, self.now_ms)
+        if isinstance(message, TransferRequest):
+            self.cluster.checker.check_transfer(message, previous_term, self.node)
         if entries and self.limit is not None:
             self.update_limit()
+
+    def transfer_leadership(self, successor_id):
+        self._transfer_deadline_ms = self.now_ms + 3 * self._config.election_timeout_ms
+        self.node.transfer_leadership(successor_id)
 
     def update_limit(self):
         missing = self._find_missing_blobs(read_entries(self.node, 1, self.node.last_index + 1))
@@ -124,6 +133,8 @@ class Process:
     def _handle_tick(self):
         if self.replica_id not in self.cluster.timerless_ids:
             self.node.tick(self.now_ms)
+            if self.node.is_transferring and self.now_ms >= self._transfer_deadline_ms:
+                raise ViolationError("endless_transfer", f"replica {self.replica_id}")
         self._schedule_step(self.cluster.tick_interval_ms, self._handle_tick)
 
     def _finish_write(self):

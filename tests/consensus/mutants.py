@@ -1,5 +1,7 @@
 """Nodes that each lack one rule. They show that the tests detect the absence of that rule."""
 
+import math
+
 from msgspec.structs import replace
 
 from mirelay.consensus.messages import AppendReply, AppendRequest, Reply
@@ -83,6 +85,44 @@ class NoRetransmissionNode(RaftNode):
             progress._is_batch_overdue = lambda answered_ms: False
 
 
+class UnelectedSuccessorNode(RaftNode):
+    """Takes office on a transfer request, without votes."""
+
+    def _handle_transfer_request(self, request):
+        term = self.term
+        super()._handle_transfer_request(request)
+        if self.term > term:
+            self._become_leader(self._state.now_ms, is_cold_start=False)
+
+
+class StaleTransferNode(RaftNode):
+    """Obeys the transfer request of an earlier term."""
+
+    def _handle_transfer_request(self, request):
+        current_request = replace(request, term=self.term, last_index=self.last_index)
+        super()._handle_transfer_request(current_request)
+
+
+class EarlyTransferNode(RaftNode):
+    """Lets the successor campaign before it has the leader's log."""
+
+    def _become_leader(self, quorum_contact_ms, **options):
+        super()._become_leader(quorum_contact_ms, **options)
+        self._leader.has_acknowledgment = lambda peer_id, index: True
+
+    def _handle_transfer_request(self, request):
+        super()._handle_transfer_request(replace(request, last_index=self.last_index))
+
+
+class EndlessTransferNode(RaftNode):
+    """Never gives up a transfer."""
+
+    def transfer_leadership(self, successor_id):
+        super().transfer_leadership(successor_id)
+        if self._leader:
+            self._leader.transfer.deadline_ms = math.inf
+
+
 MUTANTS = {
     "plain_raft": PlainRaftNode,
     "no_rejoin": NoRejoinNode,
@@ -93,4 +133,8 @@ MUTANTS = {
     "arrival_time": ArrivalTimeNode,
     "no_limit": NoLimitNode,
     "no_retransmission": NoRetransmissionNode,
+    "unelected_successor": UnelectedSuccessorNode,
+    "stale_transfer": StaleTransferNode,
+    "early_transfer": EarlyTransferNode,
+    "endless_transfer": EndlessTransferNode,
 }

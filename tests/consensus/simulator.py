@@ -50,6 +50,7 @@ class Simulation:
             self.inject_slow_io: 1,
             self.take_backup: 2,
             self.inject_leader_changes: 2,
+            self.inject_transfer: 3,
             self.heal_network: 3,
             self.allow_recovery: 3,
         }
@@ -70,6 +71,7 @@ class Simulation:
         self._require_progress()
         cluster.statistics["committed_entries"] = len(cluster.checker.history)
         cluster.statistics["leaders"] = len(cluster.checker.leaders)
+        cluster.statistics["transfer_campaigns"] = len(cluster.checker.transfer_terms)
         return cluster.statistics
 
     def inject_partition(self, replica_id):
@@ -139,6 +141,13 @@ class Simulation:
             self._wait_for_new_leader()
             cluster.run_for(self.random.choice([0, self.random.randint(0, 4 * self._max_delay_ms)]))
 
+    def inject_transfer(self, _replica_id):
+        """The successor may be in any state, and proposals and faults continue meanwhile."""
+        for process in self.cluster.get_running_processes():
+            if process.node.is_leader and (peer_ids := process.node.peer_ids):
+                process.run_step(process.transfer_leadership, self.random.choice(peer_ids))
+                self.cluster.statistics["transfers"] += 1
+
     def heal_network(self, _replica_id):
         self.cluster.heal_network()
 
@@ -193,7 +202,7 @@ class Simulation:
             cluster.start_replica(replica_id)
 
         def has_progressed():
-            if not cluster.has_converged():
+            if not cluster.has_converged() or cluster.find_ready_leader().node.is_transferring:
                 return False
             if not any(entry.payload == b"final" for entry in history):
                 cluster.propose_payload(cluster.find_ready_leader().replica_id, b"final")

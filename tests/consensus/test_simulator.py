@@ -14,6 +14,7 @@ def test_random_fault_schedules_are_safe_and_end_with_progress():
         totals += statistics
     for name in ("old_or_empty_disks", "cluster_restarts", "lost_writes", "trusted_starts"):
         assert totals[name] >= 20, name
+    assert totals["transfer_campaigns"] >= 20
 
 
 def test_seed_determines_the_run():
@@ -29,6 +30,10 @@ def test_seed_determines_the_run():
         ("arrival_time", "false_contact"),
         ("no_limit", "limit_ignored"),
         ("no_retransmission", "no_progress"),
+        ("unelected_successor", "false_contact"),
+        ("stale_transfer", "stale_transfer"),
+        ("early_transfer", "unfit_successor"),
+        ("endless_transfer", "endless_transfer"),
     ],
 )
 def test_simulator_detects_mutant(name, expected_kind):

@@ -14,6 +14,7 @@ class Client:
     def __init__(self, world, key):
         self.world, self.key = world, key
         self.pending_count = 0  # Requests without a final outcome.
+        self.unreachable_machines = set()  # Cut off from this client only.
         self._machine = world.machines[0]
         self._was_reply_lost = False
 
@@ -26,7 +27,7 @@ class Client:
         world = self.world
         for machine in self._iterate_machines():
             process = machine.process
-            if process is None or machine in world.unreachable_machines:
+            if process is None or machine in world.unreachable_machines | self.unreachable_machines:
                 continue
             if process.is_paused:
                 if process.core.proposer is not None:

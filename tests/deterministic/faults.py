@@ -9,7 +9,7 @@ from tests.consensus.memory_log_store import MemoryLogStore
 from tests.deterministic.machine import SnapshotFile
 from tests.deterministic.network_definition import create_member
 
-MOMENTS = ("blob_stored", "submission_proposed", "acknowledged", "window_closing")
+MOMENTS = ("blob_stored", "submission_proposed", "acknowledged", "window_closing", "handover")
 
 
 class Backup(NamedTuple):
@@ -27,6 +27,9 @@ class FaultInjector:
         weights = {
             self.inject_crash: 3,
             self.inject_reboot: 1,
+            self.inject_planned_stop: 4,
+            self.inject_slow_link: 2,
+            self.inject_validator_outage: 1,
             self.inject_power_loss: 0.7,
             self.inject_pause: 2,
             self.inject_partition: 2,
@@ -78,6 +81,8 @@ class FaultInjector:
         self._is_healed = True
         world.set_blocked_links(())
         world.unreachable_machines.clear()
+        for validator in self._validators:
+            validator.unreachable_machines.clear()
         world.loss_probability = world.duplicate_probability = 0
         if (machine := self._replaced_machine) is not None:
             # Without a receipt, the successor may start only after the old process has ended.
@@ -86,7 +91,7 @@ class FaultInjector:
             world.stop_machine(machine)
             self._start_successor(machine)
         for machine in world.all_machines:
-            machine.write_delay_ms, machine.is_disk_full = 0, False
+            machine.write_delay_ms, machine.send_delay_ms, machine.is_disk_full = 0, 0, False
             world.start_machine(machine)
 
     def inject_crash(self, machine):
@@ -94,6 +99,28 @@ class FaultInjector:
 
     def inject_reboot(self, machine):
         self._world.restart_machine(machine, delay_ms=self._draw_downtime(), is_reboot=True)
+
+    def inject_planned_stop(self, machine):
+        """The process ends at any stage of its handover, which another fault may interrupt."""
+        machine = self._world.find_leader() or machine
+        if machine.process:
+            machine.process.schedule_step(0, machine.process.prepare_stop)
+        self._armed_faults["handover"] = self._random.choice(
+            [None, self.inject_pause, self.inject_leader_partition, self.inject_total_partition]
+        )
+        delay_ms = self._random.choice([20, 100, 500, 2500])
+        self._world.schedule_event(delay_ms, self._inject_armed_fault, self.inject_crash, machine)
+
+    def inject_slow_link(self, machine):
+        machine = self._world.find_leader() or machine
+        machine.send_delay_ms = self._random.choice([200, 400])
+        self._world.schedule_event(2 * self._draw_duration(), setattr, machine, "send_delay_ms", 0)
+
+    def inject_validator_outage(self, machine):
+        duration_ms = 3 * self._draw_duration()
+        for validator in self._validators:
+            validator.unreachable_machines.add(machine)
+            self._world.schedule_event(duration_ms, validator.unreachable_machines.discard, machine)
 
     def inject_power_loss(self, _machine):
         for machine in self._world.all_machines:
@@ -106,6 +133,14 @@ class FaultInjector:
         world = self._world
         others = [other for other in world.all_machines if self._random.random() < 0.2]
         world.isolate_machines([machine, *others])
+        world.schedule_event(self._draw_duration(), world.set_blocked_links, ())
+
+    def inject_leader_partition(self, machine):
+        self.inject_partition(self._world.find_leader() or machine)
+
+    def inject_total_partition(self, _machine):
+        world = self._world
+        world.set_blocked_links(itertools.permutations(world.all_machines, 2))
         world.schedule_event(self._draw_duration(), world.set_blocked_links, ())
 
     def inject_one_way_partition(self, machine):

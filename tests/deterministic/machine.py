@@ -29,6 +29,7 @@ class Machine:
     corrupt_hashes: set[str] = field(default_factory=set)
     write_counter: WriteId | None = None  # A reboot clears it.
     write_delay_ms: int = 0
+    send_delay_ms: int = 0
     is_disk_full: bool = False
     is_retired: bool = False  # A retired machine never starts again.
     process: object = None

@@ -4,12 +4,14 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
 from mirelay.ledger.paging import PagedMap
 from mirelay.ledger.rules import assignment, confirmations, fees, settlement, turns, verdicts
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.replica import checkpoints
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
@@ -37,6 +39,38 @@ def count_time_without_quorum():
         self._contact_ms = max(quorum_contact_ms, self._contact_ms)
 
     return [patch.object(LedgerClock, "advance", advance_clock)]
+
+
+def assume_leader_lease():
+    """A leader presumes that it has no successor for an election timeout after a quorum contact."""
+    refuse_lost_checkpoint = checkpoints.refuse_lost_checkpoint
+
+    def refuse_within_lease(core, checkpoint, arrival_ms):
+        refuse_lost_checkpoint(core, checkpoint, arrival_ms - 700)
+
+    return [patch.object(checkpoints, "refuse_lost_checkpoint", refuse_within_lease)]
+
+
+def count_time_of_handover():
+    """The successor's ledger time includes the time since the transfer request."""
+    receive_message, update_proposer = ReplicaCore.receive_message, ReplicaCore._update_proposer
+    request_times_ms = {}
+
+    def record_request_time(self, message, now_ms):
+        if isinstance(message, TransferRequest):
+            request_times_ms[self] = now_ms
+        receive_message(self, message, now_ms)
+
+    def add_handover_time(self, now_ms):
+        outcomes = update_proposer(self, now_ms)
+        if self.proposer is not None:
+            self.proposer.scheduler.clock.time_ms += now_ms - request_times_ms.pop(self, now_ms)
+        return outcomes
+
+    return [
+        patch.object(ReplicaCore, "receive_message", record_request_time),
+        patch.object(ReplicaCore, "_update_proposer", add_handover_time),
+    ]
 
 
 def disable_recovery():
@@ -191,6 +225,8 @@ MUTANTS = {
         disable_blob_gating,
         disable_acknowledgment_limit,
         count_time_without_quorum,
+        assume_leader_lease,
+        count_time_of_handover,
         disable_recovery,
         serve_before_catching_up,
         ignore_disruptions,

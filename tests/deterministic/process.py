@@ -1,5 +1,6 @@
 """A host of the production `ReplicaCore`: the counterpart of its runtime, repair and handlers."""
 
+from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import is_state_current
@@ -72,6 +73,8 @@ class Process:
 
     def receive_message(self, identity, message):
         if self.core.peers.is_current(identity):
+            if isinstance(message, TransferRequest):
+                self.world.notify_moment("handover", self.machine)
             self.core.receive_message(message, self.now_ms)
             self.wake()
 
@@ -95,7 +98,12 @@ class Process:
             self._store_blob(declaration.segment)
         scheduler.record_stored_segment()
 
+    def prepare_stop(self):
+        self._record_handover(self.core.prepare_stop(self.now_ms))
+        self.wake()
+
     def poll_jobs(self, validator_index, job_id):
+        self.core.health.record_validator(validator_index, self.now_ms)
         scheduler = self.core.get_proposer().scheduler
         job = scheduler.jobs.record_poll(validator_index, job_id, scheduler.clock.time_ms)
         return job if job_id else scheduler.jobs.take_job(validator_index, scheduler.clock.time_ms)
@@ -137,6 +145,7 @@ class Process:
         if self.node.is_active:
             self.machine.write_counter = self.node.durable_hard_state.write_id
         world.checker.check_step(self, effects)
+        self._record_handover(effects.handover)
         if effects.write is not None:
             self.outstanding_write = effects.write
             self.schedule_step(world.draw_write_delay(self.machine), self._finish_write)
@@ -149,6 +158,10 @@ class Process:
         if effects.entries and core.applied_index < self.node.commit_index:
             self.wake()
         self._start_fetches()
+
+    def _record_handover(self, handover):
+        if handover is not None:
+            self.world.record_event("handover", handover.cause.name.lower(), self.machine)
 
     def _finish_write(self):
         if self.machine.is_disk_full and self.world.random.random() < 0.1:

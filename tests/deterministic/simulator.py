@@ -20,6 +20,7 @@ from mirelay.consensus.errors import InvalidMessageError, InvariantError
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.protocol import commands
 from mirelay.protocol.signing import SignedMessage
+from mirelay.replica import handover
 from tests.deterministic.checkers.export import check_export
 from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.client import Client
@@ -40,6 +41,7 @@ FAULT_PHASE_MS = 9000
 HEALING_TIMEOUT_MS = 30_000
 REPLICA_COUNTS = (3, 5, 3, 1, 3, 3, 5, 3)
 PIPELINE_DEPTHS = (1, 2, 4)
+CONFIRMATION_TIMES_MS = (0, 0, 500, 1000, handover.CONFIRMATION_MS)
 
 
 class Result(NamedTuple):
@@ -132,6 +134,8 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
     """`has_frequent_snapshots=False` gives the same faults and ledger in less CPU time."""
     changes = [skip_signature_checks(), cache_struct_fields(), disable_snapshot_warnings()]
     changes.append(patch("mirelay.contributor.core._logger.disabled", True))
+    # The production value is longer than most faults.
+    changes.append(patch.object(handover, "CONFIRMATION_MS", CONFIRMATION_TIMES_MS[seed % 5]))
     if has_frequent_snapshots:
         changes += scale_snapshot_limits(seed)
     if mutant:

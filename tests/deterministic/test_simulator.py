@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.replica.handover import Cause
 from tests.deterministic.faults import MOMENTS, FaultInjector
 from tests.deterministic.mutants import MUTANTS, SNAPSHOT_MUTANTS
 from tests.deterministic.simulator import run_seed
@@ -15,6 +16,8 @@ EXPECTED_VIOLATIONS = {
     "disable_blob_gating": "not_durable",
     "disable_acknowledgment_limit": "no_progress",
     "count_time_without_quorum": "fast_clock",
+    "assume_leader_lease": "false_divergence",
+    "count_time_of_handover": "fast_clock",
     "disable_recovery": "fork",
     "serve_before_catching_up": "stale_read",
     "ignore_disruptions": "honest_loss",
@@ -45,6 +48,7 @@ def test_random_fault_schedules_keep_every_promise():
     expected_names = [
         *(name.replace("inject_", "fault.") for name in faults),
         *(f"moment.{moment}" for moment in MOMENTS),
+        *(f"handover.{cause.name.lower()}" for cause in Cause),
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"role.{role}" for role in TurnRole),
         *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),

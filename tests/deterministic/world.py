@@ -177,7 +177,8 @@ class World:
             return
         draw = self.random.random()
         if draw >= self.loss_probability:
-            self.schedule_event(self.draw_delay(), self._deliver_message, source, target, message)
+            delay_ms = self.draw_delay() + source.send_delay_ms
+            self.schedule_event(delay_ms, self._deliver_message, source, target, message)
         if draw > 1 - self.duplicate_probability:
             self.coverage["network.duplicate"] += 1
             delay_ms = self.random.randrange(2000)

@@ -175,6 +175,8 @@ class CallExecution(Generic[T]):
                 raise
             if error.code is ErrorCode.OVERLOADED:
                 self._policy.record_overload()
+            elif error.code is ErrorCode.REPLICA_RECOVERING and not self._call.needs_leader:
+                self._selector.record_failure(replica_id)
             self._schedule_retry(replica_id, error)
             if error.code is ErrorCode.OVERLOADED and self._call.needs_leader:
                 self._selector.record_leader(replica_id)  # Asking the others would only add load.
@@ -193,7 +195,7 @@ class CallExecution(Generic[T]):
         selector = self._selector
         was_redirected, self._is_redirected = self._is_redirected, leader_id is not None
         if leader_id is None:
-            self._miss_counts[replica_id] += self._call.needs_leader
+            self._miss_counts[replica_id] += 1
             return
         if leader_id == selector.unreachable_id:
             selector.stop_forwarding()  # This follower cannot reach it either.

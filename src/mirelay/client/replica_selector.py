@@ -45,7 +45,7 @@ class ReplicaSelector:
     ) -> int | None:
         """Return `preferred_id`, or else the next unsuspected and near replica in rotation.
 
-        `miss_counts` has the call's attempts that found no leader, by replica. The lowest count
+        `miss_counts` has the call's refusals that named no leader, by replica. The lowest count
         takes precedence over distance, because all near replicas can be in a minority.
         """
         if preferred_id is not None and preferred_id not in busy_ids:

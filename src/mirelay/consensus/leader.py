@@ -1,12 +1,20 @@
 """The leader role for one term: replication, commits and quorum contact."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from mirelay.consensus.errors import InvalidMessageError
-from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Rejoin
+from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Rejoin, TransferRequest
 from mirelay.consensus.progress import Progress
 from mirelay.consensus.quorum import get_quorum_value
 from mirelay.consensus.state import NodeState
+
+
+@dataclass(slots=True)
+class Transfer:
+    successor_id: int
+    deadline_ms: int
+    request_due_ms: int
 
 
 class Leader:
@@ -23,6 +31,7 @@ class Leader:
         self._heartbeat_interval_ms = heartbeat_interval_ms
         self._max_batch_entries = max_batch_entries
         self._rejoins: set[Rejoin] = set()
+        self.transfer: Transfer | None = None
         self.elected_ms = state.now_ms
         self.quorum_contact_ms = quorum_contact_ms
         # An ACTIVE leader appends a `Rejoin` too, since only entries of its term can be committed.
@@ -84,6 +93,25 @@ class Leader:
             ):
                 requests.append(self._create_request(peer_id, progress.matched_index, ()))
         return requests
+
+    def take_transfer_request(self) -> TransferRequest | None:
+        """Wait until the successor can win, and until no proposal has an unknown outcome."""
+        state, transfer, last_index = self._state, self.transfer, self._state.log.last_index
+        if (
+            transfer is None
+            or state.now_ms < transfer.request_due_ms
+            or state.commit_index < last_index
+            or not self.has_acknowledgment(transfer.successor_id, last_index)
+        ):
+            return None
+        transfer.request_due_ms = state.now_ms + self._heartbeat_interval_ms
+        return TransferRequest(
+            state.replica_id, transfer.successor_id, state.term, state.boot_nonce, last_index
+        )
+
+    def has_acknowledgment(self, peer_id: int, index: int) -> bool:
+        reply = self._progress[peer_id].reply
+        return reply is not None and reply.is_active and reply.acknowledged_index >= index
 
     def _create_progress(self) -> Progress:
         return Progress(self._state.log.last_index, self._heartbeat_interval_ms)

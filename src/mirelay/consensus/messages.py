@@ -124,7 +124,27 @@ class TermNotice(Header, frozen=True):
     """Tells a leader that its term is outdated."""
 
 
-Message = VoteRequest | VoteReply | AppendRequest | AppendReply | TermNotice
+class TransferRequest(Header, frozen=True):
+    """Asks a follower whose log ends at `last_index` to campaign now, without a pre-vote."""
+
+    last_index: Unsigned
+    min_tenure_ms: Unsigned = 0  # For `replica.handover`. Consensus does not read it.
+
+
+class HealthReport(Header, frozen=True):
+    """How well the sender could lead. It shares the transport, and never reaches a `RaftNode`."""
+
+    sent_ms: int
+    # Of the target's newest report: its `boot_nonce`, and its `sent_ms` plus the time since then.
+    echo_nonce: Unsigned | None
+    echo_ms: int
+    round_trip_ms: Unsigned | None  # To the nearest majority, if there is one.
+    write_latency_ms: Unsigned
+    validator_count: Unsigned  # A follower hears only from validators that look for the leader.
+
+
+RaftMessage = VoteRequest | VoteReply | AppendRequest | AppendReply | TermNotice | TransferRequest
+Message = RaftMessage | HealthReport
 
 _ENCODER = msgspec.msgpack.Encoder()
 _DECODER: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Message)

@@ -11,21 +11,25 @@ from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.election import Election
 from mirelay.consensus.errors import InvalidMessageError, InvariantError, NotLeaderError
 from mirelay.consensus.follower import Follower
-from mirelay.consensus.leader import Leader
+from mirelay.consensus.leader import Leader, Transfer
 from mirelay.consensus.log import HardState, LogReader, LogWrite, Vote, WriteId, check_payload_size
 from mirelay.consensus.messages import (
     MAX_BATCH_ENTRIES,
     AppendReply,
     AppendRequest,
     Entry,
-    Message,
+    RaftMessage,
     Request,
     TermNotice,
+    TransferRequest,
     VoteReply,
     VoteRequest,
 )
 from mirelay.consensus.state import NodeState
 from mirelay.protocol.network import REPLICA_COUNTS
+
+# In election timeouts. A transfer takes two round trips, and each can approach one timeout.
+_TRANSFER_TIMEOUT_FACTOR = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,12 +96,20 @@ class RaftNode:
         self._leader: Leader | None = None
         self._leader_id: int | None = None
         self._deferred_term: int | None = None
-        self._outbox: list[Message] = []
+        self._outbox: list[RaftMessage] = []
         self._held_vote: VoteReply | None = None
         # A single replica has no leader to wait for.
         self._election_deadline_ms = now_ms
         if config.replica_count > 1:
             self._reset_election_timer()
+
+    @property
+    def replica_id(self) -> int:
+        return self._state.replica_id
+
+    @property
+    def peer_ids(self) -> list[int]:
+        return self._state.peer_ids
 
     @property
     def commit_index(self) -> int:
@@ -134,6 +146,14 @@ class RaftNode:
         return leader is not None and self.is_active and self.commit_index >= leader.first_index
 
     @property
+    def is_transferring(self) -> bool:
+        return self._leader is not None and self._leader.transfer is not None
+
+    @property
+    def has_outstanding_write(self) -> bool:
+        return self._outstanding_write is not None
+
+    @property
     def quorum_contact_ms(self) -> int:
         """The send time of the newest request that a quorum answered in this term.
 
@@ -151,9 +171,15 @@ class RaftNode:
         stop_index = min(stop_index, start_index + MAX_BATCH_ENTRIES)
         return self._state.log.get_entries(start_index, stop_index)
 
+    def has_acknowledgment(self, peer_id: int, index: int) -> bool:
+        """Whether this node leads, and `peer_id` is ACTIVE and acknowledges `index`."""
+        return self._leader is not None and self._leader.has_acknowledgment(peer_id, index)
+
     def tick(self, now_ms: int) -> None:
         self._state.now_ms = max(self._state.now_ms, now_ms)
         if self._leader:
+            if self._leader.transfer and now_ms >= self._leader.transfer.deadline_ms:
+                self._leader.transfer = None
             self._check_quorum(self._leader)
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
             self._become_follower()
@@ -161,7 +187,7 @@ class RaftNode:
                 self._start_election(is_pre_vote=True)
         self._apply_transitions()
 
-    def receive(self, message: Message, now_ms: int) -> None:
+    def receive(self, message: RaftMessage, now_ms: int) -> None:
         """Process a peer's message. Loss, duplication and reordering are tolerated."""
         state = self._state
         self._check_message(message)
@@ -175,6 +201,8 @@ class RaftNode:
             self._handle_append_request(message)
         elif isinstance(message, VoteRequest):
             self._handle_vote_request(message)
+        elif isinstance(message, TransferRequest):
+            self._handle_transfer_request(message)
         elif not isinstance(message, TermNotice):
             self._handle_reply(message)
         self._apply_transitions()
@@ -197,6 +225,18 @@ class RaftNode:
             self._become_follower()
             self._election_deadline_ms += 2 * self._config.election_timeout_ms
 
+    def transfer_leadership(self, successor_id: int) -> None:
+        """Let `successor_id` campaign once it stores the whole log, or give up after a timeout.
+
+        A proposal while `is_transferring` is safe, but can make the transfer fail.
+        """
+        if successor_id not in self.peer_ids:
+            raise ValueError(f"successor_id is {successor_id}, expected one of {self.peer_ids}")
+        if self._leader:
+            now_ms = self._state.now_ms
+            timeout_ms = _TRANSFER_TIMEOUT_FACTOR * self._config.election_timeout_ms
+            self._leader.transfer = Transfer(successor_id, now_ms + timeout_ms, now_ms)
+
     def set_acknowledgment_limit(self, index: int | None) -> None:
         """Declare that the blobs of entry `index + 1` are missing, or with None that none are.
 
@@ -217,11 +257,13 @@ class RaftNode:
         """
         self._state.is_repair_failing = True
 
-    def take_messages(self) -> list[Message]:
+    def take_messages(self) -> list[RaftMessage]:
         """Return the messages that are safe to send now."""
         messages, self._outbox = self._outbox, []
         if self._leader:
             messages += self._leader.take_requests()
+            if transfer_request := self._leader.take_transfer_request():
+                messages.append(transfer_request)
         if self._election:
             # A request promises nothing, so the candidate's and the voters' writes can overlap.
             messages += self._election.take_requests()
@@ -267,7 +309,7 @@ class RaftNode:
         durable, state = self._durable_state, self._state
         return durable.term == state.term and durable.voted_for == state.voted_for
 
-    def _check_message(self, message: Message) -> None:
+    def _check_message(self, message: RaftMessage) -> None:
         replica_id, replica_count = self._config.replica_id, self._config.replica_count
         is_peer = 0 <= message.source < replica_count and message.source != replica_id
         if not is_peer or message.target != replica_id:
@@ -319,6 +361,12 @@ class RaftNode:
             self._held_vote = reply
             self._become_follower()
 
+    def _handle_transfer_request(self, request: TransferRequest) -> None:
+        """Only the pre-vote is skipped, so the votes protect the log as in any election."""
+        is_current = request.term == self.term and request.last_index == self.last_index
+        if is_current and self._follower and self.is_active and not self._state.is_limited:
+            self._become_candidate()
+
     def _defer_campaign(self, request: VoteRequest) -> None:
         """Avoid a split vote by giving a pre-candidate one election timeout to win.
 
@@ -362,9 +410,7 @@ class RaftNode:
                 self._become_follower()
         if self._election and (contact_ms := self._election.get_quorum_contact_ms()) is not None:
             if self._election.is_pre_vote:
-                self._enter_term(state.term + 1)
-                state.voted_for = Vote(state.replica_id, state.boot_nonce)
-                self._start_election(is_pre_vote=False)
+                self._become_candidate()
             elif self._is_vote_durable:
                 self._become_leader(
                     contact_ms, is_cold_start=not self._election.has_active_majority
@@ -390,6 +436,12 @@ class RaftNode:
     def _become_follower(self) -> None:
         self._leader = self._election = self._leader_id = None
         self._reset_election_timer()
+
+    def _become_candidate(self) -> None:
+        state = self._state
+        self._enter_term(state.term + 1)
+        state.voted_for = Vote(state.replica_id, state.boot_nonce)
+        self._start_election(is_pre_vote=False)
 
     def _start_election(self, *, is_pre_vote: bool) -> None:
         self._election = Election(

@@ -21,7 +21,7 @@ _REMEDIES = {
     "closed": "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
     "paused": "Run `mirelay network resume`.",
     "pool_empty": "Run `mirelay network fund AMOUNT`.",
-    "no_validator": "Start one.",
+    "no_validator": "Start one. If one runs, check its log and its link to the internal ports.",
     "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",
     "holder_silent": (
         "None is needed: the turn expires after its lease. If the account repeats this, run "

@@ -141,7 +141,10 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     elif voter_count < majority_count and len(statuses) < len(replicas):
         remedy = (
             "A recovering replica counts only while all replicas run. Start the unreachable ones, "
-            "with an empty data directory if a disk is lost."
+            "with an empty data directory if a disk is lost. If a machine is gone, start its "
+            "replica on another one with the same keys and address. If that is impossible, start "
+            "each recovering replica once with `mirelay replica CONFIG --trust-disk`, unless its "
+            "disk was restored or erased."
         )
     else:
         remedy = "If no leader is elected within seconds, check the replicas' internal ports."

@@ -9,9 +9,17 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from mirelay.consensus.log import LogWrite
-from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Message
+from mirelay.consensus.messages import (
+    AppendReply,
+    AppendRequest,
+    Entry,
+    HealthReport,
+    Message,
+    TransferRequest,
+)
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.books import LedgerInvariantError
@@ -28,6 +36,8 @@ from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
+from mirelay.replica.handover import Handover, HandoverPolicy
+from mirelay.replica.health_monitor import HealthMonitor
 from mirelay.replica.log_entries import (
     iterate_operations,
 )
@@ -35,6 +45,8 @@ from mirelay.replica.proposer import Proposer, RequestOutcome
 
 # Bounds the time of one `advance`, so that a long replay does not delay consensus messages.
 _MAX_APPLIED_COMMANDS = 256
+# Under older rules, a peer may run a release that closes the connection after a `HealthReport`.
+_HEALTH_RULES_VERSION = 2
 
 
 @dataclass(slots=True)
@@ -43,6 +55,7 @@ class Effects:
     messages: list[Message]
     entries: list[LedgerEntry]  # Newly applied.
     outcomes: list[RequestOutcome]
+    handover: Handover | None  # Newly started.
 
 
 class AppliedState(msgspec.Struct):
@@ -71,6 +84,9 @@ class ReplicaCore:
         self.peers = peers
         self.is_serving = False
         self.proposer: Proposer | None = None
+        self.health = HealthMonitor(node)
+        self._handover_policy: HandoverPolicy | None = None
+        self._transfer_request: TransferRequest | None = None
         self._random = random
         self._ledger: Ledger | None = None
         self._entry_reader = EntryReader(node.get_entries)
@@ -138,6 +154,11 @@ class ReplicaCore:
 
     def receive_message(self, message: Message, now_ms: int) -> None:
         node = self.node
+        if isinstance(message, HealthReport):
+            self.health.record_report(message, now_ms)
+            return
+        if isinstance(message, TransferRequest) and message.term == node.term:
+            self._transfer_request = message
         if isinstance(message, AppendRequest) and message.term >= node.term:
             if self._first_request is None and node.boot_nonce in message.roster:
                 self._first_request = message
@@ -175,20 +196,46 @@ class ReplicaCore:
         self.record_slow_upload()
         self.node.resign()
 
+    def prepare_stop(self, now_ms: int) -> Handover | None:
+        """Start a handover, if this replica leads and a follower can take over."""
+        return self._handover_policy.prepare_stop(now_ms) if self._handover_policy else None
+
     def advance(self, now_ms: int) -> Effects:
         self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)
         entries = self._apply_committed_entries()
         self.is_serving = self.is_serving or self._has_caught_up()
-        outcomes = self._collect_receipts(entries) + self._update_proposer()
-        if self.proposer is not None:
+        outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
+        if self.proposer is not None and not self.node.is_transferring:
             outcomes += self.proposer.advance(now_ms)
         write = self.node.take_write()
         if write is not None and write.entries:
             self.inventory.truncate_names(write.entries[0].index)
             self._record_entries(write.entries)
-        messages = list(map(_add_rules_version, self.node.take_messages()))
-        return Effects(write, messages, entries, outcomes)
+        self.health.record_step(write is not None, now_ms)
+        can_report = self.is_serving and (
+            self.get_ledger().state.rules_version >= _HEALTH_RULES_VERSION
+        )
+        reports = self.health.take_reports(now_ms) if can_report else []
+        handover = self._advance_handover_policy(now_ms) if reports else None
+        messages = [*map(self._complete_message, self.node.take_messages()), *reports]
+        return Effects(write, messages, entries, outcomes, handover)
+
+    def _advance_handover_policy(self, now_ms: int) -> Handover | None:
+        if self.proposer is None or self._handover_policy is None:
+            return None
+        handover = self._handover_policy.advance(now_ms)
+        if self._handover_policy.is_slow:  # A deadline can pass before the handover.
+            self.proposer.scheduler.clock.record_disruption()
+        return handover
+
+    def _complete_message(self, message: Message) -> Message:
+        """Add the fields that consensus does not read."""
+        if isinstance(message, AppendReply):
+            return replace(message, max_rules_version=rules_versions.MAX_RULES_VERSION)
+        if isinstance(message, TransferRequest) and self._handover_policy is not None:
+            return replace(message, min_tenure_ms=self._handover_policy.successor_tenure_ms)
+        return message
 
     def _restore_state(self, restored: AppliedState) -> None:
         self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
@@ -281,7 +328,7 @@ class ReplicaCore:
             if isinstance(command, SignedMessage)
         ]
 
-    def _update_proposer(self) -> list[RequestOutcome]:
+    def _update_proposer(self, now_ms: int) -> list[RequestOutcome]:
         node = self.node
         outcomes: list[RequestOutcome] = []
         if self.proposer is not None and not (node.is_leader and node.term == self.proposer.term):
@@ -289,7 +336,7 @@ class ReplicaCore:
                 ErrorCode.OUTCOME_UNKNOWN, "The leader changed. Send the same request again."
             )
             outcomes = [(request_id, error) for request_id in self.proposer.unresolved_ids]
-            self.proposer = None
+            self.proposer = self._handover_policy = None
         if self.proposer is None and node.is_ready_leader and self._has_caught_up():
             self.proposer = Proposer(
                 node, self.get_ledger(), self.inventory, self._entry_reader, self._random
@@ -297,10 +344,7 @@ class ReplicaCore:
             self.proposer.rules_support.record_version(
                 Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
             )
+            request = self._transfer_request
+            tenure_ms = request.min_tenure_ms if request and request.term + 1 == node.term else 0
+            self._handover_policy = HandoverPolicy(node, self.health, tenure_ms, now_ms)
         return outcomes
-
-
-def _add_rules_version(message: Message) -> Message:
-    if isinstance(message, AppendReply):
-        return msgspec.structs.replace(message, max_rules_version=rules_versions.MAX_RULES_VERSION)
-    return message

@@ -6,7 +6,7 @@ import logging
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from mirelay.consensus.messages import Message
@@ -21,9 +21,11 @@ from mirelay.protocol.tls import NodeIdentity
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.core import Effects, ReplicaCore
 from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.handover import Handover
 from mirelay.replica.leadership import LeadershipMonitor
 
 _TICK_INTERVAL_S = 0.02
+_STOP_TIMEOUT_S = 3.0
 
 _logger = logging.getLogger(__name__)
 
@@ -67,6 +69,28 @@ class ReplicaRuntime:
         finally:
             # Requests that are still queued must not read state that is stale or being closed.
             self.core.is_serving = False
+
+    async def hand_over_on_cancellation(self, serving: Coroutine[None, None, None]) -> None:
+        """Run `serving`, which calls `run`. A cancellation reaches it only after a handover."""
+        task = asyncio.create_task(serving)
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._hand_over_leadership(), _STOP_TIMEOUT_S)
+            raise
+        finally:
+            task.cancel()
+            await task
+
+    async def _hand_over_leadership(self) -> None:
+        """Wait for the successor, which may need this vote, and to which clients are redirected."""
+        node = self.core.node
+        _log_handover(self.core.prepare_stop(get_monotonic_ms()))
+        if node.is_transferring:
+            self.wake()
+            while node.is_transferring or node.leader_id is None:  # noqa: ASYNC110
+                await asyncio.sleep(_TICK_INTERVAL_S)
 
     async def _advance_forever(self) -> None:
         # A thread of its own, so that blob writes and hashing never delay the log.
@@ -152,6 +176,7 @@ class ReplicaRuntime:
                 future.set_result(outcome)
         if core.has_needed_blobs:
             self.are_blobs_needed.set()
+        _log_handover(effects.handover)
         self._update_leadership()
         if self._update_role() or effects.entries:
             self.announce_change()
@@ -183,3 +208,8 @@ class ReplicaRuntime:
         self._role = role
         _logger.info("Role %s in term %d at index %d", role, core.node.term, core.applied_index)
         return True
+
+
+def _log_handover(handover: Handover | None) -> None:
+    if handover is not None:
+        _logger.info("Handing leadership over to replica %d, because %s", *handover)

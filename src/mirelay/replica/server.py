@@ -102,7 +102,7 @@ async def run_replica(
         await stack.enter_async_context(
             serve_internal_port(internal_app, config.host, config.internal_port, internal_context)
         )
-        await _run_until_failure(
+        serving = _run_until_failure(
             runtime,
             repair,
             files,
@@ -112,6 +112,7 @@ async def run_replica(
             probes.run(),
             pacer.adapt_rate(probes.get_delay_s),
         )
+        await runtime.hand_over_on_cancellation(serving)
 
 
 @contextmanager

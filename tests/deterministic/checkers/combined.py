@@ -2,6 +2,7 @@
 
 from mirelay.protocol import events
 from tests.deterministic.checkers.chain import ChainChecker
+from tests.deterministic.checkers.checkpoints import CheckpointChecker
 from tests.deterministic.checkers.durability import DurabilityChecker
 from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
 from tests.deterministic.checkers.lineage import LineageChecker
@@ -14,6 +15,7 @@ class Checker:
     def __init__(self, world):
         self._world = world
         self.chain = ChainChecker()
+        self.checkpoints = CheckpointChecker(world)
         self.clock = LedgerTimeChecker(world)
         self.durability = DurabilityChecker(world)
         self.lineage = LineageChecker(world.genesis)
@@ -38,6 +40,7 @@ class Checker:
         applied_events = (event for entry in effects.entries for event in entry.events)
         if any(isinstance(event, events.TurnSubmitted) for event in applied_events):
             self.snapshots.check_applied_state(process.machine, process.core)
+        self.checkpoints.check_process(process)
         if process.core.is_serving:
             self.chain.check_served_index(process.machine, process.core.applied_index)
 
@@ -55,6 +58,7 @@ class Checker:
         proposed_ms, allowance_ms = self._proposals[entry.index, log_entry.term]
         self.durability.check_entry(entry, log_entry.term, proposed_ms)
         self.snapshots.record_entry(entry)
+        self.checkpoints.record_entry(entry)
         if isinstance(log_entry.payload, bytes):
             self.clock.check_entry(entry, allowance_ms)
         for event in entry.events:

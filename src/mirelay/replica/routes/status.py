@@ -16,9 +16,10 @@ from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.routes.internal import get_caller_identity
-from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.http import create_json_response, read_body
 
+_REPLICA_PATH = "/v1/replica"
 _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
 
 
@@ -36,7 +37,7 @@ class StatusApi:
     @property
     def routes(self) -> list[web.RouteDef]:
         return [
-            web.get("/v1/replica", self.get_replica),
+            web.get(_REPLICA_PATH, self.get_replica),
             web.get("/v1/scheduler", self.get_scheduler),
         ]
 
@@ -61,8 +62,11 @@ class StatusApi:
     async def observe_validators(
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
+        identity = get_caller_identity(request)
+        if identity.role == "validator" and request.path in (JOBS_PATH, _REPLICA_PATH):
+            self._core.health.record_validator(identity.index, get_monotonic_ms())
         if request.path in (JOBS_PATH, PROBLEMS_PATH):
-            index = get_caller_identity(request).index
+            index = identity.index
             not_after = request.get_extra_info("peercert")["notAfter"]
             self._validator_expiries_s[index] = ssl.cert_time_to_seconds(not_after)
             self._validator_problems.pop(index, None)

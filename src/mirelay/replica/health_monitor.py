@@ -1,0 +1,98 @@
+"""The health reports that replicas exchange, which also measure their round trips."""
+
+import statistics
+from collections import deque
+from dataclasses import dataclass
+
+from mirelay.consensus.messages import HealthReport
+from mirelay.consensus.node import RaftNode
+from mirelay.protocol.api import MAX_WAIT_MS
+
+_REPORT_INTERVAL_MS = 500
+_REPORT_TIMEOUT_MS = 3 * _REPORT_INTERVAL_MS
+_VALIDATOR_TIMEOUT_MS = MAX_WAIT_MS + 1000
+_SAMPLE_COUNT = 3
+
+
+@dataclass(slots=True)
+class _Peer:
+    report: HealthReport
+    received_ms: int
+    round_trips_ms: deque[int]
+
+
+class HealthMonitor:
+    """Measures this replica, and keeps each peer's newest report."""
+
+    def __init__(self, node: RaftNode) -> None:
+        self._node = node
+        self._peers: dict[int, _Peer] = {}
+        self._validator_contacts_ms: dict[int, int] = {}
+        self._write_durations_ms = deque([0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
+        self._write_start_ms: int | None = None
+        self._report_due_ms = 0
+
+    def record_step(self, has_new_write: bool, now_ms: int) -> None:
+        """Time the log writes. The host advances the core as soon as one completes."""
+        is_complete = has_new_write or not self._node.has_outstanding_write
+        if self._write_start_ms is not None and is_complete:
+            self._write_durations_ms.append(now_ms - self._write_start_ms)
+        if is_complete:
+            self._write_start_ms = now_ms if has_new_write else None
+
+    def record_validator(self, validator_index: int, now_ms: int) -> None:
+        """Record that a validator polled for a job, or asked which replica leads."""
+        self._validator_contacts_ms[validator_index] = now_ms
+
+    def record_report(self, report: HealthReport, now_ms: int) -> None:
+        peer = self._peers.get(report.source)
+        if peer is None or peer.report.boot_nonce != report.boot_nonce:
+            peer = self._peers[report.source] = _Peer(report, now_ms, deque(maxlen=_SAMPLE_COUNT))
+        elif report.sent_ms <= peer.report.sent_ms:
+            return
+        peer.report, peer.received_ms = report, now_ms
+        if report.echo_nonce == self._node.boot_nonce:
+            peer.round_trips_ms.append(max(now_ms - report.echo_ms, 0))
+
+    def take_reports(self, now_ms: int) -> list[HealthReport]:
+        if now_ms < self._report_due_ms:
+            return []
+        self._report_due_ms = now_ms + _REPORT_INTERVAL_MS
+        return [self._create_report(peer_id, now_ms) for peer_id in self._node.peer_ids]
+
+    def list_reports(self, now_ms: int) -> list[HealthReport]:
+        return [peer.report for peer in self._list_live_peers(now_ms)]
+
+    def count_validators(self, now_ms: int) -> int:
+        contacts_ms = self._validator_contacts_ms.values()
+        return sum(now_ms - contact_ms < _VALIDATOR_TIMEOUT_MS for contact_ms in contacts_ms)
+
+    def compute_write_latency_ms(self, now_ms: int) -> int:
+        outstanding_ms = 0 if self._write_start_ms is None else now_ms - self._write_start_ms
+        return max(statistics.median_low(self._write_durations_ms), outstanding_ms)
+
+    def compute_round_trip_ms(self, now_ms: int) -> int | None:
+        """Return the round trip to the nearest majority, or None if no majority reports."""
+        peers = [peer for peer in self._list_live_peers(now_ms) if peer.round_trips_ms]
+        times_ms = [0, *sorted(statistics.median_low(peer.round_trips_ms) for peer in peers)]
+        peer_count = len(self._node.peer_ids) // 2
+        return times_ms[peer_count] if peer_count < len(times_ms) else None
+
+    def _list_live_peers(self, now_ms: int) -> list[_Peer]:
+        oldest_ms = now_ms - _REPORT_TIMEOUT_MS
+        return [peer for peer in self._peers.values() if peer.received_ms >= oldest_ms]
+
+    def _create_report(self, peer_id: int, now_ms: int) -> HealthReport:
+        node, peer = self._node, self._peers.get(peer_id)
+        return HealthReport(
+            source=node.replica_id,
+            target=peer_id,
+            term=node.term,
+            boot_nonce=node.boot_nonce,
+            sent_ms=now_ms,
+            echo_nonce=peer.report.boot_nonce if peer else None,
+            echo_ms=peer.report.sent_ms + now_ms - peer.received_ms if peer else 0,
+            round_trip_ms=self.compute_round_trip_ms(now_ms),
+            write_latency_ms=self.compute_write_latency_ms(now_ms),
+            validator_count=self.count_validators(now_ms),
+        )
