@@ -21,7 +21,8 @@ class Backup(NamedTuple):
 class FaultInjector:
     """The seed selects the rate and the mix of faults. Half of them wait for a critical moment."""
 
-    def __init__(self, world, operator, validators):
+    def __init__(self, world, operator, validators, fault_name=None):
+        """`fault_name`, such as "planned_stop", replaces the mix."""
         self._world, self._random = world, world.random
         self._operator, self._validators = operator, validators
         weights = {
@@ -48,6 +49,8 @@ class FaultInjector:
             self.inject_validator_pause: 1,
             self.inject_revert: 0.3,
         }
+        if fault_name:
+            weights = {getattr(self, f"inject_{fault_name}"): 1}
         self._faults = list(weights)
         self._weights = [weight * self._random.choice([0.05, 1, 2]) for weight in weights.values()]
         self._mean_gap_ms = self._random.choice([400, 900, 2000])

@@ -213,6 +213,7 @@ def omit_page_deletions():
     return [patch.object(PagedMap, "__delitem__", delete_item)]
 
 
+HANDOVER_MUTANTS = (assume_leader_lease, count_time_of_handover)
 SNAPSHOT_MUTANTS = (
     snapshot_inventory_names,
     ignore_restored_names,
@@ -225,8 +226,7 @@ MUTANTS = {
         disable_blob_gating,
         disable_acknowledgment_limit,
         count_time_without_quorum,
-        assume_leader_lease,
-        count_time_of_handover,
+        *HANDOVER_MUTANTS,
         disable_recovery,
         serve_before_catching_up,
         ignore_disruptions,

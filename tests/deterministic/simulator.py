@@ -76,9 +76,9 @@ class Simulation:
         ]
         self._operator.send_request(commands.FundPool(100_000))
 
-    def run_phases(self):
+    def run_phases(self, fault_name=None):
         world = self.world
-        injector = FaultInjector(world, self._operator, self._validators)
+        injector = FaultInjector(world, self._operator, self._validators, fault_name)
         world.run_until(world.find_leader, step_ms=100)
         world.loss_probability = world.random.choice([0, 0.02, 0.1])
         world.duplicate_probability = world.random.choice([0, 0.01, 0.05])
@@ -130,7 +130,7 @@ def skip_signature_checks():
     return patch.object(SignedMessage, "verify_signature", lambda self, network_id, purpose: None)
 
 
-def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
+def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True, fault_name=None):
     """`has_frequent_snapshots=False` gives the same faults and ledger in less CPU time."""
     changes = [skip_signature_checks(), cache_struct_fields(), disable_snapshot_warnings()]
     changes.append(patch("mirelay.contributor.core._logger.disabled", True))
@@ -146,7 +146,7 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
         simulation = Simulation(seed, trace)
         world = simulation.world
         try:
-            simulation.run_phases()
+            simulation.run_phases(fault_name)
         except ViolationError as error:
             return Result(seed, error.kind, str(error), world.coverage)
         except (InvariantError, InvalidMessageError, LedgerInvariantError) as error:
@@ -162,11 +162,14 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True):
 @click.option("--seed-count", default=1000, show_default=True)
 @click.option("--jobs", default=1, show_default=True, help="Number of worker processes.")
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), help="Run a defective build instead.")
+@click.option("--fault", "fault_name", help="Inject only this kind, such as planned_stop.")
 @click.option("--trace", is_flag=True, help="Print every fault, response and ledger event.")
-def run_seeds(first_seed, seed_count, jobs, mutant, trace):
+def run_seeds(first_seed, seed_count, jobs, mutant, fault_name, trace):
     """Simulate a range of seeds. Print each one that fails, then the coverage."""
     coverage, failures = Counter(), Counter()
-    simulate = partial(run_seed, mutant=mutant, trace=click.echo if trace else None)
+    simulate = partial(
+        run_seed, mutant=mutant, fault_name=fault_name, trace=click.echo if trace else None
+    )
     with multiprocessing.Pool(jobs, gc.set_threshold, (100_000,)) as pool:
         seeds = range(first_seed, first_seed + seed_count)
         for result in pool.imap(simulate, seeds, chunksize=16):

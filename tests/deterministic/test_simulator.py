@@ -9,7 +9,7 @@ import pytest
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.replica.handover import Cause
 from tests.deterministic.faults import MOMENTS, FaultInjector
-from tests.deterministic.mutants import MUTANTS, SNAPSHOT_MUTANTS
+from tests.deterministic.mutants import HANDOVER_MUTANTS, MUTANTS, SNAPSHOT_MUTANTS
 from tests.deterministic.simulator import run_seed
 
 EXPECTED_VIOLATIONS = {
@@ -92,7 +92,9 @@ def test_snapshots_do_not_change_the_ledger():
 @pytest.mark.parametrize("mutant", MUTANTS)
 def test_simulation_detects_mutant(mutant):
     needs_snapshots = MUTANTS[mutant] in SNAPSHOT_MUTANTS
+    fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
     results = (
-        run_seed(seed, mutant, has_frequent_snapshots=needs_snapshots) for seed in range(1000)
+        run_seed(seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name)
+        for seed in range(1000)
     )
     assert any(result.violation_kind == EXPECTED_VIOLATIONS[mutant] for result in results)

@@ -17,7 +17,8 @@ from tests.deterministic.simulator import skip_signature_checks
 from tests.deterministic.validator import Validator
 from tests.deterministic.world import World
 
-SLOW_SETTINGS = [("send_delay_ms", 400), ("write_delay_ms", 800)]
+# With the simulator's coarse heartbeats, a sudden delay of 400 ms can also end the quorum.
+SLOW_SETTINGS = [("send_delay_ms", 300), ("write_delay_ms", 800)]
 
 
 @pytest.fixture(autouse=True)

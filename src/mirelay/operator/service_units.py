@@ -42,6 +42,8 @@ WantedBy=multi-user.target
 _ROLE_SETTINGS = {
     Role.REPLICA: (
         "LimitNOFILE=65536\n"
+        "# Its workers must keep serving during a handover, so only it receives SIGTERM.\n"
+        "KillMode=mixed\n"
         "# Its write counter in /dev/shm must survive a restart, so do not set RemoveIPC."
     ),
     Role.VALIDATOR: (
