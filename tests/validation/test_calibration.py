@@ -49,7 +49,7 @@ def test_calibration_survives_encoding(any_chain):
 def test_operator_is_warned_only_of_turns_that_would_fail(chain, monkeypatch):
     assert chain.warnings == ()
     finding = Finding(ReasonCode.HARM)
-    findings = iter([finding, *[None] * 10, finding, *[finding, None] * 5])
+    findings = iter([finding, *[None] * 9, finding, *[finding, None] * 5])
     monkeypatch.setattr(
         "mirelay.validation.calibrator.judge_comparisons", lambda *_: next(findings)
     )

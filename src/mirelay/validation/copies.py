@@ -2,10 +2,16 @@
 
 import numpy as np
 
+from mirelay.validation.calibration import Calibration
+from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import FloatArray, Weights
 
 VERSION_COUNT = 256
 _COORDINATE_COUNT = 8192  # The standard error of a cosine is about 0.01.
+# The lags of `compute_rollback`, and its limit as a share of both `max_cosine` and, for the
+# projection, `typical_norm`. An honest turn partly reverts its nearest ancestors.
+_ROLLBACK_TESTS = ((0, 6, 0.6), (11, 24, 0.3))
 
 
 class CopyDetector:
@@ -43,6 +49,20 @@ class CopyDetector:
         delta = child.parameters[self._coordinates] - parent.parameters[self._coordinates]
         offsets = np.stack(samples[:-min_lag]) - samples[-1 - origin_lag]
         return float(_compute_cosines(offsets, delta).max(initial=0))
+
+
+def check_history(
+    detector: CopyDetector, calibration: Calibration, parent: Weights, child: Weights
+) -> Finding | None:
+    """Return a finding if the delta repeats or undoes turns. `parent` was recorded last."""
+    if (cosine := detector.compute_max_cosine(parent, child)) > calibration.max_cosine:
+        return Finding(ReasonCode.COPIED_DELTA, cosine, calibration.max_cosine)
+    norm_ratio = calibration.typical_norm / (compute_delta_norm(parent, child) or 1)
+    for origin_lag, min_lag, share in _ROLLBACK_TESTS:
+        cosine = detector.compute_rollback(parent, child, origin_lag, min_lag)
+        if cosine > (limit := share * max(calibration.max_cosine, norm_ratio)):
+            return Finding(ReasonCode.COPIED_DELTA, cosine, limit)
+    return None
 
 
 def _compute_cosines(rows: FloatArray, vector: FloatArray) -> FloatArray:

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
 from mirelay.validation.comparison import Comparison, compare_versions, compute_standard_error
+from mirelay.validation.copies import check_history
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
 from mirelay.validation.output_cache import HashedWeights, OutputCache
@@ -21,9 +22,6 @@ _SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
 _MIN_SLOPE_PER_CURVATURE = 0.15
-# The lags of `compute_rollback`, and the share of `max_cosine` and, as a projection, of a typical
-# norm that a rollback exceeds. An honest turn partly reverts its nearest ancestors.
-_ROLLBACK_TESTS = ((0, 6, 0.6), (11, 24, 0.3))
 _UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
 _MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
@@ -35,20 +33,12 @@ def check_submission(
     if finding := check_weights(calibration, parent.weights, child.weights, _ROUNDING_TOLERANCE):
         return finding
     cache.record_version(parent)
-    cosine = cache.copy_detector.compute_max_cosine(parent.weights, child.weights)
-    if cosine > calibration.max_cosine:
-        return Finding(ReasonCode.COPIED_DELTA, cosine, calibration.max_cosine)
-    norm = compute_delta_norm(parent.weights, child.weights)
-    for origin_lag, min_lag, share in _ROLLBACK_TESTS:
-        cosine = cache.copy_detector.compute_rollback(
-            parent.weights, child.weights, origin_lag, min_lag
-        )
-        if cosine > (limit := share * max(calibration.max_cosine, calibration.typical_norm / norm)):
-            return Finding(ReasonCode.COPIED_DELTA, cosine, limit)
+    if finding := check_history(cache.copy_detector, calibration, parent.weights, child.weights):
+        return finding
     counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
     return judge_comparisons(
         calibration,
-        norm,
+        compute_delta_norm(parent.weights, child.weights),
         (compare_versions(cache, parent, child, range(count)) for count in counts),
     )
 
