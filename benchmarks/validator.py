@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import torch
 
 from mirelay.operator.initial_model import calibrate_model
 from mirelay.operator.staged_inputs import stage_inputs
@@ -25,6 +26,7 @@ from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.thread_environment import create_thread_environment
 from mirelay.validation.warmup import CollectionSampler
 from mirelay.validator.usage import load_usage
 from mirelay.weights.segment import encode_turn
@@ -116,7 +118,9 @@ async def run_benchmark(arguments, directory):
         model = calibrate_model(specification)
         recipe = model.recipe
         with run_cluster(specification, model, directory) as cluster:
-            cluster.start_nodes(Role.VALIDATOR)
+            environment = create_thread_environment(torch.get_num_threads())
+            for index in range(arguments.validator_count):
+                cluster.start_node(Role.VALIDATOR, index, environment=environment)
             async with connect_network(cluster, directory, is_validator_scripted=False) as network:
                 await measure_turns(network, model.weights, train_turn, arguments)
             for index in range(arguments.validator_count):
