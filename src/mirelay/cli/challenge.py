@@ -11,7 +11,7 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import MAX_EVIDENCE_LENGTH, OpenChallenge
 from mirelay.protocol.types import MAX_INTEGER
 
-_VERDICTS = {True: "upheld", False: "dismissed", None: "closed, as the turn was overturned first"}
+_VERDICTS = {True: "upheld", False: "dismissed", None: "closed with its bond returned"}
 
 
 @click.command()

@@ -14,7 +14,7 @@ from mirelay.protocol.types import Message
 class ChallengeResult(Message, frozen=True):
     challenge_id: int
     turn_id: int
-    is_upheld: bool | None  # None: the turn was overturned first, and the bond was returned.
+    is_upheld: bool | None  # None: unconfirmed, or the turn was closed first. The bond returns.
     explanation: str
     bond: int
     net_credits: int
