@@ -54,3 +54,6 @@ own", and the pause, in "Separate refusal, confirmation and pay in the ledger".
 
 ## Measurements
 
+`python -m benchmarks.validator PHOTOS` runs a replica and validator processes on CIFAR-10, and times each gate
+from the submission to the committed verdict. With the `micro` preset, three validators of one thread and a loaded
+machine, 34 gates had a median of 98 ms and a 95th percentile of 313 ms.
