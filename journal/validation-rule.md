@@ -93,6 +93,11 @@ accept. Now it continues only while the estimate itself fails the limit.
 model size. The largest cosine of an honest turn was 0.3, against 1.0 for a replay, 0.95 for momentum and 0.9
 for averaging. The uncorrected MLP reached 0.84, so the limit is calibrated, from 0.5 up.
 
+**Rollbacks** passed that limit when diluted with noise, and in a fifth of the turns they left the final loss
+16% to 20% higher. A signed projection cannot be diluted. From the parent, honest SGD turns reach a cosine of 0.23
+with the way back, although their first eight reach only 0.08, so the warm-up cannot calibrate it. From 12
+versions back they reach 0.12. Both are tested, with limits of at least 0.3 and 0.15. A smaller rollback passes.
+
 Without the recipe's skew correction the first gate refused 74 of 300 honest MLP turns, and `network init`
 warned in all three chains.
 
@@ -101,8 +106,9 @@ warned in all three chains.
 The first guess was that a small enough false-positive rate protects honest people. It does not: **the harm of
 an honest turn can be real.** At a rate of 1 in 10,000, 9 of 18 single-class collections forfeited on
 classification, and 11 of 18 on the uncorrected MLP. The warm-up's "single-class" turn had been larger than a
-class, and so had held three. Now two turns on one class each set the forfeit limits, and none of the next
-89 single-class probes forfeited.
+class, and so had held three. With two turns on one class each, none of 128 such probes forfeited. Then the recipe made
+small single-class turns harmless, the limits fell, and 4 of 5 turns on 3,000 photos of one class forfeited, at up to
+4.5 times the limit. Now one probe runs twice a turn's steps, and the limit is six times its harm.
 
 The price is that wrong labels do less harm than such an honest turn, so they pay the fee and keep the
 deposit. In practice only a cheater who skips the self-check forfeits. A first look at 128 examples therefore
@@ -117,6 +123,18 @@ rate, by its square root. Chains that advanced the schedule 50 versions per turn
 most 27% of any weight limit. The ConvNet's harm did not shrink, though: 3 of 100 turns were refused, at up to 2.3
 times the limit, probably because running statistics ignore the learning rate. Harm limits now stay constant
 for a model with changing buffers.
+
+No real-data chain converged, which hid two faults. A toy classifier that reached a loss of 0.025 showed them:
+
+| Gate | Honest turns refused, of 400 | Noise refused, of 80 |
+|---|---|---|
+| As tuned on real data | 123 | 66 |
+| With jackknife errors, because a few examples dominate the regression | 64 | 67 |
+| And the limit against noise falling with the parent's squared gradient | 11 | 6 |
+| With the absolute gradient, and accepting a fall in the loss itself | 0 | 6 |
+
+So on a converged model the gate stops little but harm, and noise is accepted for almost no pay. Short turns after one very
+long turn really pointed uphill, and 8 of 200 were still refused. The gate now tolerates a tenth of the harm limit.
 
 A test of slope against norm would catch training that is padded with noise. It was not built, because
 the slope of a long honest turn saturates while its norm grows.
@@ -165,9 +183,14 @@ classification and 0.14 on fine-tuning, where honest turns reach 0.04 and 0.10. 
 the MLP and the ConvNet (0.33 and 0.34), but honest turns of other chains reached 0.30. On masked photos it scores
 as much as new data, probably because that model does not memorize.
 
+**Wrong labels** on the MLP passed 23 of 24 gates and earned about 3 of 100. Their harm, 0.33 to 0.83 of the
+limit, overlaps the honest maximum of 0.46, and their slope is zero, not negative. Refusing a weak slope together
+with harm above 0.3 of the limit would catch 92% of them, and 1% to 7% of the classifiers' honest turns.
+
 **Validator time.** One pass over 1,024 examples is 22% to 56% of a mean turn's training, with float32 passes
-and bfloat16 steps. Text and masked photos need only 256, which costs about 10%. On the classifiers, 17% to 33% of the
-honest turns are unpaid with 1,024 examples, 24% to 43% with 512 and 41% to 55% with 256.
+and bfloat16 steps. Text and masked photos need only 256, which costs about 10%. On the real cluster,
+with smaller collections, the classifiers cost 70% to 80% before the gate was shortened. Offline, 17% to 33% of the
+honest turns are not measurable with 1,024 examples, 24% to 43% with 512 and 41% to 55% with 256.
 
 **Leakage.** A simulated attacker submitted independent random changes of the secret logits, and then summed
 them with weights from their scores. She had no refusals, no rounding and a model that stood still, so this
