@@ -57,3 +57,15 @@ own", and the pause, in "Separate refusal, confirmation and pay in the ledger".
 `python -m benchmarks.validator PHOTOS` runs a replica and validator processes on CIFAR-10, and times each gate
 from the submission to the committed verdict. With the `micro` preset, three validators of one thread and a loaded
 machine, 34 gates had a median of 98 ms and a 95th percentile of 313 ms.
+
+The `large` preset ran on 8-core AMD EPYC machines, with AdamW turns of 8 steps, and a calibration shortened to 128
+examples per trial turn. Such small deltas select float32. Gates read up to 320 and 256 examples, and audits 384 and 320.
+
+| Validators | Gates, s | Audits, s | Confirmations, s | Peak memory, GB |
+|---|---|---|---|---|
+| Two | 11.4, 12.4, 8.4, 21.9, 8.7, 7.9 | 54 (cold), 24, 23, 21 | 31, 22 | 5.2 and 6.3 |
+| One | 13.7, 9.1, 10.6, 8.9 | 67 (cold) | 23, 14, 13 | 4.6 |
+
+Submission, job and verdict added under 60 ms to the validator's own time. Nine of ten gates met the target of 15 s,
+which does not establish a 95th percentile. **Five of these ten honest turns were refused** for no benefit. No
+confirmation found harm, so none forfeited. Whether full-length turns and a full calibration avoid that is not measured.
