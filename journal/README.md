@@ -80,6 +80,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Separate machines](separate-machines.md): real power losses and links.
 - [The promise check](promise-check.md): an independent checker and its findings.
 - [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.
+- [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.
+- [The released recipe on real data](real-baseline.md): the figures that later changes are timed against.
 - [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.
