@@ -22,6 +22,9 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 ## Turns and handoffs
 
+- [The overlapped relay](overlapped-relay.md): due times, calls under hostile tickets, and the single fee.
+- [The contributor's core](contributor-core.md): a state machine, and the wrong charges that simulating it found.
+- [Upload timing](upload-timing.md): six upload plans, and the roofline of the critical path.
 - [The queue](queue.md): seniority, the draw, and the abuses of free calls.
 - [The roofline](handoff-roofline.md): the limits of a handoff, and the instrument that measures it.
 - [The pipeline](pipeline.md): each stage's gain, and the choice of the standby policy.
@@ -34,7 +37,10 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 ## Checks and pay
 
-- [The gate](gate.md): two slope tests, and constant limits.
+- [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
+- [Verdicts](verdicts.md): separate decisions on lineage, forfeit and pay.
+- [Published metrics](published-metrics.md): bounding what they leak of the secret set.
+- [The first gate](gate.md): two slope tests, and constant limits.
 - [Pay](pay.md): why it is nearly flat.
 - [Stalling](stalling.md): the price of chain time, outages and the pause at convergence.
 - [Challenges](challenges.md): evidence of a backdoor that cannot be forged.
@@ -55,6 +61,9 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Photo ids](photo-ids.md): ids that no decoder changes, and their migration.
 - [Plain PyTorch](plain-pytorch.md): three optimizations that broke ordinary models.
 - [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
+- [The training session](training-session.md): rebasing, and memory at 200M parameters.
+- [Backends](step-backends.md): choosing device and precision.
+- [Kernels](step-kernels.md): the step's roofline, and each change's gain.
 - [Task pinning](task-pinning.md): running a custom task only by its hash.
 
 ## Contributors and operators
