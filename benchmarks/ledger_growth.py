@@ -1,4 +1,4 @@
-"""Measures a replica's restart time, CPU time per turn and memory against the ledger's size.
+"""Measures a replica's restart, downloads, CPU time per turn and memory against the ledger's size.
 
 Usage: python -m benchmarks.ledger_growth [--turn-count 500] [ACCOUNTS:TURNS ...], on Linux.
 """
@@ -6,6 +6,7 @@ Usage: python -m benchmarks.ledger_growth [--turn-count 500] [ACCOUNTS:TURNS ...
 import asyncio
 import itertools
 import os
+import random
 import statistics
 import tempfile
 import time
@@ -16,7 +17,9 @@ import numpy as np
 import psutil
 
 from benchmarks.verdicts import create_verdicts
+from mirelay.client.transfers import download_weights
 from mirelay.consensus.log_files import remove_database
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.operator.administration import Operator
 from mirelay.operator.initialization import write_network
 from mirelay.protocol import commands
@@ -41,6 +44,7 @@ DEFAULT_SIZES = ("1000:100", "40000:2000", "400000:2000", "400000:20000")
 DEPOSIT = 100
 WINDOW_MS = 1000
 RESTART_COUNT = 3
+DOWNLOAD_COUNT = 40
 WARM_UP_TURN_COUNT = 50
 REPLAY_TIMEOUT_S = 900
 
@@ -109,6 +113,22 @@ async def measure_turns(network, turn_count):
     return (sum(process.cpu_times()[:2]) - start_cpu_s) / (turn_count // 5 * 5), sizes_bytes
 
 
+async def measure_downloads(network, data, version_count):
+    """Return the times of verified downloads of random versions, once all checkpoints exist."""
+    checkpoint_count = version_count // CHECKPOINT_INTERVAL
+    for _ in range(REPLAY_TIMEOUT_S):
+        if len(list(data.checkpoint_directory.glob("*.safetensors"))) >= checkpoint_count:
+            break
+        await asyncio.sleep(1)
+    client, durations_s = network.validator.client, []  # Its port has no quota for rebuilds.
+    for number in random.sample(range(version_count), DOWNLOAD_COUNT):
+        [version] = await client.get_versions(number, 1)
+        start_time = time.monotonic()
+        await download_weights(client, version, network.directory / f"version-{number}")
+        durations_s.append(time.monotonic() - start_time)
+    return durations_s
+
+
 async def measure_size(directory, replicas, account_count, past_turn_count, turn_count):
     model = create_handmade_model()
     specification = create_specification(
@@ -129,6 +149,7 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
                 raise RuntimeError(f"{past_turn_count} turns gave head version {version}")
             # The first process replays what the generated snapshot lacks, and keeps that memory.
             await measure_turns(network, WARM_UP_TURN_COUNT)
+            downloads_s = await measure_downloads(network, data, past_turn_count)
             await measure_restart_s(cluster)
             turn_cpu_s, sizes_bytes = await measure_turns(network, turn_count)
             await wait_until(network.client.get_status, lambda status: not status.open_turns)
@@ -151,6 +172,7 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
         format_median_times(restarts),
         format_median_times(reboots),
         f"{replay[0]:.1f} / {replay[1]:.1f}",
+        f"{1000 * statistics.median(downloads_s):.0f} / {1000 * max(downloads_s):.0f}",
         f"{1000 * turn_cpu_s:.0f}",
         ", ".join(f"{size_bytes / 1e6:.0f}" for size_bytes in sizes_bytes),
     ]
@@ -162,7 +184,8 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
 def main(turn_count, sizes):
     click.echo(
         "| Accounts | Turns | Log, MB | Restart, s / CPU s | After a reboot, s / CPU s "
-        "| Without a snapshot, s / CPU s | CPU per turn, ms | Memory, MB |\n" + "|---" * 8 + "|"
+        "| Without a snapshot, s / CPU s | Download, median / maximum ms "
+        "| CPU per turn, ms | Memory, MB |\n" + "|---" * 9 + "|"
     )
     for size in sizes or DEFAULT_SIZES:
         counts = map(int, size.split(":"))

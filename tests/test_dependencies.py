@@ -13,7 +13,8 @@ def parse_package_name(requirement):
 
 def test_source_imports_exactly_the_declared_dependencies():
     project = tomllib.loads((Path(__file__).parents[1] / "pyproject.toml").read_text())["project"]
-    requirements = project["dependencies"] + project["optional-dependencies"]["heic"]
+    extras = project["optional-dependencies"]
+    requirements = project["dependencies"] + extras["heic"] + extras["s3"]
     graph = grimp.build_graph("mirelay", include_external_packages=True, cache_dir=None)
     modules = {name.partition(".")[0] for name in graph.modules} - sys.stdlib_module_names
     distributions = packages_distributions()

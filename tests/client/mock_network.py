@@ -81,6 +81,7 @@ class MockNetwork:
         self.network_id = self.ledger.genesis_entry.hash
         self.entries = [self.ledger.genesis_entry]
         self.leader_id = 0
+        self.mirror_urls = ()
         self.blobs, self.receipts, self.interceptors = {}, {}, {}
         self.uploads = defaultdict(bytearray)  # By replica id.
         self.requests = []
@@ -191,7 +192,9 @@ class MockNetwork:
 
     async def _get_network(self, request):
         genesis_entry = self.entries[0].to_stored_entry()
-        return create_json_response(api.NetworkDescription(genesis_entry, tuple(self.members)))
+        return create_json_response(
+            api.NetworkDescription(genesis_entry, tuple(self.members), self.mirror_urls)
+        )
 
     async def _get_head(self, request):
         return create_json_response(self.create_head(self.keys[request[REPLICA_ID]]))

@@ -15,6 +15,7 @@ class ErraticContributor(Contributor):
         self.is_honest = False
         self._behavior = "train"
         self._offline_until_ms = 0
+        self._last_segments = ()
 
     def _execute_effect(self, effect):
         world, delay_ms = self.world, 0
@@ -50,6 +51,10 @@ class ErraticContributor(Contributor):
 
     def _create_result(self, turn):
         result = super()._create_result(turn)
+        if self._last_segments and self.world.random.random() < 0.5:
+            # A blob then has names from several turns, whose outcomes may differ.
+            result = replace(result, segments=(self._last_segments[-1], result.segments[0]))
+        self._last_segments = result.segments
         is_cheating = self._behavior == "cheat"
         return (
             replace(result, weights_hash="f" + result.weights_hash[1:]) if is_cheating else result

@@ -3,8 +3,9 @@
 import itertools
 from typing import NamedTuple
 
-from mirelay.protocol import commands
+from mirelay.protocol import commands, events
 from mirelay.protocol.network import Role
+from mirelay.protocol.records import Archive
 from tests.consensus.memory_log_store import MemoryLogStore
 from tests.deterministic.machine import SnapshotFile
 from tests.deterministic.network_definition import create_member
@@ -61,6 +62,7 @@ class FaultInjector:
         self._backups = [[] for _ in world.machines]
         self._take_backups()
         world.moment_listeners.append(self._handle_moment)
+        world.event_listeners.append(self._archive_versions)
 
     def run_faults(self, duration_ms):
         world, random = self._world, self._random
@@ -216,6 +218,14 @@ class FaultInjector:
     def inject_revert(self, _machine):
         version = self._random.randint(1, self._world.checker.lineage.head_version + 1)
         self._operator.send_request(commands.RevertVersion(version, ""))
+
+    def _archive_versions(self, event):
+        """The ledger must refuse the requests that include an open turn."""
+        world = self._world
+        if isinstance(event, events.TurnClosed) and self._random.random() < 0.3:
+            version_count = max(world.checker.lineage.head_version - self._random.randrange(3), 1)
+            archive = Archive("https://archive.invalid", version_count)
+            self._operator.send_request(commands.ArchiveVersions(archive, 0))
 
     def _handle_moment(self, moment, machine):
         if fault := self._armed_faults.pop(moment, None):

@@ -8,7 +8,15 @@ from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
 from mirelay.ledger.paging import PagedMap
-from mirelay.ledger.rules import assignment, confirmations, fees, settlement, turns, verdicts
+from mirelay.ledger.rules import (
+    archives,
+    assignment,
+    confirmations,
+    fees,
+    settlement,
+    turns,
+    verdicts,
+)
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.replica import checkpoints
@@ -168,27 +176,53 @@ def snapshot_inventory_names():
     get_applied_state = ReplicaCore.get_applied_state
 
     def get_state_with_inventory_names(self):
-        blobs = self._applied_blobs
-        last_index = blobs[-1].first_index if blobs else 0
-        for item in self.inventory._named.values():
-            if last_index < item.first_index <= self.applied_index:
-                blobs.append(item)
-        return get_applied_state(self)
+        state = get_applied_state(self)
+        submission_names = {
+            turn_id: [name for name in names if name.blob.hash in self.inventory._named]
+            for turn_id, names in state.retention.submission_names.items()
+        }
+        return replace(state, retention=replace(state.retention, submission_names=submission_names))
 
-    return [
-        patch.object(ReplicaCore, "_record_applied_blobs", lambda self, entry: None),
-        patch.object(ReplicaCore, "get_applied_state", get_state_with_inventory_names),
-    ]
+    return [patch.object(ReplicaCore, "get_applied_state", get_state_with_inventory_names)]
+
+
+def keep_released_blobs():
+    return [patch.object(BlobInventory, "schedule_releases", lambda self, index, names: None)]
+
+
+def ignore_peer_releases():
+    return [patch.object(BlobInventory, "record_peer_release", lambda *arguments: None)]
+
+
+def release_every_name():
+    """The end of one turn releases a blob that another turn or a version also names."""
+    remove_name = BlobInventory._remove_name
+
+    def remove_all_names(self, name):
+        for item in self._named.get(name.blob.hash, ()):
+            remove_name(self, item)
+
+    return [patch.object(BlobInventory, "_remove_name", remove_all_names)]
+
+
+def report_lost_blobs_as_released():
+    return [patch.object(BlobInventory, "get_release_index", lambda self, blob_hash: 10**9)]
+
+
+def release_before_durable_commit():
+    def settle_blobs(self):
+        self.inventory.settle_entries(min(self.applied_index, self.node._state.log.durable_index))
+        self._update_acknowledgment_limit()
+
+    return [patch.object(ReplicaCore, "_settle_blobs", settle_blobs)]
+
+
+def archive_open_turns():
+    return [patch.object(archives, "get_archive_limit", lambda version, open_turns: version)]
 
 
 def ignore_restored_names():
-    restore_state = ReplicaCore._restore_state
-
-    def restore_without_names(self, restored):
-        restore_state(self, restored)
-        self.inventory.truncate_names(1)
-
-    return [patch.object(ReplicaCore, "_restore_state", restore_without_names)]
+    return [patch.object(BlobInventory, "restore_names", lambda self, index, names: None)]
 
 
 def collect_restored_blobs():
@@ -240,6 +274,12 @@ MUTANTS = {
         promote_during_gate,
         charge_time_as_successor,
         ignore_pipeline_depth,
+        keep_released_blobs,
+        ignore_peer_releases,
+        release_every_name,
+        report_lost_blobs_as_released,
+        release_before_durable_commit,
+        archive_open_turns,
         *SNAPSHOT_MUTANTS,
     )
 }

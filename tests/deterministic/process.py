@@ -182,7 +182,7 @@ class Process:
         for blob in blobs:
             if list(self._fetch_queues.values()).count(queue) == FETCH_CONCURRENCY:
                 break
-            if blob.hash not in self._fetch_queues and not self.core.inventory.is_stored(blob):
+            if blob.hash not in self._fetch_queues and self.core.is_blob_needed(blob):
                 self._fetch_queues[blob.hash] = queue
                 delay_ms = self.world.draw_delay() + self.world.draw_write_delay(self.machine)
                 self.schedule_step(delay_ms, self._fetch_blob, blob)
@@ -191,6 +191,8 @@ class Process:
         if not self.machine.is_disk_full and self.world.download_blob(self, blob):
             self._fetch_queues.pop(blob.hash)
             self._store_blob(blob)
+        elif not self.core.is_blob_needed(blob):
+            self._fetch_queues.pop(blob.hash)
         else:
             self.core.record_failed_fetch(blob)
             self.schedule_step(FETCH_RETRY_DELAY_MS, self._fetch_queues.pop, blob.hash)

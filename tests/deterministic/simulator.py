@@ -93,10 +93,31 @@ class Simulation:
         for contributor in self._erratic_contributors:
             contributor.is_honest = True
         self._require_progress()
+        self._require_recovery(injector)
         check_export(world.checker.chain.entries)
         world.checker.snapshots.check_final_states(world.machines, world.checker.chain.entries)
         world.coverage["phase.entries"] += len(world.checker.chain.entries)
         world.coverage["phase.simulated_ms"] += world.now_ms
+
+    def _require_recovery(self, injector):
+        """Few blobs are deleted during the fault phase, so one fault follows all deletions."""
+        world = self.world
+        inject_fault = world.random.choice(
+            [injector.inject_empty_disk, injector.inject_old_log, injector.inject_power_loss]
+        )
+        inject_fault(world.random.choice(world.machines))
+        world.run_until(self._are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)
+
+    def _are_replicas_complete(self):
+        checker = self.world.checker
+        return all(
+            is_repaired(machine)
+            and machine.process.core.is_serving
+            and machine.process.core.applied_index == len(checker.chain.entries)
+            and machine.log.get_last_index() == len(checker.chain.entries)
+            and checker.retention.history[-1] <= machine.blob_sizes.keys()
+            for machine in self.world.machines
+        )
 
     def _require_progress(self):
         world, checker = self.world, self.world.checker
@@ -108,21 +129,16 @@ class Simulation:
         def are_turns_settled():
             return not (self._operator.pending_count or checker.settlement.open_turns)
 
-        def are_replicas_complete():
-            required_hashes = set(checker.durability.required_hashes)
-            return all(
-                is_repaired(machine)
-                and machine.process.core.is_serving
-                and machine.process.core.applied_index == len(checker.chain.entries)
-                and machine.log.get_last_index() == len(checker.chain.entries)
-                and required_hashes <= machine.blob_sizes.keys()
-                for machine in world.machines
-            )
+        def are_released_blobs_deleted():
+            # A disk learns of the last entry's commit only with the next entry.
+            kept_hashes = frozenset().union(*checker.retention.history[-2:])
+            return all(machine.blob_sizes.keys() <= kept_hashes for machine in world.machines)
 
         world.run_until(has_new_version, HEALING_TIMEOUT_MS, step_ms=50)
         self._operator.send_request(commands.SetPaused(True))
         world.run_until(are_turns_settled, HEALING_TIMEOUT_MS, step_ms=50)
-        world.run_until(are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)
+        world.run_until(self._are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)
+        world.run_until(are_released_blobs_deleted, HEALING_TIMEOUT_MS, step_ms=50)
 
 
 def skip_signature_checks():
@@ -136,6 +152,7 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True, faul
     changes.append(patch("mirelay.contributor.core._logger.disabled", True))
     # The production value is longer than most faults.
     changes.append(patch.object(handover, "CONFIRMATION_MS", CONFIRMATION_TIMES_MS[seed % 5]))
+    changes.append(patch("mirelay.ledger.rules.archives.CHECKPOINT_INTERVAL", 1))
     if has_frequent_snapshots:
         changes += scale_snapshot_limits(seed)
     if mutant:

@@ -31,10 +31,28 @@ EXPECTED_VIOLATIONS = {
     "promote_during_gate": "invariant",
     "charge_time_as_successor": "wrong_settlement",
     "ignore_pipeline_depth": "wrong_role",
+    "keep_released_blobs": "no_progress",
+    "ignore_peer_releases": "no_progress",
+    "release_every_name": "collected_blob",
+    "report_lost_blobs_as_released": "not_durable",
+    "release_before_durable_commit": "collected_blob",
+    "archive_open_turns": "unnamed_blob",
     "snapshot_inventory_names": "unnamed_blob",
     "ignore_restored_names": "unnamed_blob",
     "collect_restored_blobs": "collected_blob",
     "omit_page_deletions": "wrong_snapshot",
+}
+# Tried first, only for speed. `python -m tests.deterministic.simulator --mutant` finds new ones.
+FIRST_SEEDS = {
+    "disable_acknowledgment_limit": 161,
+    "count_time_without_quorum": 67,
+    "assume_leader_lease": 29,
+    "disable_recovery": 72,
+    "ignore_disruptions": 83,
+    "ignore_failed_repairs": 90,
+    "release_every_name": 32,
+    "release_before_durable_commit": 24,
+    "archive_open_turns": 18,
 }
 
 
@@ -59,6 +77,7 @@ def test_random_fault_schedules_keep_every_promise():
         ),
         *("snapshot.written", "snapshot.failed_write", "snapshot.rolled_back"),
         *("snapshot.restored", "snapshot.discarded", "disk.collected_blob"),
+        *("disk.skipped_blob", "event.versions_archived"),
     ]
     assert [name for name in expected_names if coverage[name] < 3] == []
 
@@ -95,6 +114,6 @@ def test_simulation_detects_mutant(mutant):
     fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
     results = (
         run_seed(seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name)
-        for seed in range(1000)
+        for seed in sorted(range(1000), key=lambda seed: seed != FIRST_SEEDS.get(mutant))
     )
     assert any(result.violation_kind == EXPECTED_VIOLATIONS[mutant] for result in results)

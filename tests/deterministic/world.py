@@ -194,7 +194,7 @@ class World:
                     target.process.core.peers.update_peer(replica_id, peer)
 
     def download_blob(self, process, blob):
-        """Return whether a reachable peer has an intact copy of `blob`."""
+        """Return whether a reachable peer has an intact copy of `blob`, and pass on releases."""
         for peer_id in process.core.peers.peer_ids:
             machine = self._resolve_peer(process, peer_id)
             if (
@@ -203,9 +203,16 @@ class World:
                 and not peer.is_paused
                 and self.are_connected(process.machine, machine)
                 and peer.core.peers.is_current(process.machine.identity)
-                and peer.verify_blob(blob.hash)
             ):
-                return True
+                if peer.verify_blob(blob.hash):
+                    return True
+                core, release_index = process.core, peer.core.inventory.get_release_index(blob.hash)
+                was_needed = core.is_blob_needed(blob)
+                core.record_peer_release(peer_id, blob, release_index, process.now_ms)
+                process.wake()
+                if was_needed and not core.is_blob_needed(blob):
+                    self.record_event("disk", "skipped_blob", process.machine)
+                    break
         return False
 
     def _resolve_peer(self, process, peer_id):

@@ -21,7 +21,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
-from mirelay.protocol.records import Outcome, PayoutBatch
+from mirelay.protocol.records import Archive, Outcome, PayoutBatch
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.forfeits import check_forfeits
 from mirelay.simulation.checker.ledger_view import LedgerView
@@ -280,6 +280,9 @@ class LedgerMachine(RuleBasedStateMachine):
         for turn in driver.state.unaudited_turns:
             driver.report_audit(turn.turn_id)
         driver.advance_time(WINDOW_MS)
+        archive = Archive("https://archive.invalid", max(driver.state.head.version, 1))
+        driver.send(OPERATOR, commands.SetMirrors((archive.url,)))
+        driver.send(OPERATOR, commands.ArchiveVersions(archive, 0))
         self.check_promises()
         assert self.oracle.closures.keys() == self.oracle.assignments.keys()
         lines = driver.export_lines()
@@ -290,7 +293,8 @@ class LedgerMachine(RuleBasedStateMachine):
         self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
 
 
-def test_promises_hold_at_every_index_of_random_histories():
+def test_promises_hold_at_every_index_of_random_histories(monkeypatch):
+    monkeypatch.setattr("mirelay.ledger.rules.archives.CHECKPOINT_INTERVAL", 1)
     coverage = Counter()
     run_state_machine_as_test(
         lambda: LedgerMachine(coverage), settings=settings(max_examples=150, stateful_step_count=50)

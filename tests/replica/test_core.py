@@ -134,7 +134,8 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
     network.commit_request(HOLDER, SUBMISSION)
     network.run_until(lambda: core.get_ledger().state.turns[1].submission)
     assert process.outstanding_write is first_write
-    assert SEGMENT in [item.blob for item in core.get_applied_state().named_blobs]
+    names = core.get_applied_state().retention.iterate_names(network.genesis)
+    assert SEGMENT in [name.blob for name in names]
 
 
 @pytest.mark.parametrize("is_submission", [True, False])
@@ -250,7 +251,7 @@ def test_empty_disk_catches_up_with_a_long_log_at_linear_cost(network):
     machine.log, machine.blob_sizes, machine.write_delay_ms = MemoryLogStore(), {}, 40
     with (
         patch.object(
-            append_filter, "iterate_operations", wraps=append_filter.iterate_operations
+            append_filter, "list_entry_names", wraps=append_filter.list_entry_names
         ) as decode,
         patch.object(network, "download_blob", wraps=network.download_blob) as download,
     ):

@@ -41,6 +41,9 @@ class Host:
     def record_failed_fetch(self, blob):
         pass
 
+    def is_blob_needed(self, blob):
+        return not self.inventory.is_stored(blob)
+
     def add_peer_blob(self, data):
         blob = describe_blob(data)
         self.peer_blobs[blob.hash] = data

@@ -30,6 +30,7 @@ from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
+from mirelay.replica.blobs.retention import BlobRetention
 from mirelay.replica.core import AppliedState
 from mirelay.replica.disk import snapshot_codec
 from mirelay.replica.disk.data_directory import DataDirectory
@@ -70,7 +71,7 @@ class RestartingMachine(LedgerMachine):
         ledger = self._ledger = self._ledger or Ledger(self.driver.state.genesis)
         for entry in self.driver.entries[ledger.state.index :]:
             assert ledger.apply_proposal(Proposal(entry.time_ms, entry.commands)) == entry
-        state = AppliedState(ledger.state, ledger.last_entry, 1, paging.PagedList())
+        state = AppliedState(ledger.state, ledger.last_entry, 1, BlobRetention())
         self._database.write(*self._codec.encode_changes(state), {})
         self._codec.evict_pages(state)
         if ledger.state.index % 3 == 0:
@@ -101,7 +102,7 @@ def test_flipped_bits_never_give_another_state(tmp_path, monkeypatch):
     monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
     driver, path, generator = LedgerDriver.create_funded(), tmp_path / "state", random.Random(0)
     driver.complete_turn()
-    state = AppliedState(driver.state, driver.ledger.last_entry, 1, paging.PagedList())
+    state = AppliedState(driver.state, driver.ledger.last_entry, 1, BlobRetention())
     with closing(SnapshotDatabase(path, "")) as database:
         database.write(*SnapshotCodec(database).encode_changes(state), {})
     data, expected, outcomes = path.read_bytes(), convert_to_builtins(state), Counter()
@@ -127,7 +128,7 @@ def test_old_turns_leave_memory_and_recent_ones_stay(tmp_path, monkeypatch):
     driver.complete_turn()
     turns = driver.state.turns
     turns.update(dict.fromkeys(range(2, 101), turns[1]))
-    state = AppliedState(driver.state, driver.ledger.last_entry, 1, paging.PagedList())
+    state = AppliedState(driver.state, driver.ledger.last_entry, 1, BlobRetention())
     with closing(SnapshotDatabase(tmp_path / "state", "")) as database:
         codec = SnapshotCodec(database)
         database.write(*codec.encode_changes(state), {})

@@ -37,6 +37,7 @@ _SECTIONS = {
         "replica": _Subcommand("replica", "Run a replica."),
         "validator": _Subcommand("validator", "Run a validator."),
         "backup": _Subcommand("backup", "Back up and restore a replica."),
+        "mirror": _Subcommand("mirror", "Fill mirrors, and archive old versions."),
     },
     "Simulating": {
         "demo": _Subcommand("simulation", "Run a complete network on this machine."),

@@ -18,6 +18,7 @@ from mirelay.client.failover import (
 from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.link import Link
 from mirelay.client.membership import Membership
+from mirelay.client.mirrors import MirrorSet
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.client.transport import AttemptError, Transport
@@ -64,6 +65,7 @@ class BaseClient:
         self.network_id = invite.network_id
         self.replica_count = len(invite.urls)
         self.link = Link()
+        self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
         self._membership = Membership(invite.urls, is_internal, on_urls_changed)
         self._genesis: Genesis | None = None
@@ -115,6 +117,7 @@ class BaseClient:
 
         description = await self._execute(Call("GET", "/v1/network", decode))
         self._membership.adopt_members(description.members, self._transport.urls)
+        self.mirrors.update_urls(description)
         return description
 
     async def get_genesis(self) -> Genesis:

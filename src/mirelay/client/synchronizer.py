@@ -119,16 +119,22 @@ class WeightsSynchronizer:
         base_index = await self._select_base(lineage)
         base = lineage[base_index]
         await self._plan_downloads(lineage[: base_index + 1])
+        # A client that follows the head would only wait for a mirror, which lags behind it.
+        is_mirrored = base.weights_hash not in self._cache
         if base.weights_hash in self._cache:
             weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
         else:
             await self._evict_files(base.version)
-            weights = await download_weights(self._client, base, self._get_snapshot_path(base))
+            await (
+                self._client.get_network()
+            )  # The mirrors may have changed during days in the queue.
+            path = self._get_snapshot_path(base)
+            weights = await download_weights(self._client, base, path, is_mirrored=True)
         for index in reversed(range(base_index)):
             record, parent = lineage[index], lineage[index + 1]
             if record.turn_id is None:
                 raise InvalidResponseError(f"version {record.version} has no turn_id")
-            segments = await self._download_segments(record.version, record.segments)
+            segments = await self._download_segments(record.version, record.segments, is_mirrored)
             await asyncio.to_thread(
                 apply_segments,
                 weights,
@@ -186,11 +192,13 @@ class WeightsSynchronizer:
         return costs.index(min(costs))
 
     async def _download_segments(
-        self, version: int, references: Sequence[BlobReference]
+        self, version: int, references: Sequence[BlobReference], is_mirrored: bool = False
     ) -> list[bytes]:
         await self._evict_files(version)
         return [
-            await download_blob(self._client, blob, self._get_segment_path(version, blob))
+            await download_blob(
+                self._client, blob, self._get_segment_path(version, blob), is_mirrored=is_mirrored
+            )
             for blob in references
         ]
 

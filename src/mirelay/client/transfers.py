@@ -5,12 +5,14 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from blake3 import blake3
 
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.link import RateMeter
+from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadDeclaration
 from mirelay.protocol.records import Version
@@ -32,34 +34,42 @@ def describe_blob(data: bytes) -> BlobReference:
     return BlobReference(blake3(data).hexdigest(), len(data))
 
 
-async def download_blob(client: NetworkClient, blob: BlobReference, path: Path) -> bytes:
-    """Make `path` a verified copy of `blob`, and return its content."""
-
-    def read_verified(candidate: Path) -> bytes:
-        data = candidate.read_bytes()
-        if (actual := blake3(data).hexdigest()) != blob.hash:
-            raise InvalidResponseError(f"blob has hash {actual}, expected {blob.hash}")
-        return data
-
-    url_path = f"/v1/blobs/{blob.hash}"
-    return await _download_file(client, url_path, path, blob.size_bytes, read_verified)
+def read_verified_blob(blob_hash: str, path: Path) -> bytes:
+    data = path.read_bytes()
+    if (actual := blake3(data).hexdigest()) != blob_hash:
+        raise InvalidResponseError(f"blob has hash {actual}, expected {blob_hash}")
+    return data
 
 
-async def download_weights(client: NetworkClient, version: Version, path: Path) -> Weights:
+def read_verified_weights(weights_hash: str, path: Path) -> Weights:
+    weights = load_weights(path)
+    if (actual := weights.compute_hash()) != weights_hash:
+        raise InvalidResponseError(f"weights have hash {actual}, expected {weights_hash}")
+    return weights
+
+
+async def download_blob(
+    client: NetworkClient, blob: BlobReference, path: Path, *, is_mirrored: bool = False
+) -> bytes:
+    """Make `path` a verified copy of `blob`, and return its content.
+
+    Set `is_mirrored` only for a public blob: a mirror must not even learn the hash of another.
+    """
+    key, read_verified = get_blob_key(blob.hash), partial(read_verified_blob, blob.hash)
+    mirror_key = key if is_mirrored else None
+    return await _download_file(client, f"/{key}", mirror_key, path, blob.size_bytes, read_verified)
+
+
+async def download_weights(
+    client: NetworkClient, version: Version, path: Path, *, is_mirrored: bool = False
+) -> Weights:
     """Make `path` a verified snapshot of `version`, and return its weights."""
-
-    def read_verified(candidate: Path) -> Weights:
-        weights = load_weights(candidate)
-        if (actual := weights.compute_hash()) != version.weights_hash:
-            raise InvalidResponseError(
-                f"weights have hash {actual}, expected {version.weights_hash}"
-            )
-        return weights
-
     # All snapshots of a network have the same header and tensor sizes.
     size_bytes = (await client.get_genesis()).weights.size_bytes
     url_path = f"/v1/versions/{version.version}/weights"
-    return await _download_file(client, url_path, path, size_bytes, read_verified)
+    mirror_key = get_weights_key(version) if is_mirrored else None
+    read_verified = partial(read_verified_weights, version.weights_hash)
+    return await _download_file(client, url_path, mirror_key, path, size_bytes, read_verified)
 
 
 def count_stored_bytes(path: Path) -> int:
@@ -73,6 +83,7 @@ def count_stored_bytes(path: Path) -> int:
 async def _download_file(
     client: NetworkClient,
     url_path: str,
+    mirror_key: str | None,
     path: Path,
     size_bytes: int,
     read_verified: Callable[[Path], T],
@@ -86,6 +97,13 @@ async def _download_file(
         await asyncio.to_thread(path.replace, partial_path)
     except FileNotFoundError:
         partial_path.touch()
+    if mirror_key is not None:
+        result = await client.mirrors.fetch_file(
+            mirror_key, partial_path, size_bytes, read_verified
+        )
+        if result is not None:
+            await asyncio.to_thread(partial_path.replace, path)
+            return result
     replica_id: int | None = None
     failures = []
     # The first pass may only verify local bytes. Each later one starts at the next replica.

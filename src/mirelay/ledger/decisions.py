@@ -4,6 +4,7 @@ from typing import assert_never
 
 from mirelay.ledger.rules import (
     administration,
+    archives,
     assignment,
     confirmations,
     credits,
@@ -137,6 +138,10 @@ def _decide_operator_request(
             return credits.record_payouts(state, request)
         case commands.RotateSecret():
             return administration.rotate_secret(state, request.secret_data_hash)
+        case commands.SetMirrors():
+            return [events.MirrorsChanged(request.urls)]
+        case commands.ArchiveVersions():
+            return archives.archive_versions(state, request)
         case commands.ReplaceMember():
             return administration.replace_member(state, request.member)
         case commands.RevertVersion():

@@ -7,6 +7,9 @@ from collections.abc import Callable, Iterator
 
 from mirelay.protocol.records import Version
 
+# Checkpoints add 11% to segments of 2.25 bits per parameter (journal/weight-checkpoints.md).
+CHECKPOINT_INTERVAL = 128
+
 
 def iterate_lineage(get_version: Callable[[int], Version], version: int) -> Iterator[Version]:
     """Yield the lineage of `version`, newest first, down to version 0.
@@ -19,3 +22,18 @@ def iterate_lineage(get_version: Callable[[int], Version], version: int) -> Iter
         record = get_version(get_version(current).source_version)
         yield record
         current = record.parent_version
+
+
+def get_base_version(record: Version) -> int | None:
+    """Return the version whose weights, plus the segments of `record`, are those of `record`."""
+    return record.parent_version if record.restored_version is None else record.restored_version
+
+
+def is_checkpoint(record: Version) -> bool:
+    """Return whether replicas and archives keep the full weights of `record`.
+
+    Every chain of base versions reaches one in fewer than `CHECKPOINT_INTERVAL` steps, because
+    a restore that leaves its interval is one too.
+    """
+    base = get_base_version(record)
+    return base is None or base // CHECKPOINT_INTERVAL < record.version // CHECKPOINT_INTERVAL

@@ -150,6 +150,11 @@ class PagedList(Sequence[_Item]):
         number, offset = divmod(indexes[index], ITEMS_PER_PAGE)
         return self.pages.get_page(number)[offset]
 
+    def iterate_from(self, start: int) -> Iterator[_Item]:
+        """Load no page that precedes the item at index `start`."""
+        for number in range(start // ITEMS_PER_PAGE, self.pages.page_count):
+            yield from self.pages.get_page(number)[max(start - number * ITEMS_PER_PAGE, 0) :]
+
     def append(self, item: _Item) -> None:
         pages = self.pages
         if pages.item_count == ITEMS_PER_PAGE * pages.page_count:

@@ -16,6 +16,7 @@ from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.evaluations import is_evaluated_version
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord, Role
 from mirelay.protocol.records import (
+    Archive,
     Challenge,
     Closure,
     Evaluation,
@@ -63,6 +64,8 @@ class LedgerState(Struct, kw_only=True):
     _open_turn_ids: list[int] = field(default_factory=list)
     versions: PagedList[Version] = field(default_factory=PagedList)
     public_blob_hashes: PagedMap[str, None] = field(default_factory=PagedMap)
+    mirror_urls: tuple[str, ...] = ()
+    archive: Archive | None = None
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
     # A calibration defines the unit of scores, so the key is the revision that introduced it.
@@ -106,6 +109,11 @@ class LedgerState(Struct, kw_only=True):
     @property
     def head(self) -> Version:
         return self.versions[-1]
+
+    @property
+    def archived_count(self) -> int:
+        """The first version that replicas keep."""
+        return self.archive.version_count if self.archive else 0
 
     @property
     def secret_data_hash(self) -> str:
@@ -239,6 +247,10 @@ class LedgerState(Struct, kw_only=True):
                 self.agreed_deposits[event.account_id] = event.max_deposit
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
+            case events.MirrorsChanged():
+                self.mirror_urls = event.urls
+            case events.VersionsArchived():
+                self.archive = event.archive
             case events.Transfer():
                 self.balances.apply_transfer(event)
             case events.VoucherRedeemed():

@@ -32,6 +32,7 @@ from mirelay.operator.parameter_rules import (
 )
 from mirelay.protocol.commands import (
     ActivateRules,
+    ArchiveVersions,
     ChangeParameters,
     ChangeRecipe,
     CloseNetwork,
@@ -40,12 +41,13 @@ from mirelay.protocol.commands import (
     RevertVersion,
     RotateSecret,
     SetExcluded,
+    SetMirrors,
     SetPaused,
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.network import Parameters, RecipeRecord
-from mirelay.protocol.records import Receipt
+from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION, require_known_rules
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials
@@ -207,6 +209,13 @@ class Operator:
     async def revert_version(self, version: int, explanation: str) -> Receipt:
         """Append a version that restores the weights of the parent of `version`."""
         return await self._submit_request(RevertVersion(version, explanation))
+
+    async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
+        return await self._submit_request(SetMirrors(urls))
+
+    async def record_archive(self, archive: Archive, first_verified_version: int) -> Receipt:
+        """Replicas then delete their copies. `archiving.archive_versions` verifies them first."""
+        return await self._submit_request(ArchiveVersions(archive, first_verified_version))
 
     async def rotate_secret(self, secret_data_hash: str) -> Receipt:
         """Commit to a new secret dataset. Validators take no jobs until they have it."""

@@ -16,15 +16,19 @@ from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWrit
 from mirelay.consensus.log_files import backup_log, read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
+from mirelay.ledger.books import LedgerInvariantError
+from mirelay.ledger.machine import Ledger
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference, Hash, Message
+from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
-from mirelay.replica.entry_reader import read_genesis_entry
-from mirelay.replica.log_entries import iterate_operations
+from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.storage.blobs import BlobStore, get_blob_path
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
+from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path
+from mirelay.weights.snapshot import load_weights
 
 MANIFEST_FILE = "backup.json"
 _STAGED_LOG_FILE = "staged-log.sqlite"
@@ -32,6 +36,10 @@ _STAGED_LOG_FILE = "staged-log.sqlite"
 
 class BackupError(ValueError):
     """A backup or a data directory that is damaged, incomplete or from another network."""
+
+
+class _AbsentBlobError(BackupError):
+    """The source has no intact copy of a blob."""
 
 
 class BackupSummary(Message, frozen=True):
@@ -52,12 +60,11 @@ class _LogContent:
     network_id: str
     last_entry: Entry
     committed_entry: Entry  # The last one that the log knows to be committed.
-    blobs: list[BlobReference]
 
-    def create_summary(self, copied_blob_count: int) -> BackupSummary:
-        blob_bytes = sum(blob.size_bytes for blob in self.blobs)
+    def create_summary(self, blobs: list[BlobReference], copied_blob_count: int) -> BackupSummary:
+        blob_bytes = sum(blob.size_bytes for blob in blobs)
         return BackupSummary(
-            self.network_id, self.last_entry.index, len(self.blobs), blob_bytes, copied_blob_count
+            self.network_id, self.last_entry.index, len(blobs), blob_bytes, copied_blob_count
         )
 
 
@@ -66,29 +73,49 @@ def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummar
     source, backup = DataDirectory(config.data_directory), DataDirectory(backup_directory)
     if not (backup_directory / MANIFEST_FILE).exists():
         _create_manifest(backup_directory, config.network_id)
-    with _open_backup(backup_directory, config.network_id), _stage_log(source, backup) as log_path:
-        # A blob is durable before a log names it, so the source has every blob of this copy.
-        content = _read_log_content(log_path, config.network_id)
+    with _open_backup(backup_directory, config.network_id):
+        failures: set[str] = set()
+        while True:
+            try:
+                return _update_backup(source, backup, config.network_id)
+            except _AbsentBlobError as error:
+                # If the replica has released the blob since, a newer log does not need it.
+                if str(error) in failures:
+                    raise
+                failures.add(str(error))
+
+
+def _update_backup(source: DataDirectory, backup: DataDirectory, network_id: str) -> BackupSummary:
+    with _stage_log(source, backup) as log_path:
+        content = _read_log_content(log_path, network_id)
         if content.last_entry.index == GENESIS_INDEX:
             # Its restore would look like the network's first start, which holds no payouts.
             raise BackupError("The log has only the genesis entry. Start the replicas first.")
         if backup.log_path.exists():
-            _check_successor(_read_log_content(backup.log_path, config.network_id), log_path)
-        return content.create_summary(_copy_blobs(content.blobs, source, backup))
+            _check_successor(_read_log_content(backup.log_path, network_id), log_path)
+        blobs, checkpoint_hash = _replay_log(log_path)
+        _copy_checkpoint(checkpoint_hash, source, backup)
+        return content.create_summary(blobs, _copy_blobs(blobs, source, backup))
 
 
 def verify_backup(backup_directory: Path) -> BackupSummary:
-    """Check the log's checksums, and the hash of every blob that it names."""
+    """Check the log's checksums, and the hash of every file that it needs."""
     backup = DataDirectory(backup_directory)
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
         store = BlobStore(backup.blob_directory)
-        if hashes := [blob.hash for blob in content.blobs if not store.verify(blob.hash)]:
+        blobs, checkpoint_hash = _replay_log(backup.log_path)
+        if checkpoint_hash and not SnapshotCache(backup.checkpoint_directory).load(checkpoint_hash):
             raise BackupError(
-                f"{len(hashes)} of {len(content.blobs)} blobs in {backup_directory} are missing or "
+                f"Checkpoint {checkpoint_hash} in {backup_directory} is missing or corrupt. "
+                "`mirelay backup create` copies it again."
+            )
+        if hashes := [blob.hash for blob in blobs if not store.verify(blob.hash)]:
+            raise BackupError(
+                f"{len(hashes)} of {len(blobs)} blobs in {backup_directory} are missing or "
                 f"corrupt, such as {hashes[0]}. `mirelay backup create` copies them again."
             )
-        return content.create_summary(0)
+        return content.create_summary(blobs, 0)
 
 
 def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSummary:
@@ -103,10 +130,12 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             )
         with _stage_log(backup, target) as log_path:
             content = _read_log_content(log_path, config.network_id)
+            blobs, checkpoint_hash = _replay_log(log_path)
+            _copy_checkpoint(checkpoint_hash, backup, target)
             with closing(SqliteLogStore(log_path)) as log:
                 log.truncate(content.last_entry.index)  # This removes only the write ids.
             open_write_counter(config).clear()
-            return content.create_summary(_copy_blobs(content.blobs, backup, target))
+            return content.create_summary(blobs, _copy_blobs(blobs, backup, target))
 
 
 def _create_manifest(directory: Path, network_id: str) -> None:
@@ -132,7 +161,7 @@ def _open_backup(directory: Path, expected_network_id: str | None = None) -> Ite
     try:
         with lock_directory(directory):
             yield manifest.network_id
-    except (LogCorruptionError, LogFormatError, LogWriteError) as error:
+    except (LogCorruptionError, LogFormatError, LogWriteError, LedgerInvariantError) as error:
         raise BackupError(str(error)) from error
 
 
@@ -152,20 +181,56 @@ def _stage_log(source: DataDirectory, target: DataDirectory) -> Iterator[Path]:
 
 def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
     network_id = last_entry = committed_entry = None
-    blobs: dict[str, BlobReference] = {}
     with read_log(path) as (hard_state, entries):
         for last_entry in entries:
             if last_entry.index <= max(hard_state.commit_index, 1):
                 committed_entry = last_entry
-            for operation in iterate_operations(last_entry):
-                blobs.update((blob.hash, blob) for blob in operation.named_blobs)
             if last_entry.index == GENESIS_INDEX:
                 network_id = read_genesis_entry(last_entry).hash
     if last_entry is None or committed_entry is None:
         raise BackupError("The log is empty. Wait until the replica has recovered.")
     if network_id != expected_network_id:
         raise BackupError(f"The log belongs to network {network_id}, not to {expected_network_id}.")
-    return _LogContent(network_id, last_entry, committed_entry, list(blobs.values()))
+    return _LogContent(network_id, last_entry, committed_entry)
+
+
+def _replay_log(log_path: Path) -> tuple[list[BlobReference], str | None]:
+    """Return the blobs that the log needs, and the weights hash at the end of the archive.
+
+    The newest blobs come first, because a running replica may soon release them.
+    """
+    retention, uncommitted_names = BlobRetention(), []
+    with read_log(log_path) as (hard_state, entries):
+        genesis_entry = next(entries)
+        ledger = Ledger(read_genesis_entry(genesis_entry))
+        reader = EntryReader(lambda start, stop: [genesis_entry])  # It reads all the others.
+        for entry in entries:
+            if entry.index <= hard_state.commit_index:
+                ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
+                retention.apply_entry(entry, ledger)
+            else:
+                uncommitted_names += list_entry_names(entry)
+    state = ledger.state
+    names = [*retention.iterate_names(state.genesis), *uncommitted_names]
+    blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
+    return blobs, state.versions[state.archived_count].weights_hash if state.archive else None
+
+
+def _copy_checkpoint(
+    weights_hash: str | None, source: DataDirectory, target: DataDirectory
+) -> None:
+    """Copy the weights from which the unarchived versions are rebuilt."""
+    if weights_hash is None:
+        return
+    checkpoints = SnapshotCache(target.checkpoint_directory)
+    if checkpoints.load(weights_hash) is None:
+        path = get_snapshot_path(source.checkpoint_directory, weights_hash)
+        try:
+            checkpoints.save(load_weights(path), weights_hash)
+        except (FileNotFoundError, ValueError) as error:
+            raise _AbsentBlobError(
+                f"Checkpoint {path} is missing or corrupt. A running replica repairs it."
+            ) from error
 
 
 def _check_successor(previous: _LogContent, log_path: Path) -> None:
@@ -190,7 +255,7 @@ def _copy_blobs(blobs: list[BlobReference], source: DataDirectory, target: DataD
     for blob_hash in absent_hashes:
         path = get_blob_path(source.blob_directory, blob_hash)
         if not path.exists() or store.put_file(path) != blob_hash:
-            raise BackupError(
+            raise _AbsentBlobError(
                 f"Blob {path} is missing or corrupt. A running replica repairs it from its peers."
             )
     return len(absent_hashes)

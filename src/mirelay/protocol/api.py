@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
-from mirelay.protocol.records import Challenge, Evaluation, Ticket, Turn, Version
+from mirelay.protocol.records import Archive, Challenge, Evaluation, Ticket, Turn, Version
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference, Hash, Identifier, Message, Natural, Positive, Text
 
@@ -43,6 +43,8 @@ class Head(HeadStatement, frozen=True):
 class NetworkDescription(Message, frozen=True):
     genesis_entry: StoredEntry
     members: tuple[Member, ...]  # Current members, after replacements.
+    mirror_urls: tuple[str, ...] = ()
+    archive: Archive | None = None
 
 
 class Account(Message, frozen=True):

@@ -9,13 +9,14 @@ from msgspec import Meta
 
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
-from mirelay.protocol.records import Evaluation, PayoutBatch
+from mirelay.protocol.records import Archive, Evaluation, PayoutBatch
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import (
     BlobReference,
     Hash,
     Identifier,
     Message,
+    MirrorUrl,
     Natural,
     Positive,
     PublicKey,
@@ -24,6 +25,7 @@ from mirelay.protocol.types import (
 )
 
 MAX_SEGMENT_COUNT = 16
+MAX_MIRROR_COUNT = 8
 MAX_EVIDENCE_LENGTH = 16_384
 
 
@@ -225,6 +227,19 @@ class RotateSecret(_Request, frozen=True, tag="rotate_secret"):
     secret_data_hash: Hash
 
 
+class SetMirrors(_Request, frozen=True, tag="set_mirrors"):
+    """Replace the untrusted servers from which newcomers download."""
+
+    urls: Annotated[tuple[MirrorUrl, ...], Meta(max_length=MAX_MIRROR_COUNT)]
+
+
+class ArchiveVersions(_Request, frozen=True, tag="archive_versions"):
+    """The operator has verified the archive's copies from `first_verified_version` on."""
+
+    archive: Archive
+    first_verified_version: Natural
+
+
 ContributorRequest = (
     RedeemVoucher
     | JoinQueue
@@ -249,6 +264,8 @@ OperatorRequest = (
     | CloseNetwork
     | RecordPayouts
     | RotateSecret
+    | SetMirrors
+    | ArchiveVersions
 )
 Request = ContributorRequest | ValidatorRequest | OperatorRequest
 

@@ -70,7 +70,9 @@ class ErrorBody(msgspec.Struct, frozen=True, omit_defaults=True):
     code: ErrorCode
     message: str
     leader_id: int | None = None  # With `not_leader`, when a leader is known.
-    ledger_index: int | None = None  # With `request_replayed`: the entry that applied it.
+    # With `request_replayed`: the entry that applied it. With `storage_unavailable` for a blob:
+    # the entries through it no longer need the blob.
+    ledger_index: int | None = None
 
 
 class RequestError(Exception):

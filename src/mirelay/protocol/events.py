@@ -7,6 +7,7 @@ from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
 from mirelay.protocol.records import (
+    Archive,
     Audit,
     Challenge,
     Evaluation,
@@ -84,6 +85,14 @@ class DepositAgreed(Message, frozen=True, tag="deposit_agreed"):
 
 class SecretRotated(Message, frozen=True, tag="secret_rotated"):
     secret_data_hash: str
+
+
+class MirrorsChanged(Message, frozen=True, tag="mirrors_changed"):
+    urls: tuple[str, ...]
+
+
+class VersionsArchived(Message, frozen=True, tag="versions_archived"):
+    archive: Archive
 
 
 class Transfer(Message, frozen=True, tag="transfer"):
@@ -221,6 +230,8 @@ Event = (
     | PayoutHoldChanged
     | DepositAgreed
     | SecretRotated
+    | MirrorsChanged
+    | VersionsArchived
     | Transfer
     | VoucherRedeemed
     | CreditsWithdrawn

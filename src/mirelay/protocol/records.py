@@ -4,7 +4,15 @@ from enum import StrEnum
 
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.types import BlobReference, Hash, Message, Micros, Natural, Positive
+from mirelay.protocol.types import (
+    BlobReference,
+    Hash,
+    Message,
+    Micros,
+    MirrorUrl,
+    Natural,
+    Positive,
+)
 
 REFUSED_REASON_CODE = "refused"
 NETWORK_CLOSED_REASON_CODE = "network_closed"
@@ -132,6 +140,13 @@ class Version(Message, frozen=True):
     def source_version(self) -> int:
         """The version that first had these weights."""
         return self.version if self.restored_version is None else self.restored_version
+
+
+class Archive(Message, frozen=True):
+    """A mirror that has the only copy of the versions below `version_count`."""
+
+    url: MirrorUrl
+    version_count: Positive
 
 
 class Challenge(Message, frozen=True):

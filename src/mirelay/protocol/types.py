@@ -18,6 +18,9 @@ PublicKey = Hash
 Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
 Identifier = Annotated[str, Meta(pattern=r"\A[0-9A-Za-z_-]{1,64}\Z")]
 Text = Annotated[str, Meta(max_length=MAX_TEXT_LENGTH)]
+# Without credentials, query or final slash, because it is public and paths are appended to it.
+MIRROR_URL_PATTERN = r"https?://[0-9A-Za-z.:\[\]_-]+(/[0-9A-Za-z._~%-]+)*"
+MirrorUrl = Annotated[str, Meta(pattern=rf"\A{MIRROR_URL_PATTERN}\Z", max_length=MAX_TEXT_LENGTH)]
 Natural = Annotated[int, Meta(ge=0, le=MAX_INTEGER)]
 Positive = Annotated[int, Meta(ge=1, le=MAX_INTEGER)]
 Micros = Annotated[int, Meta(ge=-MAX_INTEGER, le=MAX_INTEGER)]

@@ -1,15 +1,16 @@
 """Keeps entries out of the log until their blobs are on this disk.
 
-An entry in a log thus implies its blobs on the same disk. A commit then means that a majority
-stores the weights, and every elected leader can supply what its log names.
+An entry in a log thus implies its blobs on the same disk, unless a committed entry has released
+them. A commit then means that a majority stores the weights, and every elected leader can supply
+what its log names.
 """
 
 from msgspec.structs import replace
 
-from mirelay.consensus.messages import AppendRequest, Entry
+from mirelay.consensus.messages import AppendRequest
 from mirelay.protocol.types import BlobReference
-from mirelay.replica.blobs.inventory import BlobInventory
-from mirelay.replica.log_entries import iterate_operations
+from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
+from mirelay.replica.blobs.retention import list_entry_names
 
 
 class AppendFilter:
@@ -19,24 +20,35 @@ class AppendFilter:
         self._inventory = inventory
         self._request: AppendRequest | None = None
         # The blobs of each withheld entry by (index, term), so that it is decoded only once.
-        self._entry_blobs: dict[tuple[int, int], list[BlobReference]] = {}
+        self._entry_names: dict[tuple[int, int], list[NamedBlob]] = {}
+        self._last_names: dict[str, NamedBlob] = {}  # By hash. A release may cover earlier ones.
         # Stored ones are included, which protects them from garbage collection.
         self.held_blobs: list[BlobReference] = []
+
+    @property
+    def is_blocked(self) -> bool:
+        return any(map(self._inventory.is_blocking, self._last_names.values()))
+
+    def is_waiting_for(self, blob_hash: str) -> bool:
+        name = self._last_names.get(blob_hash)
+        return name is not None and self._inventory.is_blocking(name)
 
     def truncate_request(self, request: AppendRequest, last_index: int) -> AppendRequest:
         """Return `request` up to its first entry with an absent blob, and hold the request."""
         if request.previous_index > last_index:
             # The node rejects it. It must not displace the held request that precedes it.
             return replace(request, entries=())
-        withheld: dict[tuple[int, int], list[BlobReference]] = {}
+        withheld: dict[tuple[int, int], list[NamedBlob]] = {}
         for entry in request.entries:
-            blobs = self._list_blobs(entry)
-            if withheld or not all(map(self._inventory.is_stored, blobs)):
-                withheld[entry.index, entry.term] = blobs
+            key = entry.index, entry.term
+            names = self._entry_names[key] if key in self._entry_names else list_entry_names(entry)
+            if withheld or any(map(self._inventory.is_blocking, names)):
+                withheld[key] = names
         if not withheld:
             return request
-        self._request, self._entry_blobs = request, withheld
-        self.held_blobs = [blob for blobs in withheld.values() for blob in blobs]
+        self._request, self._entry_names = request, withheld
+        self._last_names = {name.blob.hash: name for names in withheld.values() for name in names}
+        self.held_blobs = [name.blob for name in self._last_names.values()]
         return replace(request, entries=request.entries[: -len(withheld)])
 
     def take_complete_request(self) -> AppendRequest | None:
@@ -45,7 +57,7 @@ class AppendFilter:
         Releasing each longer prefix would make the leader resend its whole window for every blob.
         """
         request = self._request
-        if not all(map(self._inventory.is_stored, self.held_blobs)):
+        if self.is_blocked:
             return None
         self._clear_request()
         return request
@@ -55,9 +67,4 @@ class AppendFilter:
             self._clear_request()
 
     def _clear_request(self) -> None:
-        self._request, self._entry_blobs, self.held_blobs = None, {}, []
-
-    def _list_blobs(self, entry: Entry) -> list[BlobReference]:
-        if (blobs := self._entry_blobs.get((entry.index, entry.term))) is not None:
-            return blobs
-        return [blob for item in iterate_operations(entry) for blob in item.named_blobs]
+        self._request, self._entry_names, self._last_names, self.held_blobs = None, {}, {}, []

@@ -34,7 +34,8 @@ from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
-from mirelay.replica.blobs.inventory import BlobInventory, NamedBlob
+from mirelay.replica.blobs.inventory import BlobInventory
+from mirelay.replica.blobs.retention import BlobRetention
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.replica.handover import Handover, HandoverPolicy
 from mirelay.replica.health_monitor import HealthMonitor
@@ -64,7 +65,7 @@ class AppliedState(msgspec.Struct):
     ledger_state: LedgerState
     last_entry: LedgerEntry
     last_term: int
-    named_blobs: PagedList[NamedBlob]
+    retention: BlobRetention
     entry_hashes: PagedList[str] = msgspec.field(default_factory=PagedList)
 
 
@@ -94,7 +95,8 @@ class ReplicaCore:
         # The first request that a leader sent after it had received a message from this process.
         self._first_request: AppendRequest | None = None
         self._append_filter = AppendFilter(inventory)
-        self._applied_blobs: PagedList[NamedBlob] = PagedList()
+        # The inventory cannot replace it: that learns an entry only when its write starts.
+        self._retention = BlobRetention()
         self._entry_hashes: PagedList[str] = PagedList()
         if restored_state is not None:
             self._restore_state(restored_state)
@@ -114,8 +116,10 @@ class ReplicaCore:
 
     @property
     def has_needed_blobs(self) -> bool:
-        inventory = self.inventory
-        return inventory.missing_count > 0 or not all(map(inventory.is_stored, self.held_blobs))
+        return self.inventory.missing_count > 0 or self._append_filter.is_blocked
+
+    def is_blob_needed(self, blob: BlobReference) -> bool:
+        return self.inventory.is_missing(blob.hash) or self._append_filter.is_waiting_for(blob.hash)
 
     def get_ledger(self) -> Ledger:
         """Return the committed ledger, or refuse until this replica has caught up once."""
@@ -134,7 +138,7 @@ class ReplicaCore:
             ledger.state,
             ledger.last_entry,
             self._applied_term,
-            self._applied_blobs,
+            self._retention,
             self._entry_hashes,
         )
 
@@ -173,6 +177,20 @@ class ReplicaCore:
 
     def record_stored_blob(self, blob: BlobReference, now_ms: int) -> None:
         self.inventory.record_stored(blob)
+        self._resume_appending(now_ms)
+
+    def record_peer_release(
+        self, peer_id: int, blob: BlobReference, release_index: int, now_ms: int
+    ) -> None:
+        """Record the `get_release_index` of a peer that lacks `blob`.
+
+        A leader has every blob or its release. Another peer may hold a history that was abandoned.
+        """
+        if self.node.leader_id in (peer_id, None):
+            self.inventory.record_peer_release(blob.hash, release_index)
+            self._resume_appending(now_ms)
+
+    def _resume_appending(self, now_ms: int) -> None:
         self._update_acknowledgment_limit()
         if request := self._append_filter.take_complete_request():
             self.receive_message(request, now_ms)
@@ -204,6 +222,7 @@ class ReplicaCore:
         self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)
         entries = self._apply_committed_entries()
+        self._settle_blobs()
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
@@ -239,10 +258,10 @@ class ReplicaCore:
 
     def _restore_state(self, restored: AppliedState) -> None:
         self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
-        self._applied_term, self._applied_blobs = restored.last_term, restored.named_blobs
+        self._applied_term, self._retention = restored.last_term, restored.retention
         self._entry_hashes = restored.entry_hashes
-        for first_index, blob in restored.named_blobs:
-            self.inventory.add_names(first_index, (blob,))
+        names = self._retention.iterate_names(restored.ledger_state.genesis)
+        self.inventory.restore_names(self.applied_index, names)
         for member in restored.ledger_state.members.values():
             self._update_peer(member)
         self._update_acknowledgment_limit()
@@ -285,7 +304,6 @@ class ReplicaCore:
             applied.append(self._apply_entry(entry))
             self._applied_term = entry.term
             self._entry_hashes.append(applied[-1].hash)
-            self._record_applied_blobs(entry)
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:
                 break
@@ -297,13 +315,14 @@ class ReplicaCore:
             self._set_ledger(ledger)
         else:
             ledger.apply_entry(self._entry_reader.read_entry(entry, ledger.last_entry))
+            released_names = self._retention.apply_entry(entry, ledger)
+            self.inventory.schedule_releases(entry.index, released_names)
         return ledger.last_entry
 
-    def _record_applied_blobs(self, entry: Entry) -> None:
-        """The inventory cannot supply these: it learns an entry only when its write starts."""
-        for operation in iterate_operations(entry):
-            for blob in operation.named_blobs:
-                self._applied_blobs.append(NamedBlob(entry.index, blob))
+    def _settle_blobs(self) -> None:
+        durable_commit_index = self.node.durable_hard_state.commit_index
+        self.inventory.settle_entries(min(self.applied_index, durable_commit_index))
+        self._update_acknowledgment_limit()
 
     def _has_caught_up(self) -> bool:
         """Whether the ledger has every entry that an earlier process of this replica served."""

@@ -21,6 +21,8 @@ _LOGGED_EVENTS = (
     events.PayoutHoldChanged,
     events.MemberReplaced,
     events.SecretRotated,
+    events.MirrorsChanged,
+    events.VersionsArchived,
 )
 _SUMMARY_FIELDS = (
     "turn_id",

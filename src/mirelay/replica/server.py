@@ -15,7 +15,9 @@ from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.protocol import tls_contexts
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
 from mirelay.replica.blobs.inventory import BlobInventory
+from mirelay.replica.blobs.rebuilder import VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.core import ReplicaCore
@@ -76,8 +78,12 @@ async def run_replica(
         session = aiohttp.ClientSession(connector=connector)
         repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session))
         snapshots = SnapshotCache(directory.snapshot_directory, _SNAPSHOT_COUNT)
+        rebuilder = VersionRebuilder(
+            blobs, snapshots, SnapshotCache(directory.checkpoint_directory)
+        )
+        keeper = CheckpointKeeper(core, rebuilder, session)
         quotas = Quotas()
-        files = ServedFiles(runtime, blobs, snapshots, repair, quotas)
+        files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
         batcher = PollBatcher(runtime, session)
         pacer = BulkPacer()
         probes = DelayProbes(core.peers, session, pacer.is_active)
@@ -105,6 +111,7 @@ async def run_replica(
         serving = _run_until_failure(
             runtime,
             repair,
+            keeper,
             files,
             batcher.run(),
             connections.close_expired_connections(),
@@ -155,6 +162,7 @@ def _create_core(
 async def _run_until_failure(
     runtime: ReplicaRuntime,
     repair: BlobRepair,
+    keeper: CheckpointKeeper,
     files: ServedFiles,
     *serving_loops: Coroutine[None, None, None],
 ) -> None:
@@ -162,7 +170,8 @@ async def _run_until_failure(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(runtime.run())
             tasks.create_task(runtime.transport.run())
-            tasks.create_task(repair.run())
+            tasks.create_task(repair.run(keeper.is_blob_protected))
+            tasks.create_task(keeper.run())
             scrub_index = random.randint(1, runtime.core.node.last_index + 1)
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
             tasks.create_task(files.keep_recent_snapshot())

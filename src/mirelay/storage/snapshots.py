@@ -1,5 +1,6 @@
-"""A bounded cache of full weights. Every entry can be rebuilt from segments."""
+"""A directory of full weights: a bounded cache, or a replica's checkpoints."""
 
+import sys
 import threading
 from collections import OrderedDict
 from pathlib import Path
@@ -17,6 +18,10 @@ from mirelay.weights.snapshot import SnapshotError, iterate_snapshot_parts, load
 _SUFFIX = ".safetensors"
 
 
+def get_snapshot_path(directory: Path, weights_hash: str) -> Path:
+    return directory / f"{check_hash(weights_hash)}{_SUFFIX}"
+
+
 class SnapshotCache:
     """Snapshots by weights hash, with least-recently-used eviction above `max_count`.
 
@@ -24,10 +29,10 @@ class SnapshotCache:
     open stays readable. A directory has one instance at a time.
     """
 
-    def __init__(self, directory: Path, max_count: int) -> None:
+    def __init__(self, directory: Path, max_count: int = sys.maxsize) -> None:
         if max_count < 1:
             raise ValueError(f"max_count is {max_count}, expected at least 1")
-        self._directory = directory
+        self.directory = directory
         self._max_count = max_count
         # Never held while a snapshot is deleted, because an event loop calls `get_path`.
         self._lock = threading.Lock()
@@ -66,10 +71,17 @@ class SnapshotCache:
             weights = None
         if weights is not None and weights.compute_hash() == weights_hash:
             return weights
+        self.delete(weights_hash)
+        return None
+
+    def delete(self, weights_hash: str) -> None:
         with self._lock:
             self._recency.pop(weights_hash, None)
-        path.unlink(missing_ok=True)
-        return None
+        self._build_path(weights_hash).unlink(missing_ok=True)
+
+    def list_hashes(self) -> list[str]:
+        with self._lock:
+            return list(self._recency)
 
     def get_path(self, weights_hash: str) -> Path | None:
         """Return the path of a cached snapshot without verifying it. This counts as a use."""
@@ -84,7 +96,7 @@ class SnapshotCache:
         return path
 
     def _build_path(self, weights_hash: str) -> Path:
-        return self._directory / f"{check_hash(weights_hash)}{_SUFFIX}"
+        return get_snapshot_path(self.directory, weights_hash)
 
     def _evict_excess(self, max_count: int) -> None:
         with self._lock:

@@ -6,6 +6,7 @@ from tests.deterministic.checkers.checkpoints import CheckpointChecker
 from tests.deterministic.checkers.durability import DurabilityChecker
 from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
 from tests.deterministic.checkers.lineage import LineageChecker
+from tests.deterministic.checkers.retention import RetentionOracle
 from tests.deterministic.checkers.settlement import SettlementChecker
 from tests.deterministic.checkers.snapshots import SnapshotChecker
 from tests.deterministic.checkers.windows import WindowChecker
@@ -17,10 +18,11 @@ class Checker:
         self.chain = ChainChecker()
         self.checkpoints = CheckpointChecker(world)
         self.clock = LedgerTimeChecker(world)
-        self.durability = DurabilityChecker(world)
+        self.retention = RetentionOracle(world.genesis)
+        self.durability = DurabilityChecker(world, self.retention)
         self.lineage = LineageChecker(world.genesis)
         self.settlement = SettlementChecker(world.genesis.parameters)
-        self.snapshots = SnapshotChecker(world.genesis)
+        self.snapshots = SnapshotChecker(world.genesis, self.retention)
         self.windows = WindowChecker(world.genesis.parameters)
         self.record_write = self.durability.record_write
         # The simulated time and the clock's allowance at each proposal, by (index, term).
@@ -56,8 +58,8 @@ class Checker:
         world = self._world
         [log_entry] = process.node.get_entries(entry.index, entry.index + 1)
         proposed_ms, allowance_ms = self._proposals[entry.index, log_entry.term]
+        self.retention.record_entry(entry)
         self.durability.check_entry(entry, log_entry.term, proposed_ms)
-        self.snapshots.record_entry(entry)
         self.checkpoints.record_entry(entry)
         if isinstance(log_entry.payload, bytes):
             self.clock.check_entry(entry, allowance_ms)

@@ -1,17 +1,16 @@
-"""Promise 1: a majority stores an entry, and the blobs of its whole ancestry, before its commit."""
+"""Promise 1: a majority stores an entry, and all blobs that the ledger needs, before its commit."""
 
 from collections import defaultdict
 
-from mirelay.protocol.events import TurnSubmitted
 from tests.deterministic.checkers.violation import ViolationError
 
 
 class DurabilityChecker:
     """A copy that a fault destroys after the proposal counts: no protocol can notice it in time."""
 
-    def __init__(self, world):
+    def __init__(self, world, retention):
         self._world = world
-        self.required_hashes = [blob.hash for blob in world.genesis.blobs]
+        self._history = retention.history
         self._writer_ids = defaultdict(set)
         self._loss_times = [{} for _ in range(world.replica_count)]
 
@@ -23,9 +22,6 @@ class DurabilityChecker:
         self._loss_times[replica_id][blob_hash] = self._world.now_ms
 
     def check_entry(self, entry, term, proposed_ms):
-        for event in entry.events:
-            if isinstance(event, TurnSubmitted):
-                self.required_hashes += [segment.hash for segment in event.segments]
         holder_ids = [
             replica_id
             for replica_id in self._writer_ids[entry.index, term]
@@ -42,7 +38,7 @@ class DurabilityChecker:
         return any(
             all(
                 name in machine.blob_sizes or loss_times.get(name, -1) >= since_ms
-                for name in self.required_hashes
+                for name in self._history[-1]
             )
             for machine in self._world.generations[replica_id]
         )

@@ -6,24 +6,18 @@ import msgspec
 
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol.entries import Proposal
-from mirelay.protocol.events import TurnSubmitted
 from tests.deterministic.checkers.violation import ViolationError
 
 
 class SnapshotChecker:
-    def __init__(self, genesis):
+    def __init__(self, genesis, retention):
         self._genesis = genesis
-        self._first_indexes = {blob.hash: 1 for blob in genesis.blobs}  # Of committed entries.
-
-    def record_entry(self, entry):
-        for event in entry.events:
-            if isinstance(event, TurnSubmitted):
-                for segment in event.segments:
-                    self._first_indexes.setdefault(segment.hash, entry.index)
+        self._history = retention.history
 
     def check_applied_state(self, machine, core):
         """A snapshot can follow any step, but a restart from that very snapshot is rare."""
-        blobs = [item.blob for item in core.get_applied_state().named_blobs]
+        names = core.get_applied_state().retention.iterate_names(self._genesis)
+        blobs = [name.blob for name in names]
         self._check_blob_names(f"the applied state of {machine}", blobs, core.applied_index)
 
     def check_restored_inventory(self, machine, core):
@@ -31,11 +25,12 @@ class SnapshotChecker:
         self._check_blob_names(f"the restored inventory of {machine}", blobs, core.applied_index)
 
     def check_collected_blob(self, machine, core, blob_hash):
-        index = self._first_indexes.get(blob_hash)
-        if index is not None and index <= core.applied_index:
-            raise ViolationError(
-                "collected_blob", f"{machine} deleted blob {blob_hash} of entry {index}"
-            )
+        # After a restart without a leader, a replica gets no further than its stored commit index.
+        for index in (core.applied_index, machine.log.load_hard_state().commit_index):
+            if index < len(self._history) and blob_hash in self._history[index]:
+                raise ViolationError(
+                    "collected_blob", f"{machine} deleted blob {blob_hash}, needed at index {index}"
+                )
 
     def check_final_states(self, machines, entries):
         """Every machine must have applied all `entries`."""
@@ -54,11 +49,10 @@ class SnapshotChecker:
     def _check_blob_names(self, description, blobs, applied_index):
         """A blob without a name is neither repaired nor protected from garbage collection."""
         named_hashes = {blob.hash for blob in blobs}
-        for blob_hash, index in self._first_indexes.items():
-            if index <= applied_index and blob_hash not in named_hashes:
-                raise ViolationError(
-                    "unnamed_blob", f"{description} lacks blob {blob_hash} of entry {index}"
-                )
+        if hashes := sorted(self._history[applied_index] - named_hashes):
+            raise ViolationError(
+                "unnamed_blob", f"{description} lacks blobs {hashes} at index {applied_index}"
+            )
 
 
 def convert_state(state):

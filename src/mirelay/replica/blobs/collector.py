@@ -1,6 +1,8 @@
-"""Deletes uploads that no entry names, once two successive passes have found them unused."""
+"""Deletes blobs that have no name in the log, once two successive passes have found them unused."""
 
 import asyncio
+import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from mirelay.replica.blobs.fetcher import BlobFetcher
@@ -9,10 +11,14 @@ from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobStore
 
 _COLLECTION_INTERVAL_S = 10.0
+_MAX_DELETION_S = 0.1  # For each pass, because deletions block the event loop.
 
 
 async def collect_garbage(
-    runtime: ReplicaRuntime, store: BlobStore, fetcher: BlobFetcher
+    runtime: ReplicaRuntime,
+    store: BlobStore,
+    fetcher: BlobFetcher,
+    is_protected: Callable[[str], bool],
 ) -> NoReturn:
     core = runtime.core
     previous_unused_names: set[str] = set()
@@ -25,7 +31,12 @@ async def collect_garbage(
         unnamed_hashes = set(core.inventory.unnamed_hashes)
         unused_names = unnamed_hashes.union(partial_names) - _list_used_names(core, fetcher)
         # No await from here on: nothing may start to use a blob before it is deleted.
+        deadline = time.monotonic() + _MAX_DELETION_S
         for name in unused_names & previous_unused_names:
+            if time.monotonic() > deadline:
+                break
+            if is_protected(name):
+                continue
             # Waiting for a thread's fsync would delay consensus messages.
             with store.try_lock(name) as is_locked:
                 if is_locked and not core.inventory.is_missing(name):

@@ -7,19 +7,29 @@ from collections import deque
 from collections.abc import Callable
 
 import aiohttp
+import msgspec
 
 from mirelay.client.transport import iterate_blocks
+from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.scrubber import verify_file
 from mirelay.replica.blobs.upload_feed import Uploads, poll_uploads
-from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
 _FETCH_CONCURRENCY = 4  # For each of the two queues.
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=3)
 _FETCH_RETRY_DELAY_S = 0.2
 _LEADER_CHECK_INTERVAL_S = 0.05
-_PEER_ERRORS = (aiohttp.ClientError, TimeoutError, BlobHashMismatchError, PartialOffsetError)
+_PEER_ERRORS = (
+    aiohttp.ClientError,
+    TimeoutError,
+    msgspec.DecodeError,
+    BlobHashMismatchError,
+    PartialOffsetError,
+)
+_ERROR_DECODER = LenientDecoder(ErrorBody)
 
 _logger = logging.getLogger(__name__)
 
@@ -28,13 +38,18 @@ class BlobFetcher:
     def __init__(
         self, runtime: ReplicaRuntime, store: BlobStore, session: aiohttp.ClientSession
     ) -> None:
-        self.fetch_error: str | None = None  # Why the most recent failed fetch failed.
+        self._fetch_error: str | None = None
         self._runtime = runtime
         self._core = runtime.core
         self._store = store
         self._session = session
         self._fetching_hashes: set[str] = set()
         self._leader_uploads: Uploads = ()
+
+    @property
+    def fetch_error(self) -> str | None:
+        """Why the most recent failed fetch failed, while any blob is still needed."""
+        return self._fetch_error if self._core.has_needed_blobs else None
 
     @property
     def pending_hashes(self) -> set[str]:
@@ -58,13 +73,14 @@ class BlobFetcher:
         while True:
             if not queue:
                 await self._runtime.are_blobs_needed.wait()
-                queue.extend(filter(self._should_fetch, list_blobs()))
+                queue.extend(filter(self._should_repair, list_blobs()))
             if not queue:
                 self._runtime.are_blobs_needed.clear()
-            elif self._should_fetch(blob := queue.popleft()):
+            elif self._should_repair(blob := queue.popleft()):
                 self._fetching_hashes.add(blob.hash)
                 await self._repair_blob(blob)
                 self._fetching_hashes.remove(blob.hash)
+                self._fetch_error = self.fetch_error
 
     async def _follow_uploads(self) -> None:
         """Fetch uploaded segments before a submission names them."""
@@ -95,20 +111,22 @@ class BlobFetcher:
     def _should_fetch(self, blob: BlobReference) -> bool:
         return blob.hash not in self._fetching_hashes and not self._core.inventory.is_stored(blob)
 
+    def _should_repair(self, blob: BlobReference) -> bool:
+        return self._should_fetch(blob) and self._core.is_blob_needed(blob)
+
     async def _repair_blob(self, blob: BlobReference) -> None:
         try:
             if await self._fetch_across_elections(blob):
                 self._runtime.record_stored_blob(blob)
-                if not self._core.has_needed_blobs:
-                    self.fetch_error = None
+            if not self._core.is_blob_needed(blob):
                 return
             self._core.record_failed_fetch(blob)
             message = f"no peer supplies blob {blob.hash}"
         except OSError as error:
             message = f"cannot store blob {blob.hash}: {error.strerror or error}"
-        if self.fetch_error is None:
+        if self._fetch_error is None:
             _logger.warning("Repair is delayed: %s", message)
-        self.fetch_error = message
+        self._fetch_error = message
         await asyncio.sleep(_FETCH_RETRY_DELAY_S)
 
     async def _fetch_across_elections(self, blob: BlobReference) -> bool:
@@ -138,6 +156,13 @@ class BlobFetcher:
         for peer_id in peer_ids:
             try:
                 await self._download_blob(self._core.peers.get_peer(peer_id).internal_url, blob)
+            except RequestError as error:
+                if error.code is ErrorCode.STORAGE_UNAVAILABLE and error.body.ledger_index:
+                    release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
+                    self._core.record_peer_release(peer_id, blob, release_index, now_ms)
+                    self._runtime.wake()
+                if not self._core.is_blob_needed(blob):
+                    break
             except _PEER_ERRORS as error:
                 _logger.debug("Cannot fetch %s from replica %d: %r", blob.hash, peer_id, error)
             else:
@@ -151,8 +176,9 @@ class BlobFetcher:
                 f"{url}/v1/blobs/{blob.hash}",
                 headers={"Range": f"bytes={offset}-{blob.size_bytes - 1}"},
                 timeout=_FETCH_TIMEOUT,
-                raise_for_status=True,
             ) as response:
+                if not response.ok:
+                    raise RequestError.from_body(_ERROR_DECODER.decode(await response.read()))
                 async for chunk in iterate_blocks(response):
                     await asyncio.to_thread(self._store.append_partial, blob.hash, offset, chunk)
                     offset += len(chunk)

@@ -1,6 +1,7 @@
 """Keeps the blob store equal to what the log names."""
 
 import asyncio
+from collections.abc import Callable
 
 import aiohttp
 
@@ -20,8 +21,11 @@ class BlobRepair:
         self._runtime = runtime
         self._store = store
 
-    async def run(self) -> None:
+    async def run(self, is_protected: Callable[[str], bool] = lambda blob_hash: False) -> None:
+        """`is_protected` postpones the deletion of a released blob."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.fetcher.run())
             tasks.create_task(self.scrubber.run())
-            tasks.create_task(collect_garbage(self._runtime, self._store, self.fetcher))
+            tasks.create_task(
+                collect_garbage(self._runtime, self._store, self.fetcher, is_protected)
+            )

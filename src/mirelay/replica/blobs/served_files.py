@@ -1,27 +1,23 @@
-"""Verified files for downloads: blobs, and versions rebuilt from this replica's own disk."""
+"""Verified files for downloads: blobs and rebuilt versions."""
 
 import asyncio
 import contextlib
 import logging
 import time
 from collections import OrderedDict
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator
 from pathlib import Path
 from weakref import WeakValueDictionary
 
-from mirelay.ledger.lineage import iterate_lineage
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
+from mirelay.replica.blobs.rebuilder import VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.quotas import Quotas
-from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
-from mirelay.storage.snapshots import SnapshotCache
-from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import apply_segments
-from mirelay.weights.snapshot import load_weights
+from mirelay.storage.blobs import BlobStore, BlobUnavailableError
 
 _VERIFICATION_LIFETIME_S = 60.0
 _MAX_VERIFIED_FILE_COUNT = 1024
@@ -54,19 +50,18 @@ class ServedFiles:
         self,
         runtime: ReplicaRuntime,
         blobs: BlobStore,
-        snapshots: SnapshotCache,
+        rebuilder: VersionRebuilder,
         repair: BlobRepair,
         quotas: Quotas,
     ) -> None:
+        self._runtime = runtime
         self._core = runtime.core
         self._blobs = blobs
-        self._snapshots = snapshots
+        self._rebuilder = rebuilder
         self._scrubber = repair.scrubber
         self._quotas = quotas
         self._verified_files = _VerifiedFiles()
         self._rebuild_lock = asyncio.Lock()  # One copy of the weights in memory at a time.
-        # Every thread that decodes keeps scratch arrays and a malloc arena with its peak usage.
-        self._rebuild_thread = ThreadPoolExecutor(1, "rebuild")
         self._limited_rebuild_lock = asyncio.Lock()
         self._verification_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
@@ -82,15 +77,36 @@ class ServedFiles:
                 self._verified_files.add(path)
         return path
 
+    async def fetch_archived_blob(
+        self, state: LedgerState, blob_hash: str, quota_key: str | None
+    ) -> Path:
+        """Store a temporary copy, for a client that does not read the archive itself."""
+        async with self._acquire_rebuilder(quota_key):
+            if path := await self.find_blob_path(blob_hash):
+                return path
+            try:
+                blob = await self._rebuilder.fetch_archived_blob(state, blob_hash)
+            except OSError as error:
+                raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+        self._runtime.record_stored_blob(blob)
+        return self._blobs.get_path(blob_hash)
+
     async def get_version_path(
         self, state: LedgerState, version: int, quota_key: str | None = None
     ) -> Path:
         """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
         if path := self._find_verified_snapshot(state.versions[version]):
             return path
-        if quota_key is None or version == _get_recent_version(state):
+        is_recent = version == _get_recent_version(state)
+        async with self._acquire_rebuilder(None if is_recent else quota_key):
+            return await self._rebuild_version(state, version)
+
+    @contextlib.asynccontextmanager
+    async def _acquire_rebuilder(self, quota_key: str | None) -> AsyncIterator[None]:
+        if quota_key is None:
             async with self._rebuild_lock:
-                return await self._rebuild_version(state, version)
+                yield
+            return
         rebuild_time = self._quotas.rebuild_time
         rebuild_time.check(quota_key)
         with self._quotas.rebuilds.acquire(quota_key):
@@ -99,7 +115,7 @@ class ServedFiles:
                 rebuild_time.check(quota_key)
                 start_time = time.monotonic()
                 try:
-                    return await self._rebuild_version(state, version)
+                    yield
                 finally:
                     rebuild_time.charge(quota_key, time.monotonic() - start_time)
 
@@ -111,25 +127,23 @@ class ServedFiles:
                 continue
             state = self._core.get_ledger().state
             version = _get_recent_version(state)
-            if self._snapshots.get_path(state.versions[version].weights_hash) is None:
+            if self._rebuilder.find_path(state.versions[version]) is None:
                 try:
                     await self.get_version_path(state, version)
                 except RequestError as error:
                     _logger.warning("No snapshot of version %d: %s", version, error)
 
     def _find_verified_snapshot(self, version: Version) -> Path | None:
-        path = self._snapshots.get_path(version.weights_hash)
+        path = self._rebuilder.find_path(version)
         return path if path is not None and path in self._verified_files else None
 
     async def _rebuild_version(self, state: LedgerState, version: int) -> Path:
         if path := self._find_verified_snapshot(state.versions[version]):
             return path
         # This counts as a use, so that old versions do not evict the snapshot for newcomers.
-        self._snapshots.get_path(state.versions[_get_recent_version(state)].weights_hash)
+        self._rebuilder.find_path(state.versions[_get_recent_version(state)])
         try:
-            path = await asyncio.wrap_future(
-                self._rebuild_thread.submit(self._write_snapshot, state, version)
-            )
+            path = await self._rebuilder.write_version(state, version)
         except (BlobUnavailableError, OSError) as error:
             if isinstance(error, BlobUnavailableError):
                 await self._scrubber.verify_blob(error.blob_hash)
@@ -138,29 +152,6 @@ class ServedFiles:
             ) from error
         self._verified_files.add(path)
         return path
-
-    def _write_snapshot(self, state: LedgerState, version: int) -> Path:
-        """Runs in a thread. It reads only `versions`, whose existing items never change."""
-        later_versions: list[Version] = []
-        for base in iterate_lineage(state.versions.__getitem__, version):
-            if weights := self._snapshots.load(base.weights_hash):
-                break
-            if base.version:
-                later_versions.append(base)
-        else:
-            weights = self._load_genesis_weights(state)
-        parent_hash = base.weights_hash
-        for item in reversed(later_versions):
-            segments = (self._blobs.read(segment.hash) for segment in item.segments)
-            apply_segments(weights, segments, parent_hash=parent_hash, turn_id=item.turn_id or 0)
-            parent_hash = item.weights_hash
-        return self._snapshots.get_path(parent_hash) or self._snapshots.save(weights, parent_hash)
-
-    def _load_genesis_weights(self, state: LedgerState) -> Weights:
-        blob_hash = state.genesis.weights.hash
-        if not self._blobs.verify(blob_hash):
-            raise BlobCorruptError(blob_hash)
-        return load_weights(self._blobs.get_path(blob_hash))
 
 
 def _get_recent_version(state: LedgerState) -> int:

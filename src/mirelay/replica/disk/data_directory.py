@@ -37,6 +37,10 @@ class DataDirectory:
     def snapshot_directory(self) -> Path:
         return self.root / "snapshots"
 
+    @property
+    def checkpoint_directory(self) -> Path:
+        return self.root / "checkpoints"
+
 
 def initialize_data_directory(
     directory: Path, genesis: Genesis, blob_paths: Iterable[Path]

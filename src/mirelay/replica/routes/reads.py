@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from aiohttp import web
+from aiohttp import hdrs, web
 from msgspec.structs import asdict
 
 from mirelay.ledger.books import get_sponsored_account
@@ -15,11 +15,13 @@ from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
+from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.downloads import Download, create_file_download
 from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
 
 BLOB_PATH = f"/v1/blobs/{{hash:{HASH_PATTERN}}}"
+_CACHE_CONTROL = "public, max-age=31536000, immutable"  # For a URL that contains a hash.
 
 
 class ReadApi:
@@ -43,6 +45,10 @@ class ReadApi:
             web.get("/v1/ledger", self.get_entries),
             web.get("/v1/versions", self.get_versions),
             web.get("/v1/versions/{version}/weights", self.get_weights),
+            web.get(
+                f"/v1/versions/{{version}}/weights/{{hash:{HASH_PATTERN}}}",
+                self.get_immutable_weights,
+            ),
             web.get(BLOB_PATH, self.get_blob),
             web.get(f"/v1/accounts/{{id:{HASH_PATTERN}}}", self.get_account),
             web.get(f"/v1/accounts/{{id:{HASH_PATTERN}}}/statement", self.get_statement),
@@ -59,7 +65,11 @@ class ReadApi:
         ledger = self._core.get_ledger()
         members = tuple(ledger.state.members.values())
         genesis_entry = ledger.genesis_entry.to_stored_entry()
-        return create_json_response(api.NetworkDescription(genesis_entry, members))
+        return create_json_response(
+            api.NetworkDescription(
+                genesis_entry, members, ledger.state.mirror_urls, ledger.state.archive
+            )
+        )
 
     async def get_status(self, request: web.Request) -> web.Response:
         return create_json_response(create_network_status(self._state))
@@ -103,27 +113,46 @@ class ReadApi:
             raise RequestError(
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
-        connection = request.get(CONNECTION)
-        quota_key = connection.quota_key if connection else None
-        path = await self._files.get_version_path(state, version, quota_key)
+        path = await self._files.get_version_path(state, version, _get_quota_key(request))
         return create_file_download(request, path)
+
+    async def get_immutable_weights(self, request: web.Request) -> Download:
+        """A cache needs the hash in the URL, because a restored ledger reuses version numbers."""
+        version = parse_integer("version", request.match_info["version"])
+        state, weights_hash = self._state, request.match_info["hash"]
+        if version > state.head.version or state.versions[version].weights_hash != weights_hash:
+            raise RequestError(
+                ErrorCode.NOT_FOUND, f"No version {version} has hash {weights_hash}."
+            )
+        return _allow_caching(await self.get_weights(request))
 
     async def get_blob(self, request: web.Request) -> Download:
         blob_hash = request.match_info["hash"]
         # Work in flight, and work that was not accepted, is never public.
         if blob_hash not in self._state.public_blob_hashes:
             raise RequestError(ErrorCode.NOT_FOUND, f"No accepted version has blob {blob_hash}.")
-        return await self.get_any_blob(request)
+        return _allow_caching(await self.get_any_blob(request))
 
     async def get_any_blob(self, request: web.Request) -> Download:
         """For operator processes. It also answers during recovery, since peers may need it."""
         blob_hash = request.match_info["hash"]
         path = await self._files.find_blob_path(blob_hash)
+        if path is None and self._is_archived(blob_hash):
+            quota_key = _get_quota_key(request)
+            # A replica that catches up needs only the release index.
+            if quota_key is not None or get_caller_identity(request).role != "replica":
+                path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
         if path is None:
             raise RequestError(
-                ErrorCode.STORAGE_UNAVAILABLE, f"This replica has no intact copy of {blob_hash}."
+                ErrorCode.STORAGE_UNAVAILABLE,
+                f"This replica has no intact copy of {blob_hash}.",
+                ledger_index=self._core.inventory.get_release_index(blob_hash),
             )
         return create_file_download(request, path)
+
+    def _is_archived(self, blob_hash: str) -> bool:
+        is_public = self._core.is_serving and blob_hash in self._state.public_blob_hashes
+        return is_public and not self._core.inventory.is_missing(blob_hash)
 
     async def get_account(self, request: web.Request) -> web.Response:
         state, account_id = self._state, request.match_info["id"]
@@ -159,6 +188,16 @@ class ReadApi:
                 f"Request {request_id} is not in the ledger up to index {state.index}.",
             )
         return create_json_response(state.receipts[request_id])
+
+
+def _get_quota_key(request: web.Request) -> str | None:
+    connection = request.get(CONNECTION)
+    return connection.quota_key if connection else None
+
+
+def _allow_caching(download: Download) -> Download:
+    download.headers[hdrs.CACHE_CONTROL] = _CACHE_CONTROL
+    return download
 
 
 def _create_revision_response(request: web.Request, history: Sequence[object]) -> web.Response:

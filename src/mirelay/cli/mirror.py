@@ -1,0 +1,115 @@
+"""`mirelay mirror`: fill and announce mirrors, and archive old versions."""
+
+import asyncio
+import importlib.util
+import logging
+import re
+from pathlib import Path
+
+import click
+
+from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.network.options import POSITIVE_INTEGER, directory_option, print_receipt
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.administration import Operator
+from mirelay.protocol.commands import MAX_MIRROR_COUNT
+from mirelay.protocol.tokens import decode_invite
+from mirelay.protocol.types import MIRROR_URL_PATTERN
+
+_POLL_INTERVAL_S = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+@click.group()
+def mirror() -> None:
+    """Fill mirrors, and archive old versions. A STORE is s3://BUCKET/PREFIX or a directory."""
+
+
+@mirror.command("set")
+@click.argument("urls", metavar="[URL]...", nargs=-1)
+@directory_option
+@json_option
+def set_mirrors(urls: tuple[str, ...], directory: Path, as_json: bool) -> None:
+    """Make newcomers download from these URLs, in order. No URL removes all mirrors."""
+    if len(urls) > MAX_MIRROR_COUNT:
+        raise click.UsageError(f"Expected at most {MAX_MIRROR_COUNT} URLs, got {len(urls)}.")
+    urls = tuple(map(_parse_url, urls))
+    receipt = run_command(Operator.load(directory).set_mirrors(urls))
+    print_receipt(f"Set {len(urls)} mirrors", receipt, as_json)
+
+
+@mirror.command("publish")
+@click.argument("store")
+@click.option("--invite", required=True, help="Of the network. No key is needed.")
+@click.option("--follow", "is_following", is_flag=True, help="Keep publishing new versions.")
+@json_option
+def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> None:
+    """Copy what a newcomer downloads to STORE."""
+    _require_extra()
+    from mirelay.operator.object_store import ObjectStore
+    from mirelay.operator.publishing import Publisher
+
+    async def run_publisher() -> dict[str, int]:
+        async with NetworkClient(decode_invite(invite)) as client:
+            publisher = Publisher(client, ObjectStore(store), is_verified=False)
+            version = await publisher.publish_head()
+            while is_following:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+                try:
+                    await publisher.publish_head()
+                except OSError as error:
+                    _logger.warning("Publishing is delayed: %s", error)
+            return {"version": version, "uploaded_count": publisher.uploaded_count}
+
+    result = run_command(run_publisher())
+    text = "Published version {version}; {uploaded_count} files were uploaded.".format(**result)
+    print_result(result, as_json, text)
+
+
+@mirror.command("archive")
+@click.argument("store")
+@click.option("--url", required=True, help="Where anyone can read STORE over HTTP.")
+@click.option(
+    "--keep",
+    "keep_count",
+    type=POSITIVE_INTEGER,
+    required=True,
+    help="How many of the newest versions stay on the replicas, at least.",
+)
+@click.option(
+    "--check-all", "is_full_check", is_flag=True, help="Also verify what is already archived."
+)
+@directory_option
+@json_option
+def archive_old_versions(
+    store: str, url: str, keep_count: int, is_full_check: bool, directory: Path, as_json: bool
+) -> None:
+    """Copy old versions to STORE and verify them. The replicas then delete their copies."""
+    _require_extra()
+    from mirelay.operator.archiving import archive_versions
+    from mirelay.operator.object_store import ObjectStore
+
+    operator, url = Operator.load(directory), _parse_url(url)
+    summary = run_command(
+        archive_versions(operator, ObjectStore(store), url, keep_count, is_full_check=is_full_check)
+    )
+    text = (
+        f"{summary.version_count} versions are archived at {url}; "
+        f"{summary.uploaded_count} files were uploaded."
+    )
+    print_result(summary, as_json, text)
+
+
+def _parse_url(text: str) -> str:
+    url = text.strip().rstrip("/")
+    if not re.fullmatch(MIRROR_URL_PATTERN, url):
+        raise click.UsageError(
+            f"Expected an http or https URL without credentials or a query, got {text!r}."
+        )
+    return url
+
+
+def _require_extra() -> None:
+    if importlib.util.find_spec("obstore") is None:
+        raise click.ClickException("This command needs `pip install 'mirelay[s3]'`.")

@@ -1,0 +1,145 @@
+"""Anonymous downloads from untrusted HTTP servers (journal/mirrors.md)."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable
+from http import HTTPStatus
+from pathlib import Path
+
+import aiohttp
+from aiohttp import hdrs
+
+from mirelay.client.link import RateMeter
+from mirelay.protocol.api import NetworkDescription
+from mirelay.protocol.records import Version
+from mirelay.protocol.types import T
+
+MIRROR_TIMEOUT_S = 3.0  # For a response, and for each chunk beyond its time at the minimum rate.
+MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M parameters.
+_CHUNK_BYTES = 4 * 1024 * 1024
+_RETRY_DELAY_S = 300.0
+
+_logger = logging.getLogger(__name__)
+
+
+class MirrorError(OSError):
+    """A server is unreachable, too slow, or sent something else than the file."""
+
+
+class MirrorMissError(MirrorError):
+    """A server does not have the file."""
+
+
+def get_blob_key(blob_hash: str) -> str:
+    """Keys are the paths of a replica's routes, so that a cache in front of one is a mirror."""
+    return f"v1/blobs/{blob_hash}"
+
+
+def get_weights_key(version: Version) -> str:
+    return f"v1/versions/{version.version}/weights/{version.weights_hash}"
+
+
+def create_mirror_session() -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        timeout=aiohttp.ClientTimeout(),
+        auto_decompress=False,
+        skip_auto_headers=(hdrs.ACCEPT_ENCODING,),
+    )
+
+
+async def append_from_url(
+    session: aiohttp.ClientSession,
+    url: str,
+    path: Path,
+    max_bytes: int,
+    *,
+    timeout_s: float,
+    downlink: RateMeter | None = None,
+) -> None:
+    """Extend `path` to the end of the file at `url`, or to `max_bytes`. Nothing is verified."""
+    downlink = downlink or RateMeter()
+    with await asyncio.to_thread(path.open, "ab") as file:
+        if (offset := file.tell()) >= max_bytes:
+            return
+        headers = {"Range": f"bytes={offset}-"} if offset else {}
+        try:
+            async with asyncio.timeout(timeout_s):
+                # A redirect would let a mirror send requests into the client's own network.
+                response = await session.get(url, headers=headers, allow_redirects=False)
+            async with response:
+                _check_status(url, response.status)
+                if response.status == HTTPStatus.OK:  # A server may ignore the range.
+                    offset = file.truncate(0)
+                while offset < max_bytes and not response.content.at_eof():
+                    byte_count = downlink.limit_chunk_bytes(min(_CHUNK_BYTES, max_bytes - offset))
+                    start_time = await downlink.wait_for_allowance()
+                    async with asyncio.timeout(timeout_s + byte_count / MIN_MIRROR_BYTES_PER_S):
+                        chunk = await _read_chunk(response, byte_count)
+                    downlink.charge_allowance(len(chunk), start_time)
+                    downlink.record_transfer(len(chunk), time.monotonic() - start_time)
+                    offset += await asyncio.to_thread(file.write, chunk)
+        except TimeoutError as error:
+            raise MirrorError(f"{url} is too slow for timeout_s={timeout_s}") from error
+        except aiohttp.ClientError as error:
+            raise MirrorError(f"{url} failed: {error}") from error
+
+
+def _check_status(url: str, status: int) -> None:
+    # S3 answers 403 for an absent key to a reader who may not list the bucket.
+    if status in (HTTPStatus.NOT_FOUND, HTTPStatus.FORBIDDEN):
+        raise MirrorMissError(f"{url} is absent or not public (status {status})")
+    if status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
+        raise MirrorError(f"{url} answered with status {status}")
+
+
+async def _read_chunk(response: aiohttp.ClientResponse, byte_count: int) -> bytes:
+    try:
+        return await response.content.readexactly(byte_count)
+    except asyncio.IncompleteReadError as error:
+        return error.partial
+
+
+class MirrorSet:
+    """The network's mirrors in the operator's order. One that fails is skipped for a while."""
+
+    def __init__(self, downlink: RateMeter) -> None:
+        self._downlink = downlink
+        self._retry_times: dict[str, float] = {}  # By URL.
+
+    def update_urls(self, network: NetworkDescription) -> None:
+        urls = network.mirror_urls + ((network.archive.url,) if network.archive else ())
+        self._retry_times = {url: self._retry_times.get(url, 0.0) for url in urls}
+
+    async def fetch_file(
+        self, key: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
+    ) -> T | None:
+        """Complete `path`, or return None and leave what has arrived for the replicas to resume."""
+        for url, retry_time in list(self._retry_times.items()):
+            if time.monotonic() < retry_time:
+                continue
+            try:
+                return await self._fetch_url(f"{url}/{key}", path, size_bytes, read_verified)
+            except MirrorMissError as error:
+                _logger.debug("%s", error)
+            except (MirrorError, ValueError) as error:
+                _logger.info("Skipping the mirror %s for %d s: %s", url, _RETRY_DELAY_S, error)
+                self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S
+        return None
+
+    async def _fetch_url(
+        self, url: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
+    ) -> T:
+        is_resumed = (await asyncio.to_thread(path.stat)).st_size > 0
+        async with create_mirror_session() as session:
+            await append_from_url(
+                session, url, path, size_bytes, timeout_s=MIRROR_TIMEOUT_S, downlink=self._downlink
+            )
+        try:
+            return await asyncio.to_thread(read_verified, path)
+        except ValueError:
+            os.truncate(path, 0)
+            if not is_resumed:  # Otherwise another source may have sent the wrong bytes.
+                raise
+        return await self._fetch_url(url, path, size_bytes, read_verified)

@@ -1,0 +1,80 @@
+"""Moves old versions to an archive: copy, read back, and only then record (journal/mirrors.md)."""
+
+import secrets
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from mirelay.client import mirrors
+from mirelay.client.network_client import NetworkClient
+from mirelay.ledger import lineage
+from mirelay.ledger.rules.archives import get_archive_limit
+from mirelay.operator.administration import Operator
+from mirelay.operator.object_store import ObjectStore
+from mirelay.operator.publishing import Publisher
+from mirelay.protocol.records import Archive
+
+_PROBE_TIMEOUT_S = 10.0
+_CLIENT_TIMEOUT_S = 600.0  # Checkpoints count against the replicas' quota for rebuilds.
+
+
+class ArchiveSummary(msgspec.Struct, frozen=True):
+    url: str
+    version_count: int
+    uploaded_count: int
+
+
+async def archive_versions(
+    operator: Operator,
+    store: ObjectStore,
+    url: str,
+    keep_count: int,
+    *,
+    is_full_check: bool = False,
+) -> ArchiveSummary:
+    """Archive all but at least the newest `keep_count` versions. An interrupted call resumes.
+
+    With `is_full_check` or a new `url`, the versions that are already archived are checked too.
+    """
+    await _check_url(store, url)
+    async with NetworkClient(operator.invite, timeout_s=_CLIENT_TIMEOUT_S) as client:
+        status, previous = await client.get_status(), (await client.get_network()).archive
+        archived_count = previous.version_count if previous else 0
+        limit = get_archive_limit(max(status.version + 1 - keep_count, 0), status.open_turns)
+        is_extension = previous is not None and previous.url == url and not is_full_check
+        first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
+        publisher = Publisher(client, store, is_verified=True)
+        # The archive also has the weights at `stop`, from which an empty replica starts.
+        async for version in publisher.iterate_versions(first_version, stop + 1):
+            number = version.version
+            if lineage.is_checkpoint(version):
+                await publisher.publish_weights(version)
+            is_boundary = number % lineage.CHECKPOINT_INTERVAL == 0
+            if is_boundary and number > max(first_version, archived_count):
+                await operator.record_archive(Archive(url, number), first_version)
+            if number < stop:
+                await publisher.publish_segments(version)
+        if stop > first_version:
+            # It may repeat the last request: a replica deletes only after one further entry.
+            await operator.record_archive(Archive(url, stop), first_version)
+    return ArchiveSummary(url, stop, publisher.uploaded_count)
+
+
+async def _check_url(store: ObjectStore, url: str) -> None:
+    """A cache in front of the replicas has every version too, but only until they drop it."""
+    token = secrets.token_hex(16)
+    key = f"v1/probes/{token}"
+    await store.upload_object(key, token.encode())
+    try:
+        with tempfile.NamedTemporaryFile() as file:
+            async with mirrors.create_mirror_session() as session:
+                await mirrors.append_from_url(
+                    session, f"{url}/{key}", Path(file.name), len(token), timeout_s=_PROBE_TIMEOUT_S
+                )
+            if file.read() != token.encode():
+                raise mirrors.MirrorError(f"{key} has other content")
+    except mirrors.MirrorError as error:
+        raise ValueError(f"{url} does not serve {store.location} to anyone: {error}") from error
+    finally:
+        await store.delete_object(key)

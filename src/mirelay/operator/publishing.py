@@ -1,0 +1,97 @@
+"""Copies versions to a mirror. It is an anonymous client, so it can obtain only public files."""
+
+import asyncio
+import contextlib
+import tempfile
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+from mirelay.client import transfers
+from mirelay.client.mirrors import get_blob_key, get_weights_key
+from mirelay.client.network_client import NetworkClient
+from mirelay.ledger.lineage import is_checkpoint
+from mirelay.operator.object_store import ObjectStore
+from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.records import Version
+
+
+class Publisher:
+    """With `is_verified`, every object is read back and hashed, and a corrupt one is replaced."""
+
+    def __init__(self, client: NetworkClient, store: ObjectStore, *, is_verified: bool) -> None:
+        self.uploaded_count = 0
+        self._client = client
+        self._store = store
+        self._is_verified = is_verified
+        self._next_version = 0
+
+    async def publish_head(self) -> int:
+        """Publish what a newcomer needs for the head, and return the head's version."""
+        head = (await self._client.get_head()).version
+        start = max(head - head % SNAPSHOT_INTERVAL, self._next_version)
+        async for version in self.iterate_versions(start, head + 1):
+            await self.publish_segments(version)
+            if version.version % SNAPSHOT_INTERVAL == 0:
+                await self.publish_weights(version)
+                await self._delete_snapshot(version.version - 2 * SNAPSHOT_INTERVAL)
+            self._next_version = version.version + 1
+        return head
+
+    async def publish_segments(self, version: Version) -> None:
+        for blob in version.segments:
+            await self._publish_file(
+                get_blob_key(blob.hash),
+                partial(transfers.download_blob, self._client, blob, is_mirrored=True),
+                partial(transfers.read_verified_blob, blob.hash),
+            )
+
+    async def publish_weights(self, version: Version) -> None:
+        await self._publish_file(
+            get_weights_key(version),
+            partial(transfers.download_weights, self._client, version, is_mirrored=True),
+            partial(transfers.read_verified_weights, version.weights_hash),
+        )
+
+    async def iterate_versions(self, start: int, stop: int) -> AsyncIterator[Version]:
+        while start < stop:
+            page = await self._client.get_versions(start, min(stop - start, MAX_PAGE_SIZE))
+            if not page:
+                raise RequestError(ErrorCode.NOT_FOUND, f"Version {start} does not exist.")
+            for version in page:
+                yield version
+            start += len(page)
+
+    async def _delete_snapshot(self, number: int) -> None:
+        """Checkpoints stay, because the store may also be the archive."""
+        async for version in self.iterate_versions(max(number, 0), number + 1):
+            if not is_checkpoint(version):
+                await self._store.delete_object(get_weights_key(version))
+
+    async def _publish_file(
+        self,
+        key: str,
+        download: Callable[[Path], Awaitable[object]],
+        read_verified: Callable[[Path], object],
+    ) -> None:
+        with tempfile.TemporaryDirectory() as name:
+            path = Path(name) / "object"
+            if await self._store.contains(key):
+                with contextlib.suppress(ValueError):
+                    await self._verify_object(key, path, read_verified)
+                    return
+            await download(path)
+            await self._store.upload_object(key, path)
+            self.uploaded_count += 1
+            await self._verify_object(key, path, read_verified)
+
+    async def _verify_object(
+        self, key: str, path: Path, read_verified: Callable[[Path], object]
+    ) -> None:
+        if self._is_verified:
+            await self._store.download_object(key, path)
+            try:
+                await asyncio.to_thread(read_verified, path)
+            except ValueError as error:
+                raise ValueError(f"{key} in {self._store.location} is corrupt: {error}") from error

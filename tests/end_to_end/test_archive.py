@@ -1,0 +1,170 @@
+"""Deletion, mirrors and archives. The replicas run in this process, with shorter intervals."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from mirelay.client.exports import export_model
+from mirelay.client.mirrors import get_blob_key
+from mirelay.client.transfers import describe_blob
+from mirelay.ledger import lineage
+from mirelay.ledger.rules import archives
+from mirelay.operator.archiving import archive_versions
+from mirelay.operator.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.object_store import ObjectStore
+from mirelay.protocol.commands import GateDecision
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tokens import encode_invite
+from mirelay.replica.blobs import checkpoint_keeper, collector, rebuilder
+from mirelay.replica.server import run_replica
+from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.storage.blobs import get_blob_path
+from tests.support.commands import run_mirelay_process
+from tests.support.networks import connect_network, run_replicas
+from tests.support.object_stores import serve_bucket, serve_directory
+from tests.support.waiting import wait_until
+
+
+class InProcessReplicas:
+    def __init__(self, layout, count):
+        paths = (layout.get_config_path(Role.REPLICA, index) for index in range(count))
+        self.configs = [load_config(path, ReplicaConfig) for path in paths]
+        self.tasks = [asyncio.create_task(run_replica(config)) for config in self.configs]
+
+    async def stop_replica(self, index):
+        self.tasks[index].cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await self.tasks[index]
+
+    async def replace_disk(self, index, backup_directory=None):
+        await self.stop_replica(index)
+        shutil.rmtree(self.configs[index].data_directory)
+        if backup_directory:
+            restore_backup(backup_directory, self.configs[index])
+        self.tasks[index] = asyncio.create_task(run_replica(self.configs[index]))
+
+
+@pytest.fixture
+async def network(request, tmp_path, monkeypatch):
+    """Versions 1 to 5 are paid, and `rejected_blob` is of a rejected turn."""
+    replica_count = getattr(request, "param", 1)
+    for module in (lineage, archives):
+        monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", 2)
+    monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
+    monkeypatch.setattr(checkpoint_keeper, "_CHECK_INTERVAL_S", 0.1)
+    monkeypatch.setattr(LocalCluster, "start_nodes", lambda self, role: None)
+    with run_replicas(tmp_path, replica_count, {"window_ms": 50}) as cluster:
+        monkeypatch.setattr(cluster, "wait_until_serving", lambda: asyncio.sleep(0, result=0))
+        replicas = InProcessReplicas(cluster.layout, replica_count)
+        async with connect_network(cluster, tmp_path) as network:
+            holder = await network.add_contributor()
+            turn = await holder.start_turn()
+            await holder.send_request(submission := await holder.upload_turn(turn))
+            await network.validator.report_gate(turn.turn_id, GateDecision.REJECT)
+            holder = await network.add_contributor()
+            for _ in range(5):
+                await network.pay_turn(holder)
+            network.replicas, network.rejected_blob = replicas, submission.segments[0]
+            network.versions = await network.client.get_versions(0)
+            yield network
+        for index in range(replica_count):
+            await replicas.stop_replica(index)
+
+
+async def wait_for_files(network, replica_id, versions, checkpoints):
+    """Wait until the replica has exactly these versions' segments and these checkpoints."""
+    directory, genesis = network.get_data_directory(replica_id), await network.client.get_genesis()
+    blobs = [*genesis.blobs, *(blob for n in versions for blob in network.versions[n].segments)]
+    expected = {blob.hash for blob in blobs} | {
+        network.versions[n].weights_hash for n in checkpoints
+    }
+    blob_directory = get_blob_path(directory.blob_directory, blobs[0].hash).parent
+
+    async def list_hashes():
+        paths = [*blob_directory.glob("*"), *directory.checkpoint_directory.glob("*")]
+        return {path.stem for path in paths}
+
+    await wait_until(list_hashes, expected.__eq__)
+
+
+async def test_rebuild_starts_at_the_nearest_checkpoint_and_repairs_it(network, monkeypatch):
+    await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+    turn_ids, apply_segments = [], rebuilder.apply_segments
+
+    def record_turn(*arguments, turn_id, **keywords):
+        turn_ids.append(turn_id)
+        apply_segments(*arguments, turn_id=turn_id, **keywords)
+
+    monkeypatch.setattr(rebuilder, "apply_segments", record_turn)
+    await network.fetch_raw(0, "/v1/versions/5/weights")
+    directory = network.get_data_directory(0).checkpoint_directory
+    path = directory / f"{network.versions[4].weights_hash}.safetensors"
+    content = path.read_bytes()
+    path.write_bytes(content[:-4] + b"\x01" * 4)
+    assert (await network.fetch_raw(0, "/v1/versions/4/weights")).body == content
+    assert turn_ids == [network.versions[number].turn_id for number in (5, 3, 4)]
+    assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("serve_store", [serve_directory, serve_bucket])
+async def test_one_store_is_mirror_and_archive(network, tmp_path, monkeypatch, serve_store):
+    async with serve_store(tmp_path / "store", monkeypatch) as (location, url):
+        store, output = ObjectStore(location), tmp_path / "model.safetensors"
+        for arguments in (
+            ("publish", location, "--invite", encode_invite(network.invite)),
+            ("set", f"{url}/", "--directory", network.cluster.layout.directory),
+        ):
+            code, _, error = await run_mirelay_process("mirror", *arguments)
+            assert code == 0, error
+        async with network.create_client() as newcomer:
+            newcomer.get_byte_range = None  # Every byte must come from the mirror.
+            export = await export_model(newcomer, output, 5)
+        assert export.weights_hash == network.versions[5].weights_hash
+
+        [blob] = network.versions[3].segments
+        await store.upload_object(get_blob_key(blob.hash), bytes(blob.size_bytes))
+        summary = await archive_versions(network.operator, store, url, keep_count=1)
+        assert (summary.version_count, summary.uploaded_count) == (4, 3)
+        assert not await store.contains(get_blob_key(network.rejected_blob.hash))
+        await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
+
+        backup_directory = tmp_path / "backup"
+        create_backup(network.replicas.configs[0], backup_directory)
+        verify_backup(backup_directory)
+        await network.replicas.replace_disk(0, backup_directory)
+        await network.check_weights(0)
+        assert describe_blob((await network.fetch_raw(0, f"/v1/blobs/{blob.hash}")).body) == blob
+        export = await export_model(network.client, output, 3)
+        assert export.weights_hash == network.versions[3].weights_hash
+
+
+async def test_unverified_archive_is_never_recorded(network, tmp_path, monkeypatch):
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        with pytest.raises(ValueError, match="does not serve"):
+            await archive_versions(network.operator, ObjectStore(str(tmp_path / "other")), url, 1)
+        store = ObjectStore(location)
+        upload_object = store.upload_object
+        store.upload_object = lambda key, source: upload_object(
+            key, b"?" if "blobs" in key else source
+        )
+        with pytest.raises(ValueError, match="is corrupt"):
+            await archive_versions(network.operator, store, url, 1)
+    assert (await network.client.get_network()).archive is None
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_path, monkeypatch):
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        shutil.rmtree(tmp_path / "store" / "v1")
+        for replica_id in range(3):
+            await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
+        await network.replicas.replace_disk(2)
+        await wait_for_files(network, 2, (4, 5), checkpoints=(4,))
+        responses = [await network.fetch_raw(index, "/v1/versions/5/weights") for index in (0, 2)]
+        assert responses[0] == responses[1] and responses[0].status == 200
+        error = (await network.send_raw(2, "GET", "/v1/versions/3/weights")).decode_error()
+        assert url in error.message

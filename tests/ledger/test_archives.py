@@ -1,0 +1,55 @@
+import random
+
+import pytest
+
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, get_base_version, is_checkpoint
+from mirelay.ledger.rules import archives
+from mirelay.protocol import commands, events
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.records import Archive, Version
+from tests.ledger.driver import HOLDER, OPERATOR, get_events, get_refusal_code
+
+URL, OTHER_URL = "https://archive.invalid", "https://other.invalid"
+
+
+@pytest.fixture
+def send_archive(driver, monkeypatch):
+    """Versions 1 to 5 are paid, and version 6 is open. The function returns the refusal."""
+    monkeypatch.setattr(archives, "CHECKPOINT_INTERVAL", 2)
+    for _ in range(5):
+        driver.report_audit(driver.complete_turn())
+        driver.advance_time(driver.state.parameters.window_ms + 1)
+    driver.complete_turn()
+
+    def send_request(url, version_count, first_verified_version, key=OPERATOR):
+        request = commands.ArchiveVersions(Archive(url, version_count), first_verified_version)
+        entry = driver.send(key, request)
+        return None if get_events(entry, events.VersionsArchived) else get_refusal_code(entry)
+
+    return send_request
+
+
+def test_archive_ends_at_a_checkpoint_before_every_open_turn(send_archive):
+    assert send_archive(URL, 4, 0, HOLDER) is ErrorCode.UNAUTHORIZED
+    refusals = [send_archive(URL, version_count, 0) for version_count in (8, 6, 3, 4, 2)]
+    assert [code is None for code in refusals] == [False, False, False, True, False]
+
+
+def test_archive_never_has_an_unverified_version(driver, send_archive):
+    assert send_archive(URL, 4, 2) is ErrorCode.STATE_CONFLICT
+    assert send_archive(URL, 2, 0) is None
+    assert send_archive(OTHER_URL, 4, 2) is ErrorCode.STATE_CONFLICT
+    assert send_archive(URL, 4, 2) is None
+    assert send_archive(OTHER_URL, 4, 0) is None
+    assert driver.state.archive == Archive(OTHER_URL, 4)
+
+
+def test_restores_do_not_extend_the_distance_to_a_checkpoint():
+    generator, distances = random.Random(0), [0]
+    for number in range(1, 20 * CHECKPOINT_INTERVAL):
+        is_restore = number % (2 * CHECKPOINT_INTERVAL) == 2 or generator.random() < 0.002
+        restored_version = max(number - generator.randint(2, 6), 0) if is_restore else None
+        record = Version(number, number - 1, "", restored_version=restored_version)
+        distances.append(0 if is_checkpoint(record) else distances[get_base_version(record)] + 1)
+    assert max(distances) == CHECKPOINT_INTERVAL - 1
+    assert distances.count(0) < 40
