@@ -85,6 +85,7 @@ async def run_arrivals(clients, phase, share):
             index = draw_new_index()
         start_time, is_online = time.monotonic(), asyncio.Event()
         async with clients.create_client(f"new-{index}") as client, asyncio.TaskGroup() as tasks:
+            client.retry_policy.is_contributor = True  # As in `mirelay join`.
             for sign in (sign_registration, sign_ticket) if phase.kind == "joins" else ():
                 await client.submit_signed(sign(clients.operator, index))
             key = derive_key(clients.operator, index)
@@ -120,6 +121,7 @@ async def run_writes(clients, phase, share):
     async def send_writes():
         await asyncio.sleep(random.uniform(0, GAP_S / 2))
         async with clients.create_client(secrets.token_hex()) as client:
+            client.retry_policy.is_contributor = True
             await client.submit_signed(sign_registration(clients.operator, draw_new_index()))
             pending = []
             async for _ in iterate_due_times(WRITES_PER_CLIENT_S):

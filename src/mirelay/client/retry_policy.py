@@ -28,7 +28,8 @@ class RetryPolicy:
 
     def __init__(self, is_internal: bool) -> None:
         self._is_internal = is_internal
-        self._is_contributor = False
+        # A newcomer sets it before her first poll. A crowd's probes cost a handshake each.
+        self.is_contributor = False
         self._reply: PresenceReply | None = None
         self._overload_end_time = 0.0
 
@@ -49,7 +50,7 @@ class RetryPolicy:
     @property
     def is_hedging_allowed(self) -> bool:
         is_overloaded = time.monotonic() < self._overload_end_time
-        return self.is_turn_traffic or not (is_overloaded or self._is_contributor)
+        return self.is_turn_traffic or not (is_overloaded or self.is_contributor)
 
     @property
     def poll_hold_s(self) -> float:
@@ -59,7 +60,7 @@ class RetryPolicy:
         return min(self._reply.poll_interval_ms, MAX_WAIT_MS) / 1000
 
     def record_poll(self) -> None:
-        self._is_contributor = True
+        self.is_contributor = True
 
     def record_presence_reply(self, reply: PresenceReply) -> None:
         self._reply = reply

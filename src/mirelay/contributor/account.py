@@ -52,6 +52,7 @@ async def join_network(
     if voucher is not None:
         key = directory.load_key()
         async with directory.create_client() as client:
+            client.retry_policy.is_contributor = True
             await client.submit_request(key, voucher.create_request(key.public_key))
     return await fetch_account_status(directory)
     async with directory.create_client() as client:
