@@ -108,6 +108,7 @@ async def run_validator(clients, directory, end_time):
     times = {JobKind.GATE: [], JobKind.AUDIT: []}
     findings = GATE_FINDINGS[commands.GateDecision.ACCEPT]
     await clients.operator.apply_initial_funding()
+    await clients.operator.change_parameters({"window_ms": 8000}, "Longer than in tests.")
     async with validator.client:
         gates = answer_jobs(JobKind.GATE, commands.ReportGate, findings)
         await run_until(

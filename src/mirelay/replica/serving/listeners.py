@@ -109,7 +109,7 @@ def create_admission(
 
 
 def create_overload_response() -> web.Response:
-    message = f"Reads wait for more than {MAX_READ_DELAY_S} s. Retry later."
+    message = f"Requests wait for more than {MAX_READ_DELAY_S} s. Retry later."
     return create_error_response(RequestError(ErrorCode.OVERLOADED, message))
 
 

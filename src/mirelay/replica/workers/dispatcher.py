@@ -31,10 +31,12 @@ from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.http import CONNECTION
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.serving.relayed_connection import RelayedConnection
+from mirelay.replica.signed_messages import REQUESTS_PATH
 
 # A relayed request has no socket in this process. `web.Request` reads only these attributes.
 _NO_PROTOCOL: Any = SimpleNamespace(ssl_context=None, peername=None, sockname=None, transport=None)
 _UNUSED: Any = None
+_WRITE_PATH = REQUESTS_PATH.encode()
 
 _logger = logging.getLogger(__name__)
 
@@ -50,7 +52,9 @@ class Dispatcher:
         if isinstance(message, RelayedRequest):
             connection = RelayedConnection(channel, exchange_id, message, self._table.queues)
             arguments = (channel, exchange_id, connection, message, time.monotonic())
-            connection.queue.enqueue(message.quota_key, partial(self._start_request, *arguments))
+            # A read does not wait behind the writes of its address, which take longer.
+            key = f"{message.method} {message.quota_key}"
+            connection.queue.enqueue(key, partial(self._start_request, *arguments))
         elif isinstance(message, BlockQuery):
             self._start_task(self._grant_block(channel, exchange_id, message))
         else:
@@ -77,7 +81,7 @@ class Dispatcher:
         """Return False for a shed request, which is too cheap to count toward a batch."""
         is_overdue = self._table.is_overdue(connection.queue, arrival_time)
         connection.is_overloaded |= is_overdue
-        if is_overdue and message.method == hdrs.METH_GET:
+        if is_overdue and (message.method == hdrs.METH_GET or message.path == _WRITE_PATH):
             channel.send_message(exchange_id, RequestShed())
             return False
         self._start_task(self._answer_request(connection, message))
