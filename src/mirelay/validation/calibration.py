@@ -68,7 +68,7 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     min_effect_size: float = 0.0
     """The smallest allowed mean slope, in standard deviations of the examples' slopes."""
     unit_curvature: float
-    """The typical curvature of the loss along a trained delta, per squared norm."""
+    """The warm-up's lowest curvature of the loss along a trained delta, per squared norm."""
     gradient_size: float = 0.0
     """The warm-up's. The two limits above fall in proportion as the model converges."""
     reference_score: _Positive

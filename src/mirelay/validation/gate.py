@@ -21,7 +21,7 @@ _FORFEIT_ERROR_RATE = 1e-4
 _SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
-_MIN_SLOPE_PER_CURVATURE = 0.15
+_MIN_SLOPE_PER_CURVATURE = 0.5
 _UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
 _MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
@@ -93,7 +93,7 @@ def _compute_min_slope(
         factor = comparison.gradient_size / calibration.gradient_size
     min_slope = factor * calibration.min_effect_size * float(slopes.std())
     if slopes.mean() <= _SIGNIFICANT_STANDARD_ERRORS * compute_standard_error(slopes):
-        # Noise moves the outputs less than a trained delta of the same norm does.
+        # Noise moves the outputs less than any trained delta of the same norm.
         norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
         missing_curvature = factor * calibration.unit_curvature * norm**2 - comparison.curvature
         min_slope = max(min_slope, _MIN_SLOPE_PER_CURVATURE * missing_curvature)

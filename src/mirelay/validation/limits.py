@@ -92,9 +92,7 @@ def derive_output_limits(
         "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns]).scale_limits(4),
         # Zero for a classifier, whose weakest honest turns have no measurable slope.
         "min_effect_size": max(0.0, 0.4 * compute_effect_size(turns) - 0.2),
-        "unit_curvature": statistics.median(
-            turn.comparison.curvature / turn.norm**2 for turn in turns
-        ),
+        "unit_curvature": min(turn.comparison.curvature / turn.norm**2 for turn in turns),
         "gradient_size": statistics.median(turn.comparison.gradient_size for turn in turns),
         "reference_score": 2 * max(turn.benefit for turn in turns),
     }
