@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from mirelay.contributor.work import get_min_example_count
 from mirelay.protocol.config_files import load_config
 from mirelay.simulation.baselines.runs import load_scenario_task
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
@@ -25,3 +26,8 @@ def test_task_and_data_suit_the_cheaters_and_the_baselines(name):
     assert required_count <= scenario.dataset.training_example_count
     pooled_task = load_scenario_task(scenario, scenario.pooled.task_options)
     assert ModelRunner(pooled_task).manifest == runner.manifest
+
+
+def test_simulated_clients_keep_the_minimum_turn_of_the_task():
+    scenario = load_config(SCENARIO_DIRECTORY / "text.toml", Scenario)
+    assert get_min_example_count(load_scenario_task(scenario, {})) == 1024

@@ -11,7 +11,7 @@ from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError, create_encoded_turn
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT, InsufficientDataError, TurnTerms
+from mirelay.contributor.work import InsufficientDataError, TurnTerms, get_min_example_count
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.backend_selection import list_devices, select_training_backend
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
@@ -21,7 +21,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import ExampleIds, Indices, MinimumTurnTask
+from mirelay.tasks.task import ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -62,9 +62,7 @@ class Trainer:
     def select_examples(self, used_ids: ExampleIds) -> None:
         """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
         self.indices = self._order.list_unused_indices(used_ids)
-        task, min_count = self.runner.task, MIN_EXAMPLE_COUNT
-        if isinstance(task, MinimumTurnTask):
-            min_count = max(min_count, task.min_example_count)
+        min_count = get_min_example_count(self.runner.task)
         if len(self.indices) < min_count:
             raise InsufficientDataError(
                 f"{self._data_path} has {len(self.indices)} unused examples of "

@@ -6,6 +6,7 @@ from pathlib import Path
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Turn
+from mirelay.tasks.task import MinimumTurnTask, Task
 
 MIN_EXAMPLE_COUNT = 100
 
@@ -25,6 +26,12 @@ class WorkOptions:
 class TurnTerms:
     parameters: Parameters
     recipe: RecipeRecord
+
+
+def get_min_example_count(task: Task) -> int:
+    return max(
+        MIN_EXAMPLE_COUNT, task.min_example_count if isinstance(task, MinimumTurnTask) else 0
+    )
 
 
 async def fetch_terms(client: NetworkClient, turn: Turn | None = None) -> TurnTerms:

@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT
+from mirelay.contributor.work import get_min_example_count
 from mirelay.operator.administration import Operator
 from mirelay.simulation.actors.config import AccountPlan
 from mirelay.simulation.actors.pool import assign_processes
@@ -53,7 +53,8 @@ class Accounts:
 
     def _create_pool(self) -> list[AccountPlan]:
         data, process_count = self._network.contributor_data, self._scenario.population.honest_count
-        process_indices = assign_processes(data.collection_sizes, MIN_EXAMPLE_COUNT, process_count)
+        min_count = get_min_example_count(self._network.runner.task)
+        process_indices = assign_processes(data.collection_sizes, min_count, process_count)
         plans = list(map(self._create_honest_account, data.collection_paths, process_indices))
         for index in {plan.share: index for index, plan in enumerate(plans)}.values():
             plans[index] = replace(plans[index], stage_voucher=self._operator.issue_voucher(1))

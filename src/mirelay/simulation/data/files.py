@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT
+from mirelay.contributor.work import get_min_example_count
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.data.settings import DatasetSettings
@@ -33,6 +33,7 @@ class SplitWriter:
         loader = get_subset_loader(scenario.task.name, encode_canonical_json(scenario.task.options))
         source = loader.load_source(path)
         self._scenario = scenario
+        self._min_example_count = get_min_example_count(loader.task)
         self._split = split_dataset(source, settings, scenario.seed)
         self._writer = SubsetWriter(source, path, directory)
 
@@ -42,22 +43,22 @@ class SplitWriter:
     def write_contributor_data(self, turn_example_count: int) -> ContributorData:
         """`turn_example_count`, the most that a turn can read, does not affect a real dataset."""
         split, scenario, population = self._split, self._scenario, self._scenario.population
-        sizes = tuple(map(len, split.collections))
-        if max(sizes) < MIN_EXAMPLE_COUNT:
+        sizes, min_count = tuple(map(len, split.collections)), self._min_example_count
+        if max(sizes) < min_count:
             raise ConfigError(
-                f"A turn needs {MIN_EXAMPLE_COUNT} examples, and the largest collection has "
+                f"A turn needs {min_count} examples, and the largest collection has "
                 f"{max(sizes)}. Raise the collection sizes."
             )
         has_cheaters = population.cheater_fraction or population.hostile_tickets
-        if has_cheaters and len(split.cheater) < MIN_EXAMPLE_COUNT:
+        if has_cheaters and len(split.cheater) < min_count:
             raise ConfigError(
-                f"A turn needs {MIN_EXAMPLE_COUNT} examples, but "
+                f"A turn needs {min_count} examples, but "
                 f"dataset.cheater_example_count={len(split.cheater)}."
             )
         paths = [
             self._writer.write_subset(f"collection-{index}", indices)
             for index, indices in enumerate(split.collections)
         ]
-        turn_count = min(scenario.turn_count, sum(size >= MIN_EXAMPLE_COUNT for size in sizes))
+        turn_count = min(scenario.turn_count, sum(size >= min_count for size in sizes))
         cheater_path = self._writer.write_subset("cheaters", split.cheater)
         return ContributorData(paths, cheater_path, turn_count, sizes)

@@ -30,7 +30,6 @@ def create_task(name: str, options: dict[str, Any]) -> Task:
     # From Python 3.12, `isinstance` with a protocol does not find members through `__getattr__`.
     members = {member: getattr(task, member) for member in dir(task) if not member.startswith("_")}
     members.pop("pack_dataset", None)
-    members.pop("min_example_count", None)  # The scenario sets the sizes of the collections.
     members["load_dataset"] = loader.load_subset
     if isinstance(task, TrainingLossTask):
         members["create_training_loss"] = functools.partial(_create_training_loss, task)

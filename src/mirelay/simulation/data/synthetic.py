@@ -3,7 +3,7 @@
 import hashlib
 from pathlib import Path
 
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT
+from mirelay.contributor.work import get_min_example_count
 from mirelay.simulation.data.files import ContributorData
 from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.task import SyntheticTask, Task, TaskError
@@ -33,7 +33,7 @@ class SyntheticWriter:
 
     def write_contributor_data(self, turn_example_count: int) -> ContributorData:
         scenario = self._scenario
-        size = max(turn_example_count, MIN_EXAMPLE_COUNT) * (
+        size = max(turn_example_count, get_min_example_count(self._task)) * (
             scenario.turn_count + _SPARE_TURN_COUNT
         )
         indices = range(scenario.population.honest_count)
