@@ -7,6 +7,7 @@ import pytest
 from mirelay.contributor.work import get_min_example_count
 from mirelay.protocol.config_files import load_config
 from mirelay.simulation.baselines.runs import load_scenario_task
+from mirelay.simulation.baselines.training import count_turn_examples
 from mirelay.simulation.scenario import PROTOCOL_BEHAVIORS, Scenario
 from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 from mirelay.tasks.runner import ModelRunner
@@ -21,9 +22,10 @@ def test_task_and_data_suit_the_cheaters_and_the_baselines(name):
     runner, mix = ModelRunner(load_scenario_task(scenario, {})), scenario.population.cheater_mix
     assert mix.keys() <= {*BUILT_IN_STRATEGIES, *PROTOCOL_BEHAVIORS}
     assert ("flipped-labels" in mix) == isinstance(runner.task, LabelFlippingTask)
-    required_count = runner.count_required_examples(scenario.reference.step_count)
-    assert required_count <= scenario.dataset.cheater_example_count
-    assert required_count <= scenario.dataset.training_example_count
+    assert get_min_example_count(runner.task) <= scenario.dataset.cheater_example_count
+    reference_task = load_scenario_task(scenario, scenario.reference.task_options)
+    required_count = count_turn_examples(reference_task, scenario.reference.step_count)
+    assert required_count <= scenario.dataset.max_collection_size * 2 // 3
     pooled_task = load_scenario_task(scenario, scenario.pooled.task_options)
     assert ModelRunner(pooled_task).manifest == runner.manifest
 
