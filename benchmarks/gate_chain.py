@@ -41,7 +41,6 @@ class Chain:
         count = max(LONG_VERSION_COUNT, self.recipe.count_export_versions(self.head_version))
         self.versions = [*self.versions, version.weights][-count:]
         self.cache.record_version(version)
-        self.cache.add_version(self.calibration, version)
 
     def apply_codec(self, trained):
         bits = self.parameters.bits_per_parameter
@@ -103,8 +102,11 @@ class Chain:
         if finding := check_submission(cache, calibration, parent, child):
             is_forfeited = finding.is_exact or confirm_harm(cache, calibration, parent, child)
             return self.describe_failure("forfeited" if is_forfeited else "refused", finding)
-        cache.add_version(calibration, child)
-        score = score_turn(cache, calibration, [*self.hashes[-STACK_LENGTH:], child.weights_hash])
+        ancestors = map(HashedWeights, self.hashes[-STACK_LENGTH:], self.versions[-STACK_LENGTH:])
+        lineage = [*ancestors, child]
+        for version in lineage:
+            cache.add_version(calibration, version)
+        score = score_turn(cache, calibration, [version.weights_hash for version in lineage])
         micros = round(score * MICROS_PER_UNIT)
         reward = compute_reward(self.parameters, self.scores_micros[-PAY_HISTORY_LENGTH:], micros)
         return {"outcome": "accepted", "score_micros": micros, "credits": reward}
