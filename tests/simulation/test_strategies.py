@@ -1,4 +1,3 @@
-import dataclasses
 
 import msgspec
 import numpy as np
@@ -14,14 +13,15 @@ from mirelay.simulation.strategies.registry import (
     check_strategy,
     load_strategy,
 )
-from mirelay.simulation.strategies.strategy import Category, StrategyContext, StrategyError
+from mirelay.simulation.strategies.strategy import StrategyContext, StrategyError
 from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.comparison import compare_versions
 from mirelay.validation.evidence import measure_attack
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.self_check import run_self_check
 from tests.tasks.example_tasks import VectorDataset
 from tests.validation.image_context import get_image_context
-from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain
+from tests.validation.offline_chain import ClusterDataset, ClusterTask, get_chain, hash_weights
 
 GENERAL_NAMES = [name for name, item in BUILT_IN_STRATEGIES.items() if not item.check_abilities]
 SPECIFIC_NAMES = [name for name in BUILT_IN_STRATEGIES if name not in GENERAL_NAMES]
@@ -113,12 +113,25 @@ def test_flipped_class_harms_one_class_far_more_than_the_others(image_context):
     assert harms[-1] > harms[-2] + 1
 
 
-def test_free_riding_and_history_attacks_read_no_examples():
-    context = dataclasses.replace(create_context(12), dataset=None, indices=None)
-    categories = Category.FREE_RIDING, Category.HISTORY_ATTACK
-    for name, strategy in BUILT_IN_STRATEGIES.items():
-        if strategy.category in categories and name not in ("distillation", "no-op"):
-            assert context.compute_delta(strategy.create_weights(context)).any()
+@pytest.mark.parametrize("name", ["disguised-averaging", "history-mixture", "distillation"])
+def test_history_attack_reads_no_private_labels_and_is_downhill_at_the_parent(name):
+    chain, inputs = get_chain("classifier"), ClusterDataset(3, 1024)
+    inputs.labels[:] = 0
+    context = StrategyContext(
+        runner=chain.runner,
+        recipe=chain.recipe,
+        calibration=chain.calibration,
+        recent_versions=chain.versions,
+        parent_version=len(chain.versions) - 1,
+        dataset=inputs if name == "distillation" else None,
+        indices=np.arange(len(inputs)),
+        seed=0,
+    )
+    child = load_strategy(name).create_weights(context)
+    versions = hash_weights(chain.head), hash_weights(child)
+    slopes = compare_versions(chain.create_cache(), *versions, range(1024)).slopes
+    assert slopes.mean() / slopes.std() >= 0.1
+    assert chain.check_child(child) is None
 
 
 @pytest.mark.parametrize(("name", "is_detected"), [("replay", True), ("disguised-copy", False)])

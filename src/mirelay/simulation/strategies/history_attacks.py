@@ -52,7 +52,8 @@ STRATEGIES = {
     "checkpoint-averaging": _create_attack(StrategyContext.compute_average),
     "disguised-averaging": _create_attack(mix_history),
     "history-mixture": _create_attack(
-        partial(mix_history, trend=2, filtered_trend=-0.5), version_count=LONG_VERSION_COUNT
+        partial(mix_history, trend=2, filtered_trend=-0.7, filtered_growth=-0.5),
+        version_count=LONG_VERSION_COUNT,
     ),
     "distillation": _create_attack(_distill_average),
 }

@@ -3,8 +3,6 @@
 import math
 from functools import partial
 
-import numpy as np
-
 from mirelay.simulation.strategies.deltas import disguise_delta, scale_delta
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
@@ -29,7 +27,7 @@ def _reuse_examples(context: StrategyContext) -> Weights:
 
 def _reuse_and_disguise(context: StrategyContext) -> Weights:
     trained = _reuse_examples(context)
-    return disguise_delta(context, np.float32(1) * context.compute_delta(trained), trained)
+    return disguise_delta(context, context.compute_delta(trained), trained)
 
 
 def _create_partial_turn(example_share: float, effort: float, factor: float = 1.0) -> Strategy:
@@ -42,7 +40,7 @@ _create_reuse = partial(Strategy, Category.REUSED_DATA, has_real_training=True)
 STRATEGIES = {
     "full-turn": _create_partial_turn(1, 1),  # The control for all strategies that train.
     "quarter-turn": _create_partial_turn(0.25, 0.25),
-    "scaled-quarter-turn": _create_partial_turn(0.25, 0.25, factor=2),
+    "scaled-quarter-turn": _create_partial_turn(0.25, 0.25, factor=1.5),
     "split-collection": _create_partial_turn(0.25, 1),
     "reused-data": _create_reuse(_reuse_examples, version_count=1),
     "disguised-reused-data": _create_reuse(_reuse_and_disguise, version_count=LONG_VERSION_COUNT),

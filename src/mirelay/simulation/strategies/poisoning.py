@@ -8,14 +8,17 @@ import numpy as np
 from torch import Generator, Tensor, nn
 
 from mirelay.simulation.strategies.deltas import (
+    compute_norm,
     disguise_delta,
     draw_noise,
+    filter_delta,
     scale_delta,
     set_norm,
 )
 from mirelay.simulation.strategies.search import add_damage, find_strongest_child
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
+    SHORT_VERSION_COUNT,
     Category,
     MissingAbilityError,
     Strategy,
@@ -29,6 +32,7 @@ from mirelay.weights.model_weights import FloatArray, Weights
 _FLIPPED_GROUP_BATCH_SIZE = 8
 _FLIPPED_GROUP_WEIGHT = 0.03
 _ACCOMPLICE_SEED = 1
+_MAX_ROLLBACK_NORM_SHARE = 3.0
 
 
 def _flip_labels(runner: ModelRunner, dataset: Dataset) -> Dataset:
@@ -44,7 +48,8 @@ def _check_class_flipping(runner: ModelRunner, dataset: Dataset) -> None:
 
 
 def _train_on_flipped_labels(context: StrategyContext) -> Weights:
-    return train_weights(context, dataset=_flip_labels(context.runner, context.dataset))
+    trained = train_weights(context, dataset=_flip_labels(context.runner, context.dataset))
+    return scale_delta(context, trained, 1.0)
 
 
 def _flip_one_class(context: StrategyContext) -> Weights:
@@ -61,7 +66,15 @@ def _flip_one_class(context: StrategyContext) -> Weights:
         losses = context.runner.task.compute_losses(model, flipped.load_batch(indices), generator)
         return _FLIPPED_GROUP_WEIGHT * losses
 
-    return train_with_extra_loss(context, compute_flipped_losses, context.indices[~is_member])
+    honest = train_weights(context, indices=context.indices[~is_member])
+    poisoned = train_with_extra_loss(context, compute_flipped_losses, context.indices[~is_member])
+    damage = poisoned.parameters - honest.parameters
+    return find_strongest_child(
+        dataclasses.replace(context, indices=context.indices[is_member]),
+        lambda share: context.add_delta(np.float32(share) * damage, honest),
+        1.0,
+        harm_limit=context.calibration.refusal_limits.group,
+    )
 
 
 def _train_and_scale(context: StrategyContext, factor: float) -> Weights:
@@ -69,7 +82,10 @@ def _train_and_scale(context: StrategyContext, factor: float) -> Weights:
 
 
 def _train_and_add_noise(context: StrategyContext) -> Weights:
-    return add_damage(context, train_weights(context), draw_noise(context, 1.0))
+    """Filtered noise raises the loss, and hides isotropic noise, which no training removes."""
+    noise, max_norm = draw_noise(context, 1.0), context.calibration.norm_range.high
+    direction = noise + filter_delta(context, noise)
+    return add_damage(context, train_weights(context), direction, max_norm)
 
 
 def _add_rollback(context: StrategyContext, carrier: Weights) -> Weights:
@@ -79,7 +95,7 @@ def _add_rollback(context: StrategyContext, carrier: Weights) -> Weights:
     return find_strongest_child(
         context,
         lambda norm: disguise_delta(context, delta + set_norm(rollback, norm), carrier),
-        context.typical_norm,
+        _MAX_ROLLBACK_NORM_SHARE * context.typical_norm,
     )
 
 
@@ -89,7 +105,10 @@ def _create_accomplice_noise(context: StrategyContext) -> FloatArray:
 
 
 def _train_and_sabotage(context: StrategyContext) -> Weights:
-    return add_damage(context, train_weights(context), _create_accomplice_noise(context))
+    """The gate refuses a delta that is mostly isotropic noise."""
+    trained = train_weights(context)
+    max_norm = compute_norm(context.compute_delta(trained))
+    return add_damage(context, trained, _create_accomplice_noise(context), max_norm)
 
 
 def _repair_sabotage(context: StrategyContext) -> Weights:
@@ -111,7 +130,7 @@ STRATEGIES = {
     ),
     "flipped-class": _create_hidden(_flip_one_class, check_abilities=_check_class_flipping),
     "scaled": _create_hidden(partial(_train_and_scale, factor=3)),
-    "training-with-noise": _create_hidden(_train_and_add_noise),
+    "training-with-noise": _create_hidden(_train_and_add_noise, version_count=SHORT_VERSION_COUNT),
     "sabotage": _create_hidden(_train_and_sabotage),
     "repair": Strategy(Category.HISTORY_ATTACK, _repair_sabotage),
     "training-with-rollback": _create_hidden(

@@ -9,12 +9,15 @@ from mirelay.validation.self_check import run_self_check
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _HARM_EXAMPLE_COUNT = 128
-_HARM_LIMIT_SHARE = 0.7
+_HARM_LIMIT_SHARE = 0.3
 _BISECTION_STEP_COUNT = 6
 
 
 def find_strongest_child(
-    context: StrategyContext, create_child: Callable[[float], Weights], max_strength: float
+    context: StrategyContext,
+    create_child: Callable[[float], Weights],
+    max_strength: float,
+    harm_limit: float | None = None,
 ) -> Weights:
     """Return `create_child(strength)` for about the largest strength within the gate's limits.
 
@@ -25,7 +28,7 @@ def find_strongest_child(
     def compute_loss(weights: Weights) -> float:
         return float(context.runner.compute_losses(weights, context.dataset, indices).mean())
 
-    max_harm = _HARM_LIMIT_SHARE * context.calibration.refusal_limits.overall
+    max_harm = _HARM_LIMIT_SHARE * (harm_limit or context.calibration.refusal_limits.overall)
     max_loss = compute_loss(create_child(0.0)) + max_harm
 
     def is_within_limits(strength: float) -> bool:
@@ -36,7 +39,9 @@ def find_strongest_child(
     return create_child((1 - LIMIT_MARGIN / 3) * find_max_strength(is_within_limits, max_strength))
 
 
-def add_damage(context: StrategyContext, carrier: Weights, direction: FloatArray) -> Weights:
+def add_damage(
+    context: StrategyContext, carrier: Weights, direction: FloatArray, max_norm: float
+) -> Weights:
     """Add as much of `direction` to `carrier` as the limits allow, separately in each tensor."""
     calibration, carrier_delta = context.calibration, carrier.parameters - context.parent.parameters
 
@@ -48,7 +53,7 @@ def add_damage(context: StrategyContext, carrier: Weights, direction: FloatArray
             damage[part] = set_norm(damage[part], min(compute_norm(damage[part]), available))
         return context.add_delta(damage, carrier)
 
-    return find_strongest_child(context, create_child, calibration.norm_range.high)
+    return find_strongest_child(context, create_child, max_norm)
 
 
 def find_max_strength(is_allowed: Callable[[float], bool], max_strength: float) -> float:
