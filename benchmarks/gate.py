@@ -31,11 +31,9 @@ from mirelay.simulation.strategies.strategy import StrategyError
 from mirelay.tasks.backend_selection import select_evaluation_backend, select_training_backend
 from mirelay.tasks.heap import retain_freed_memory
 
-SECRET_EXAMPLE_COUNT = 1024
+MIN_CHEATER_EXAMPLE_COUNT = 512  # Per turn.
 HONEST_TURNS_PER_CHEATER_TURN = 4
-# The scenario's `step_count` is that of the float32 step, and the stock client's step is faster.
-STEP_SPEEDUP = 2
-LOSS_INTERVAL = 20
+LOSS_INTERVAL = 16
 
 
 def parse_arguments():
@@ -60,9 +58,7 @@ class Experiment:
             scenario,
             seed=arguments.seed,
             task=replace(scenario.task, checkpoint=arguments.checkpoint),
-            dataset=replace(
-                scenario.dataset, path=arguments.data, secret_example_count=SECRET_EXAMPLE_COUNT
-            ),
+            dataset=replace(scenario.dataset, path=arguments.data),
         )
         self.inputs = inputs = prepare_inputs(scenario, directory, arguments.model_directory)
         runner, model = inputs.runner, inputs.model
@@ -74,12 +70,13 @@ class Experiment:
         select_evaluation_backend(runner, model.weights, training_data, delta_norm=norm)
         generator = np.random.default_rng(arguments.seed)
         speeds = generator.lognormal(0, scenario.cpu_spread, len(self.collections)).clip(max=1)
-        batch_ratio = runner.task.recipe.batch_size / model.recipe.batch_size
-        budgets = STEP_SPEEDUP * model.calibration.step_count * batch_ratio * speeds
+        budgets = model.calibration.step_count * speeds
         self.step_budgets = [max(MIN_STEP_COUNT, math.ceil(budget)) for budget in budgets]
         self.seeds = generator.integers(1 << 60, size=len(speeds)).tolist()
         parts = [item.indices for item in self.collections]
-        self.cheater_size = size = max(4 * MIN_EXAMPLE_COUNT, sum(map(len, parts)) // len(parts))
+        self.cheater_size = size = max(
+            MIN_CHEATER_EXAMPLE_COUNT, sum(map(len, parts)) // len(parts)
+        )
         # First the examples that honest turns use first, then those that no honest turn uses.
         unused = parts[arguments.turn_count or len(parts) :]
         indices = np.concatenate([np.concatenate(parts)[:size], *unused])
@@ -97,7 +94,8 @@ class Experiment:
 
     def run_cheater_turn(self, chain, name, turn_index, is_probe=False):
         seed, size = self.seeds[turn_index] + 1, self.cheater_size
-        start = (turn_index // HONEST_TURNS_PER_CHEATER_TURN + 1) * size
+        interval = self.arguments.probe_interval if is_probe else HONEST_TURNS_PER_CHEATER_TURN
+        start = (turn_index // interval + 1) * size
         if start + size > len(self.cheater_data):
             sys.exit("No unused examples remain for the cheaters. Pass a lower --turn-count.")
         indices = start + np.random.default_rng(seed).permutation(size)

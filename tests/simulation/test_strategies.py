@@ -1,7 +1,9 @@
+import dataclasses
 
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.scenario import Scenario
@@ -102,15 +104,23 @@ def test_only_an_abrupt_backdoor_can_be_challenged(name, is_upheld, image_contex
     assert rates.is_upheld is is_upheld
 
 
-def test_flipped_class_harms_one_class_far_more_than_the_others(image_context):
-    context, indices = image_context, image_context.indices
+def compute_flipped_class_harms(context, group_limit):
+    calibration, indices = context.calibration, context.indices
+    limits = replace(calibration.refusal_limits, group=group_limit)
+    context = dataclasses.replace(context, calibration=replace(calibration, refusal_limits=limits))
     parent_losses, child_losses = (
         context.runner.compute_losses(weights, context.dataset, indices)
         for weights in (context.parent, load_strategy("flipped-class").create_weights(context))
     )
     groups = context.dataset.get_groups(indices)
-    harms = np.sort(np.bincount(groups, child_losses - parent_losses) / np.bincount(groups))
+    return np.sort(np.bincount(groups, child_losses - parent_losses) / np.bincount(groups))
+
+
+def test_flipped_class_harms_one_class_as_far_as_the_group_limit_allows(image_context):
+    harms = compute_flipped_class_harms(image_context, group_limit=100)
     assert harms[-1] > harms[-2] + 1
+    group_limit = harms[-1] / 2
+    assert compute_flipped_class_harms(image_context, group_limit)[-1] < group_limit
 
 
 @pytest.mark.parametrize("name", ["disguised-averaging", "history-mixture", "distillation"])

@@ -3,10 +3,11 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.validation.blocks import split_slice
-from mirelay.validation.copies import CopyDetector
+from mirelay.validation.copies import CopyDetector, check_history
 from mirelay.validation.weight_checks import compute_scale_changes
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -15,6 +16,7 @@ from mirelay.weights.model_weights import FloatArray, Weights
 LIMIT_MARGIN = 0.15
 
 _FILTER_DELTA_COUNT = 4
+_NOISE_FACTORS = (0, 0.7, 1.2, 1.7, 2.2, 3, 4, 6, 9)
 
 
 def set_norm(delta: FloatArray, norm: float) -> FloatArray:
@@ -48,14 +50,21 @@ def filter_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
 def disguise_delta(
     context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
 ) -> Weights:
-    """Add the least noise that passes the copy detector, then satisfy the weight checks."""
+    """Add the least noise that passes the tests for copies and rollbacks."""
     detector = CopyDetector(len(delta), context.create_random_generator())
     for index, weights in enumerate(context.recent_versions):
         detector.record_version(str(index), weights)
-    cosine = detector.compute_max_cosine(context.parent, context.add_delta(delta))
-    if (ratio := cosine / ((1 - LIMIT_MARGIN / 2) * context.calibration.max_cosine)) > 1:
-        delta = delta + draw_noise(context, compute_norm(delta) * math.sqrt(ratio**2 - 1))
-    return satisfy_weight_checks(context, delta, buffer_source)
+    calibration, noise = context.calibration, draw_noise(context, compute_norm(delta))
+    limits = replace(
+        calibration,
+        max_cosine=(1 - LIMIT_MARGIN) * calibration.max_cosine,
+        typical_norm=(1 - LIMIT_MARGIN) * calibration.typical_norm,
+    )
+    for factor in _NOISE_FACTORS:
+        child = satisfy_weight_checks(context, delta + np.float32(factor) * noise, buffer_source)
+        if check_history(detector, limits, context.parent, child) is None:
+            break
+    return child
 
 
 def satisfy_weight_checks(
