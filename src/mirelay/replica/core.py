@@ -46,8 +46,8 @@ from mirelay.replica.proposer import Proposer, RequestOutcome
 
 # Bounds the time of one `advance`, so that a long replay does not delay consensus messages.
 _MAX_APPLIED_COMMANDS = 256
-# Under older rules, a peer may run a release that closes the connection after a `HealthReport`.
-_HEALTH_RULES_VERSION = 2
+# Under older rules, a peer may run a release that closes the connection after an unknown message.
+_HANDOVER_RULES_VERSION = 2
 
 
 @dataclass(slots=True)
@@ -120,6 +120,10 @@ class ReplicaCore:
 
     def is_blob_needed(self, blob: BlobReference) -> bool:
         return self.inventory.is_missing(blob.hash) or self._append_filter.is_waiting_for(blob.hash)
+
+    @property
+    def _can_hand_over(self) -> bool:
+        return self.is_serving and self.get_ledger().state.rules_version >= _HANDOVER_RULES_VERSION
 
     def get_ledger(self) -> Ledger:
         """Return the committed ledger, or refuse until this replica has caught up once."""
@@ -216,7 +220,8 @@ class ReplicaCore:
 
     def prepare_stop(self, now_ms: int) -> Handover | None:
         """Start a handover, if this replica leads and a follower can take over."""
-        return self._handover_policy.prepare_stop(now_ms) if self._handover_policy else None
+        policy = self._handover_policy
+        return policy.prepare_stop(now_ms) if policy and self._can_hand_over else None
 
     def advance(self, now_ms: int) -> Effects:
         self.node.tick(now_ms)
@@ -232,10 +237,7 @@ class ReplicaCore:
             self.inventory.truncate_names(write.entries[0].index)
             self._record_entries(write.entries)
         self.health.record_step(write is not None, now_ms)
-        can_report = self.is_serving and (
-            self.get_ledger().state.rules_version >= _HEALTH_RULES_VERSION
-        )
-        reports = self.health.take_reports(now_ms) if can_report else []
+        reports = self.health.take_reports(now_ms) if self._can_hand_over else []
         handover = self._advance_handover_policy(now_ms) if reports else None
         messages = [*map(self._complete_message, self.node.take_messages()), *reports]
         return Effects(write, messages, entries, outcomes, handover)
