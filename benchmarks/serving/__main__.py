@@ -23,10 +23,10 @@ from mirelay.operator.layout import NetworkLayout
 from mirelay.simulation.checker.promises import find_violations, load_run
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.history import LEDGER_FILE_NAME
-from mirelay.simulation.observers.replicas import observe_replica
+from mirelay.simulation.observers import replicas
 
 CROWD_PROCESS_COUNT = 4
-PROBE_READER_COUNT = 10  # Of each machine, in the phases without a read rate.
+PROBE_READER_COUNT = 100  # Of each machine, in the other phases. Each reads once a second.
 
 directory_argument = click.argument("directory", type=click.Path(path_type=Path))
 replica_option = click.option("--replica-id", type=int, required=True)
@@ -107,9 +107,12 @@ def list_loads(phase, replica_id, machine_count):
     shares = [slice(start, None, stride) for start in range(replica_id, stride, machine_count)]
     if phase.kind == "rates":
         readers = range(phase.arguments[0] // crowds.READS_PER_CLIENT_S)
-        yield from ((crowds.run_reads, len(readers[share]), replica_id) for share in shares)
+        yield from (
+            (crowds.run_reads, len(readers[share]), crowds.READS_PER_CLIENT_S, replica_id)
+            for share in shares
+        )
     else:
-        yield crowds.run_reads, PROBE_READER_COUNT, replica_id
+        yield crowds.run_reads, PROBE_READER_COUNT, 1, replica_id
     if phase.kind != "idle":
         functions = {"downloads": crowds.run_downloads, "rates": crowds.run_writes}
         yield from ((functions.get(phase.kind, crowds.run_arrivals), share) for share in shares)
@@ -127,14 +130,17 @@ def describe_latencies(phase, outcome, latencies_s):
 def check_promises(directory, checks_weights):
     """Check this machine's recorded requests against the ledger."""
     invite = NetworkLayout(directory).load_invite()
+    replicas._MAX_REBUILT_BYTES = 0  # Older versions are replayed from each replica's blobs.
 
     async def load_observations():
         async with NetworkClient(invite) as client:
+            while not (status := await client.get_status()).is_paused or status.open_turns:  # noqa: ASYNC110
+                await asyncio.sleep(1)
             await export_ledger(client, directory / LEDGER_FILE_NAME)
         ledger, history = load_run(directory)
         replica_ids = range(len(invite.urls) if checks_weights else 0)
         observations = (
-            observe_replica(invite, i, ledger.last_index, directory) for i in replica_ids
+            replicas.observe_replica(invite, i, ledger.last_index, directory) for i in replica_ids
         )
         history.records += filter(None, await asyncio.gather(*observations))
         return ledger, history

@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.serving.crowds import poll_accounts, send_poll
 from benchmarks.serving.preparation import FRONT_COUNT
-from benchmarks.serving.schedule import GAP_S, run_until, start_process
+from benchmarks.serving.schedule import GAP_S, run_until, sleep_until, start_process
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol import commands
@@ -22,6 +22,7 @@ from tests.support.actors import ScriptedContributor, ScriptedValidator
 from tests.support.findings import FULL_SCORE, GATE_FINDINGS
 
 HOLDER_PROCESS_COUNT = 4
+DRAIN_S = 12  # From the pause until the last turn is audited. The checker needs all turns closed.
 
 
 class Holder(ScriptedContributor):
@@ -104,6 +105,10 @@ async def run_validator(clients, directory, end_time):
                 else:
                     times[kind].append(time.monotonic())
 
+    async def pause_network():
+        await sleep_until(end_time - DRAIN_S)
+        await clients.operator.set_paused(True)
+
     validator = ScriptedValidator(NetworkLayout(directory), directory / "validator")
     times = {JobKind.GATE: [], JobKind.AUDIT: []}
     findings = GATE_FINDINGS[commands.GateDecision.ACCEPT]
@@ -112,13 +117,14 @@ async def run_validator(clients, directory, end_time):
     async with validator.client:
         gates = answer_jobs(JobKind.GATE, commands.ReportGate, findings)
         await run_until(
-            end_time, [gates, answer_jobs(JobKind.AUDIT, commands.ReportAudit, FULL_SCORE)]
+            end_time,
+            [gates, pause_network(), answer_jobs(JobKind.AUDIT, commands.ReportAudit, FULL_SCORE)],
         )
     return times[JobKind.GATE]
 
 
 def run_chain(schedule, turn_s):
-    directory, end_time = schedule.directory, schedule.phases[-1].end_time + GAP_S
+    directory, end_time = schedule.directory, schedule.phases[-1].end_time + GAP_S / 2 + DRAIN_S
     queues = [multiprocessing.SimpleQueue() for _ in range(HOLDER_PROCESS_COUNT)]
 
     def pass_call(index, reply):

@@ -122,7 +122,6 @@ async def run_writes(clients, phase, share):
         await asyncio.sleep(random.uniform(0, GAP_S / 2))
         async with clients.create_client(secrets.token_hex()) as client:
             client.retry_policy.is_contributor = True
-            await client.submit_signed(sign_registration(clients.operator, draw_new_index()))
             pending = []
             async for _ in iterate_due_times(WRITES_PER_CLIENT_S):
                 if not pending:
@@ -138,7 +137,7 @@ async def run_writes(clients, phase, share):
     return results
 
 
-async def run_reads(clients, phase, client_count, replica_id):
+async def run_reads(clients, phase, client_count, client_rate, replica_id):
     """The client library would need more cores than the replicas, so this sends raw HTTP.
 
     It sends the library's headers, but neither fails over nor backs off after `overloaded`.
@@ -158,7 +157,7 @@ async def run_reads(clients, phase, client_count, replica_id):
     async def send_reads(connection):
         client_id, is_recorded = secrets.token_hex(), random.random() < RECORDED_READER_SHARE
         headers, min_index, head_version = "", 0, 0
-        async for due_time in iterate_due_times(READS_PER_CLIENT_S):
+        async for due_time in iterate_due_times(client_rate):
             path, start_time = draw_path(head_version), time.monotonic()
             request = f"GET {path} HTTP/1.1\r\nHost: replica\r\nAccept: */*\r\n{headers}\r\n"
             reply, now = await connection.exchange(request.encode()), time.monotonic()

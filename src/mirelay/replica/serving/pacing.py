@@ -23,10 +23,11 @@ _MIN_GRANT_INTERVAL_S = 0.004
 # The controller's gains apply to the logarithm of the rate, so they suit every capacity.
 _PROPORTIONAL_GAIN = 3.0  # For each second of delay.
 _INTEGRAL_GAIN = 0.3  # For each second between the delay and its target, at each update.
-_MAX_STEP = 0.1
+_MIN_STEP = -0.1
+_MAX_STEP = 0.06
 _MAX_SEARCH_DELAY_S = 0.02  # Below this, the queue counts as empty.
 _SEARCH_PAUSE_COUNT = 10  # Updates without a queue, after which the steps start to grow.
-_SEARCH_ACCELERATION = 0.003
+_SEARCH_ACCELERATION = 0.002
 _MIN_USED_SHARE = 0.7
 _TURN_ACTIVITY_S = 1.0  # A turn's download counts as in progress across such a gap.
 _BLIND_SHARE = 1 / 3  # Of the rate, during a turn's download if no delay can be measured.
@@ -50,7 +51,7 @@ class RateController:
         else:
             self._search_count += 1
             step += _SEARCH_ACCELERATION * max(self._search_count, 0)
-        factor = math.exp(min(max(step, -_MAX_STEP), _MAX_STEP))
+        factor = math.exp(min(max(step, _MIN_STEP), _MAX_STEP))
         self._base_bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)
         factor = math.exp(-_PROPORTIONAL_GAIN * delay_s)
         self.bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)

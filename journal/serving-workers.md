@@ -1,0 +1,59 @@
+# Worker processes for the public port
+
+## Problem
+
+One event loop did TLS, HTTP, signatures, downloads and consensus. Five replicas with 4 cores each answered
+4,500 reads a second, and three cores of each were idle.
+
+## Options
+
+`python -m benchmarks.serving.proxies`: one replica on 4 cores, `wrk` with 100 connections on 2 others, three
+alternating runs on a shared 32-core machine with a load average of 20 to 25. The proxies got their best case: a
+backend on a Unix socket without TLS, queues or limits, and for nginx a static file that never reaches the replica.
+
+| Front | Reads of the head a second | Main process, µs a read | Downloads, GB/s | Main process then |
+|---|---|---|---|---|
+| None | 4,938, 4,977, 5,189 | 193 to 201 | 0.35, 0.38, 0.39 | 100% |
+| 3 workers | 14,124, 12,026, 9,547 | 52 to 61 | 0.95, 0.65, 0.84 | 39 to 50% |
+| nginx 1.22, 3 workers | 10,204, 10,874, 10,461 | 82 to 94 | 1.46, 1.40, 1.57 | 3% |
+| HAProxy 2.6, 3 threads | 10,410, 11,206, 15,470 | 61 to 84 | 0.86, 0.92, 1.13 | 85 to 96% |
+
+The three fronts read equally fast within the noise. Behind a proxy, the main process still parses and writes HTTP, and
+is saturated; workers leave it a third. nginx wins on downloads, but every front exceeds 5 Gbit/s, and the link is the limit.
+
+Workers won on what the table does not show:
+
+- A proxy cannot check signatures, which are a third of a write's cost ([write-throughput.md](write-throughput.md)).
+- Its static downloads would bypass the one rate that protects the link ([bulk-pacing.md](bulk-pacing.md)).
+- A replica must be safe without one. So the queues and limits would stay, and be repeated in a second language.
+
+That last point is also why little code went: the fixed-rate pacer, and aiohttp's cloned request in `read_body`. Admission,
+fair queues and eviction now run unchanged in each process.
+
+## Design
+
+- **Workers have no state.** They relay each request, and the main process runs the same handlers and middleware as for
+  its own connections. Monotonic reads, checkpoints and quotas therefore need no new argument. A paused main process
+  answers nothing, so clients fail over as before.
+- **Rejected without a trial: a ledger in each worker.** Every worker would apply every entry, which takes a follower
+  half a core at 700 writes a second. It would also go on serving while the main process is paused.
+- **Rejected without a trial: a response cache.** Its key must include the client's checkpoint, and it is void after each entry.
+  It is the next step if the leader's reads matter, since the main process is now the limit.
+- **Sockets are handed over, not shared.** With `SO_REUSEPORT`, a stopped worker keeps a share of the port, and a second
+  replica could bind it unnoticed. The main process accepts, reads the claimed class from the ClientHello, and keeps turn traffic.
+- **Workers start at 32 connections.** Each costs an interpreter's start and memory, which hundreds of replicas in the test
+  suite, or a network of three contributors, should not pay. `fork` would be cheaper, but the replica has threads.
+- **Signature checks are cached, not trusted.** A worker runs the checks and sends the digests of those that passed. The main
+  process runs the same code, and finds them in its cache. A check that a worker omits or fails is simply repeated.
+
+## What failed
+
+The first run on separate machines collapsed: 15,000 reads and 1,500 writes a second offered gave 5,600 and 90, with three
+elections in 12 s. Another job used a third of each replica's cores then, so the separate gains below are not established.
+
+- **Registrations probed.** A write that is silent for 0.5 s makes a library client ask every other replica who leads, each on a new
+  connection. The handshakes slowed the writes further. `mirelay join` now retries like a waiting contributor. Deciding
+  that from the request's type was tried first, and broke failover for library clients.
+- **Shedding every late read.** In a worker, a refusal costs as much TLS and HTTP as an answer, so up to 60% of the responses were
+  refusals that freed nothing. Now one late read in 8 is refused, which is enough to make clients back off.
+- **One queue for an address.** Reads at the leader waited behind the same address's writes, and none succeeded. The queue's key now includes the method.
