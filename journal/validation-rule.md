@@ -85,18 +85,25 @@ A slope of zero is not significantly below zero, so noise needs two more terms.
 - On text, noise moves the outputs half as much as training, and only 1 of 18 was refused. But honest slopes
   there have 12 standard errors or more, so the calibration sets a minimum effect size for such tasks.
 
+The curvature to expect was first the warm-up's median. At 200M parameters that refused 5 of 10 honest turns of 8
+steps: turns of one or two AdamW steps move the outputs far more per norm, and on a small model the median was 7.5
+times the minimum. Now the minimum is used, with a factor of 0.5 in place of 0.15.
+
 The gate first sampled until the slope was significant. On the real cluster, where the median turn has 18
 steps, half of the classifiers' gates read 512 examples and took 0.5 to 0.95 s of an interval of 1.25 s, only to
 accept. Now it continues only while the estimate itself fails the limit.
 
 **Copies** are found on 8,192 secret coordinates of each version, which take 8 MB for 256 versions at any
 model size. The largest cosine of an honest turn was 0.3, against 1.0 for a replay, 0.95 for momentum and 0.9
-for averaging. The uncorrected MLP reached 0.84, so the limit is calibrated, from 0.5 up.
+for averaging. The uncorrected MLP reached 0.84, so the limit is calibrated, from 0.5 up. Its cap was first 1.0, with which a held-out
+MLP accepted 13 of 13 exact replays. It is now 0.95.
 
 **Rollbacks** passed that limit when diluted with noise, and in a fifth of the turns they left the final loss
 16% to 20% higher. A signed projection cannot be diluted. From the parent, honest SGD turns reach a cosine of 0.23
 with the way back, although their first eight reach only 0.08, so the warm-up cannot calibrate it. From 12
-versions back they reach 0.12. Both are tested, with limits of at least 0.3 and 0.15. A smaller rollback passes.
+versions back they reach 0.12. Both are tested, with limits of at least 0.3 and 0.15. **That only reduced the damage.**
+Re-optimized with more noise, the attack still cost 7% and 28% on two tasks, in place of 20% and 38%. Applying the
+limit against noise to every large delta is untested, and would endanger long honest turns.
 
 Without the recipe's skew correction the first gate refused 74 of 300 honest MLP turns, and `network init`
 warned in all three chains.

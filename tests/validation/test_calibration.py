@@ -10,8 +10,10 @@ from mirelay.validation.calibration import (
     decode_calibration,
     encode_calibration,
 )
+from mirelay.validation.comparison import Comparison
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.gate import check_submission
+from mirelay.validation.limits import MeasuredTurn, derive_output_limits
 from mirelay.validation.warmup import CollectionSampler
 from tests.validation.offline_chain import (
     CLASS_COUNT,
@@ -109,6 +111,20 @@ def test_limits_follow_the_learning_rate_but_forfeit_limits_never_fall(chain):
     faster = adapt_calibration(initial, replace(recipe, learning_rate=0.006), 0)
     assert faster.norm_range.high == 2 * initial.norm_range.high
     assert faster.forfeit_limits.overall == 4 * initial.forfeit_limits.overall
+
+
+def test_unusual_warm_up_turns_neither_admit_replays_nor_make_training_resemble_noise(chain):
+    harms = np.resize([-1.0, 1.0], 128)
+    turns = [
+        MeasuredTurn(1, {"weight": 1.0}, {}, {}, 0.8, Comparison(harms, harms, curvature, None), 1)
+        for curvature in (8, 8, 1)
+    ]
+    limits = derive_output_limits(turns, [])
+    assert limits["unit_curvature"] == 1
+    calibration = replace(chain.calibration, max_cosine=limits["max_cosine"])
+    versions = chain.head, chain.add_delta(chain.compute_delta(-2, -1))
+    finding = check_submission(chain.cache, calibration, *map(hash_weights, versions))
+    assert finding.reason_code is ReasonCode.COPIED_DELTA
 
 
 def test_short_turns_get_few_steps_and_small_samples(monkeypatch):

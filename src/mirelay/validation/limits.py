@@ -13,7 +13,7 @@ from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
 _NORM_EXPONENT = 0.75  # The norm of a delta grows at most with this power of the step count.
-_COSINE_LIMIT_RANGE = Interval(0.5, 1.0)
+_COSINE_LIMIT_RANGE = Interval(0.5, 0.95)  # An encoded replay exceeds the upper end.
 
 
 @dataclass(frozen=True)
