@@ -88,7 +88,7 @@ async def run_replica(
         pacer = BulkPacer()
         probes = DelayProbes(core.peers, session, pacer.is_active)
         connections = ConnectionTable(raise_file_descriptor_limit(), pacer.acquire_bytes)
-        workers = WorkerPool(config, connections)
+        workers = WorkerPool(config, connections, runtime)
         public_app, internal_app = create_applications(
             config, runtime, blobs, repair, files, quotas, batcher, session
         )

@@ -14,6 +14,8 @@ from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tls_contexts import TrafficClass
+from mirelay.replica.serving.channel import RelayedResponse
+from mirelay.replica.workers import read_cache
 from mirelay.replica.workers.pool import MIN_CONNECTION_COUNT, get_worker_count
 from tests.replica.raw_http import Endpoint, format_request
 from tests.replica.workers import wait_for_workers
@@ -95,6 +97,7 @@ async def test_workers_are_current_and_end_with_the_main_process(start_network):
     main_process = cluster.processes[Role.REPLICA, 0]
     main_process.send_signal(signal.SIGSTOP)
     await asyncio.to_thread(os.waitpid, main_process.pid, os.WUNTRACED)
+    await asyncio.sleep(read_cache.MAX_SILENCE_S)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(connections[1].exchange(HEAD_REQUEST), 0.2)
     replacement.suspend()  # Even a worker that cannot exit has neither the port nor the lock.
@@ -104,6 +107,19 @@ async def test_workers_are_current_and_end_with_the_main_process(start_network):
     await cluster.wait_until_serving()
     replacement.resume()
     await wait_until(lambda: asyncio.sleep(0, all(map(has_exited, [replacement, workers[1]]))))
+
+
+def test_cached_response_ends_with_the_next_entry_or_a_silence(tmp_path, monkeypatch):
+    (path := tmp_path / "index").write_bytes(bytes(read_cache.SHARED_INDEX_BYTES))
+    with path.open("r+b") as file:
+        written, read = (read_cache.SharedIndex(file.fileno()) for _ in range(2))
+    cache, key = read_cache.ReadCache(read), ("/v1/head", None, None)
+    response = RelayedResponse(200, {api.INDEX_HEADER: "7"}, b"{}", None, False, "", 0)
+    cache.record_response(key, response)
+    for index, max_silence_s, expected in [(7, 3600, response), (8, 3600, None), (7, -1, None)]:
+        written.set_value(index)
+        monkeypatch.setattr(read_cache, "MAX_SILENCE_S", max_silence_s)
+        assert cache.find_response(key) is expected
 
 
 @pytest.mark.skipif(get_worker_count() == 0, reason="This machine would start no worker.")

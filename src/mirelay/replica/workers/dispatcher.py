@@ -1,7 +1,6 @@
 """Runs the public routes, in the main process, for the requests that workers relay.
 
-Workers have no ledger and no cache. Every answer, checkpoint and quota is decided here, so two
-workers cannot disagree, and none can answer for a process that is paused or dead.
+Workers have no ledger. Every answer, checkpoint and quota is decided here, so they cannot disagree.
 """
 
 import asyncio

@@ -6,16 +6,19 @@ import logging
 import os
 import socket
 import sys
+import tempfile
 from collections import deque
 
 import msgspec
 
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.channel import Channel, ChannelMessage, WorkerReady
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.workers.dispatcher import Dispatcher
 from mirelay.replica.workers.process import WorkerArguments
+from mirelay.replica.workers.read_cache import SHARED_INDEX_BYTES, SharedIndex
 
 # Below this, the main process serves everyone, and a small network needs no further memory.
 MIN_CONNECTION_COUNT = 32
@@ -32,7 +35,10 @@ def get_worker_count() -> int:
 
 
 class WorkerPool:
-    def __init__(self, config: ReplicaConfig, table: ConnectionTable) -> None:
+    def __init__(
+        self, config: ReplicaConfig, table: ConnectionTable, runtime: ReplicaRuntime
+    ) -> None:
+        self._runtime = runtime
         self._config = config
         self._table = table
         self._is_needed = asyncio.Event()
@@ -63,6 +69,18 @@ class WorkerPool:
         finally:
             await dispatcher.cancel_requests()
 
+    def _share_index(self, stack: contextlib.ExitStack) -> int:
+        """In a mapped file on a disk, a write could block or fail with SIGBUS."""
+        directory = "/dev/shm" if sys.platform == "linux" else None
+        file = stack.enter_context(tempfile.TemporaryFile(buffering=0, dir=directory))  # noqa: SIM115
+        file.write(bytes(SHARED_INDEX_BYTES))
+        index = SharedIndex(file.fileno())
+        index.set_value(self._runtime.core.applied_index)
+        observers = self._runtime.entry_observers
+        observers.append(lambda entries: index.set_value(entries[-1].index))
+        stack.callback(observers.remove, observers[-1])
+        return file.fileno()
+
     async def _supervise_worker(self, index: int, dispatcher: Dispatcher) -> None:
         while True:
             try:
@@ -86,7 +104,7 @@ class WorkerPool:
             handover.setblocking(False)
             with worker_channel, worker_handover:
                 process = await self._start_process(
-                    worker_channel.fileno(), worker_handover.fileno()
+                    worker_channel.fileno(), worker_handover.fileno(), self._share_index(stack)
                 )
             try:
                 _, channel = await asyncio.get_running_loop().connect_accepted_socket(

@@ -26,6 +26,7 @@ from mirelay.replica.serving.downloads import Download
 from mirelay.replica.serving.http import CONNECTION, read_body
 from mirelay.replica.serving.listeners import create_admission, create_overload_response
 from mirelay.replica.signed_messages import precheck_message
+from mirelay.replica.workers.read_cache import ReadCache, SharedIndex, get_read_key
 
 _NICENESS_INCREMENT = 5  # The main process gets three quarters of a core that it shares.
 
@@ -37,6 +38,7 @@ class WorkerArguments(msgspec.Struct, frozen=True):
     max_connection_count: int
     channel_descriptor: int
     handover_descriptor: int  # Receives one byte with each client's socket.
+    index_descriptor: int
 
 
 async def _run_worker(arguments: WorkerArguments) -> None:
@@ -49,7 +51,8 @@ async def _run_worker(arguments: WorkerArguments) -> None:
         socket.socket(fileno=arguments.channel_descriptor),
     )
     table = ConnectionTable(arguments.max_connection_count, partial(_acquire_bytes, channel))
-    server = web.Server(partial(_relay_request, channel, arguments.network_id))
+    cache = ReadCache(SharedIndex(arguments.index_descriptor))
+    server = web.Server(partial(_relay_request, channel, cache, arguments.network_id))
     admission = create_admission(server, context, table)
     handover = socket.socket(fileno=arguments.handover_descriptor)
     handover.setblocking(False)
@@ -78,8 +81,10 @@ async def _acquire_bytes(channel: Channel, max_bytes: int, is_bulk: bool) -> int
 
 
 async def _relay_request(
-    channel: Channel, network_id: str, request: web.BaseRequest
+    channel: Channel, cache: ReadCache, network_id: str, request: web.BaseRequest
 ) -> web.StreamResponse:
+    if (key := get_read_key(request)) and (cached := cache.find_response(key)):
+        return web.Response(body=cached.body, headers=cached.headers)
     exchange_id = next(channel.exchange_ids)
     reply_types = (messages.BodyQuery, messages.RelayedResponse, messages.RequestShed)
     reply = await channel.fetch_reply(
@@ -90,6 +95,8 @@ async def _relay_request(
         reply = await channel.fetch_reply(exchange_id, body, messages.RelayedResponse)
     if not isinstance(reply, messages.RelayedResponse):
         return create_overload_response()
+    if key:
+        cache.record_response(key, reply)
     if reply.priority_account_id:
         request[CONNECTION].grant_priority(reply.priority_account_id)
     if reply.next_request_delay_s:
