@@ -14,6 +14,8 @@ import click
 from tests.scheduling.relay_model import RelayModel, Workload
 
 HOUR_MS = 3_600_000
+# The default lease and slack of T = 5 s, scaled to the model's T = 180 s.
+SHORT_TURN_PARAMETERS = {"lease_ms": 108_000, "turn_timeout_ms": 324_000}
 WORKLOADS = {
     "honest": Workload({"honest": 200}),
     "one": Workload({"honest": 1}),
@@ -30,6 +32,15 @@ WORKLOADS = {
         for name in ("idle", "slow", "vanish", "cheat", "liar")
     },
     **{f"three-and-100-{name}": Workload({"honest": 3, name: 100}) for name in ("idle", "liar")},
+    **{
+        f"new-half-{name}": Workload({"newcomer": 200}, newcomer_shares={"honest": 1, name: 1})
+        for name in ("vanish", "cheat", "liar")
+    },
+    "new-half-liar-heavy-tail": Workload(
+        {"newcomer": 200}, link_sigma=1, newcomer_shares={"honest": 1, "liar": 1}
+    ),
+    "short-target": Workload({"newcomer": 400}, parameters=SHORT_TURN_PARAMETERS),
+    "short-half-liar": Workload({"honest": 100, "liar": 100}, parameters=SHORT_TURN_PARAMETERS),
 }
 
 
@@ -60,6 +71,9 @@ def measure_workload(name, seed, hour_count):
         "lineage_share": sum(map(measure_training_s, accepted_turns))
         / sum(map(measure_training_s, honest_turns)),
         "slow_share": 4 * statistics.fmean(turn.account_id in slow_ids for turn in accepted_turns),
+        "late_count": sum(
+            2 * turn.submission.time_ms > turn.due_ms + turn.deadline_ms for turn in accepted_turns
+        ),
         "honest_fee_count": sum(
             not turn.version and turn.settlement.forfeited > 0
             for turn in select_turns("honest", "slow")

@@ -21,14 +21,17 @@ SNAPSHOT_MBIT, DELTA_MBIT, MIN_DELTA_SHARE = 6400, 448, 0.12
 class Workload:
     """`behaviors` counts the online devices of each kind.
 
-    A `newcomer` is replaced after one turn, in which 5% vanish and 10% cheat. The others queue
-    again. `idle` never downloads, `liar` reports each head without downloading and never submits,
-    and `slow` is honest with a tenth of the link rate.
+    A `newcomer` draws a behavior from `newcomer_shares`, and is replaced after one turn. The others
+    queue again. `idle` never downloads, `liar` reports each head without downloading and never
+    submits, and `slow` is honest with a tenth of the link rate.
     """
 
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
     parameters: dict[str, int] = field(default_factory=dict)
+    newcomer_shares: dict[str, int] = field(
+        default_factory=lambda: {"honest": 85, "vanish": 5, "cheat": 10}
+    )
 
 
 class RelayModel(Harness):
@@ -87,7 +90,8 @@ class Device:
         self._model, self.account_id = model, account_id
         self._is_newcomer, generator = behavior == "newcomer", model.generator
         if self._is_newcomer:
-            (behavior,) = generator.choices(("honest", "vanish", "cheat"), (85, 5, 10))
+            shares = model.workload.newcomer_shares
+            (behavior,) = generator.choices(list(shares), list(shares.values()))
         self.behavior = behavior
         scale = generator.lognormvariate(0, model.workload.link_sigma)
         self.downlink_mbit_s = (10 if behavior == "slow" else 100) * scale
