@@ -81,6 +81,20 @@ the arenas from growing.
 On four threads, the median small step took 26.9, 26.6 and 31.2 ms with one arena, and 29.6, 26.1 and 24.8 ms without, in alternating
 runs on a shared machine. A cost of a few percent is possible.
 
+## Used examples
+
+The record is no longer resident. Each operation maps the file and reads the ids as views, and a save encodes one submission
+at a time. The format is unchanged. Each row is one run of the record alone, with the contributor's heap settings: 667
+submissions of 2,560 examples, which is one process's share of 2,000 turns. The run with whole contributors was not repeated.
+
+| Variant | Resident MB after 67, 407 and 667 submissions | Last selection, s |
+|---|---|---|
+| Resident record | 165, 208, 228 | 0.09 |
+| Mapped, one search for each submission | 151, 163, 163 | 1.15 |
+| Mapped, one search for 64 submissions (chosen) | 165, 165, 166 | 0.26 |
+
+SQLite would also avoid rewriting the file in each turn. It was not built, because it needs a migration and saves no more memory.
+
 ## What still grows
 
 - A replica keeps the name of every blob, about 2.5 for each accepted turn here, because it must know

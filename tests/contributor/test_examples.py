@@ -1,3 +1,5 @@
+import tracemalloc
+
 import msgspec
 import numpy as np
 import pytest
@@ -87,6 +89,25 @@ async def test_ids_of_format_1_stay_used(tmp_path):
     UsedExamples(directory).add_submission(1, "a", pack_id(1))
     await UsedExamples(directory).update_from_lineage(MockClient("x"))
     assert list(UsedExamples(directory).ids) == [7]
+
+
+async def test_turn_allocates_no_copy_of_the_used_ids(tmp_path):
+    directory, ids = StateDirectory(tmp_path), np.arange(1 << 21, dtype="<u8")
+    submissions = [
+        {"version_key": (1, "a"), "packed_ids": part.tobytes()} for part in np.split(ids, 1024)
+    ]
+    content = {"format_version": 2, "packed_ids": b"", "submissions": submissions}
+    directory.used_examples_path.write_bytes(msgspec.msgpack.encode(content))
+    order = create_order([0, len(ids) - 1, len(ids), len(ids) + 1])
+    tracemalloc.start()
+    try:
+        used_examples = UsedExamples(directory)
+        used_examples.add_submission(2, "b", pack_id(len(ids)))
+        await used_examples.update_from_lineage(MockClient("ab"))
+        assert list(order.list_unused_indices(*used_examples.read_id_arrays())) == [3]
+        assert tracemalloc.get_traced_memory()[1] < ids.nbytes // 2
+    finally:
+        tracemalloc.stop()
 
 
 def test_damaged_record_is_not_treated_as_empty(tmp_path):

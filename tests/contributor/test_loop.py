@@ -72,9 +72,9 @@ async def test_examples_are_selected_off_the_event_loop(network, monkeypatch):
     """With millions of examples, the selection outlasted a lease."""
     threads, list_unused_indices = [], ExampleOrder.list_unused_indices
 
-    def record_thread(order, used_ids):
+    def record_thread(order, *used_id_arrays):
         threads.append(threading.current_thread())
-        return list_unused_indices(order, used_ids)
+        return list_unused_indices(order, *used_id_arrays)
 
     monkeypatch.setattr(ExampleOrder, "list_unused_indices", record_thread)
     await network.contribute(await network.create_account())

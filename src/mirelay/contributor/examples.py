@@ -2,21 +2,24 @@
 
 import asyncio
 import contextlib
+import mmap
 from typing import Literal
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory, StateError
 from mirelay.ledger.lineage import iterate_lineage
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import Message, Natural
-from mirelay.storage.files import write_file_atomically
+from mirelay.storage.files import open_atomically
 from mirelay.tasks.task import ExampleIds, Indices
 
 _ID_TYPE = np.dtype("<u8")
+_SEARCH_ARRAY_COUNT = 64
+_ARRAY_32_MARKER = b"\xdd"  # In MessagePack, the item count follows as four big-endian bytes.
 
 
 _VersionKey = tuple[Natural, str]  # With the weights hash, since a restored ledger reuses numbers.
@@ -24,13 +27,13 @@ _VersionKey = tuple[Natural, str]  # With the weights hash, since a restored led
 
 class _Submission(Message, frozen=True):
     version_key: _VersionKey  # Of the version that its acceptance creates.
-    packed_ids: bytes
+    packed_ids: memoryview
     is_used: bool = True
 
 
 class _UsedExamplesFile(Message, frozen=True):
     format_version: Literal[1, 2]
-    packed_ids: bytes  # Format 1 recorded no versions, so these stay used.
+    packed_ids: memoryview  # Format 1 recorded no versions, so these stay used.
     submissions: tuple[_Submission, ...] = ()
     checked_key: _VersionKey | None = None  # `is_used` describes the lineage of this version.
 
@@ -43,32 +46,37 @@ class UsedExamples:
 
     def __init__(self, directory: StateDirectory) -> None:
         self._path = directory.used_examples_path
-        try:
-            self._set_content(
-                msgspec.msgpack.decode(self._path.read_bytes(), type=_UsedExamplesFile)
-            )
-        except FileNotFoundError:
-            self._set_content(_UsedExamplesFile(2, b""))
-        except ValueError as error:
-            raise StateError(f"Cannot read {self._path}: {error}") from error
+        self.revision = 0  # Changes with the record.
+        self._map_content()
+
+    @property
+    def ids(self) -> ExampleIds:
+        """A copy of all ids. `read_id_arrays` allocates no memory for them."""
+        return np.concatenate(self.read_id_arrays())
+
+    def read_id_arrays(self) -> list[ExampleIds]:
+        content = self._map_content()
+        parts = [item.packed_ids for item in content.submissions if item.is_used]
+        return [np.frombuffer(part, _ID_TYPE) for part in (content.packed_ids, *parts)]
 
     def add_ids(self, packed_ids: bytes) -> None:
         """Mark ids as used for ever. Adding one again has no effect."""
-        ids = np.unique(np.frombuffer(self._content.packed_ids + packed_ids, _ID_TYPE))
-        self._save_fields(packed_ids=ids.tobytes())
+        packed_ids += self._map_content().packed_ids
+        self._save_fields(packed_ids=np.unique(np.frombuffer(packed_ids, _ID_TYPE)).tobytes())
 
     def add_submission(self, version: int, weights_hash: str, packed_ids: bytes) -> None:
         """The ids count as used until `update_from_lineage`. A restart may repeat this call."""
         key = version, weights_hash
-        others = [item for item in self._content.submissions if item.version_key != key]
-        self._save_fields(submissions=(*others, _Submission(key, packed_ids)))
+        others = [item for item in self._map_content().submissions if item.version_key != key]
+        self._save_fields(submissions=(*others, _Submission(key, memoryview(packed_ids))))
 
     async def update_from_lineage(self, client: NetworkClient) -> None:
         """Release the ids of each submission that was not accepted, or that was undone.
 
         It reads only the versions since the last call, unless the newest of that call was undone.
         """
-        submissions, checked_key = self._content.submissions, self._content.checked_key
+        content = self._map_content()
+        submissions, checked_key = content.submissions, content.checked_key
         if not submissions:
             return
         first_version = min(item.version_key[0] for item in submissions) - 1
@@ -87,16 +95,30 @@ class UsedExamples:
             self._save_fields, submissions=tuple(updated), checked_key=max(lineage, default=None)
         )
 
-    def _save_fields(self, **fields: object) -> None:
-        content = replace(self._content, format_version=2, **fields)
-        if content != self._content:
-            write_file_atomically(self._path, msgspec.msgpack.encode(content), mode=0o600)
-            self._set_content(content)
+    def _map_content(self) -> _UsedExamplesFile:
+        """The ids are views of the file, which is unmapped when the last of them is released."""
+        try:
+            with self._path.open("rb") as file:
+                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            return msgspec.msgpack.decode(mapping, type=_UsedExamplesFile)
+        except FileNotFoundError:
+            return _UsedExamplesFile(2, memoryview(b""))
+        except ValueError as error:
+            raise StateError(f"Cannot read {self._path}: {error}") from error
 
-    def _set_content(self, content: _UsedExamplesFile) -> None:
-        parts = [item.packed_ids for item in content.submissions if item.is_used]
-        self.ids: ExampleIds = np.frombuffer(b"".join([content.packed_ids, *parts]), _ID_TYPE)
-        self._content = content
+    def _save_fields(self, **changes: object) -> None:
+        """Encode one submission at a time, because the heap would retain a larger buffer."""
+        previous = self._map_content()
+        if (content := replace(previous, format_version=2, **changes)) == previous:
+            return
+        fields = asdict(content)
+        submissions = fields.pop("submissions")
+        with open_atomically(self._path, mode=0o600) as file:
+            # The last byte is the empty array.
+            file.write(msgspec.msgpack.encode(fields | {"submissions": ()})[:-1])
+            file.write(_ARRAY_32_MARKER + len(submissions).to_bytes(4, "big"))
+            file.writelines(map(msgspec.msgpack.encode, submissions))
+        self.revision += 1
 
 
 async def _fetch_lineage(client: NetworkClient, start: int) -> set[_VersionKey]:
@@ -122,13 +144,15 @@ class ExampleOrder:
         self._positions = np.empty_like(ranks)  # In `indices`, of each sorted id.
         self._positions[ranks] = np.arange(len(ranks))
 
-    def list_unused_indices(self, used_ids: ExampleIds) -> Indices:
-        used_ids = np.sort(used_ids)  # Unsorted keys miss the cache at every step of the search.
-        ranks = np.searchsorted(self._sorted_ids, used_ids)
-        is_in_range = ranks < len(self._sorted_ids)
-        ranks, used_ids = ranks[is_in_range], used_ids[is_in_range]
+    def list_unused_indices(self, *used_id_arrays: ExampleIds) -> Indices:
         is_unused = np.ones(len(self._sorted_ids), bool)
-        is_unused[self._positions[ranks[self._sorted_ids[ranks] == used_ids]]] = False
+        for start in range(0, len(used_id_arrays), _SEARCH_ARRAY_COUNT):
+            # Unsorted or sparse keys miss the cache at every step of the search.
+            used_ids = np.sort(np.concatenate(used_id_arrays[start : start + _SEARCH_ARRAY_COUNT]))
+            ranks = np.searchsorted(self._sorted_ids, used_ids)
+            ranks = ranks[ranks < len(self._sorted_ids)]
+            is_present = self._sorted_ids[ranks] == used_ids[: len(ranks)]
+            is_unused[self._positions[ranks[is_present]]] = False
         return self.indices[is_unused]
 
     def pack_ids(self, indices: Indices) -> bytes:

@@ -59,9 +59,9 @@ class Trainer:
         """Return the ids of the examples that `used_ids` contains only under an alias."""
         return resolve_aliases(self.dataset, used_ids).astype("<u8").tobytes()
 
-    def select_examples(self, used_ids: ExampleIds) -> None:
+    def select_examples(self, *used_id_arrays: ExampleIds) -> None:
         """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
-        self.indices = self._order.list_unused_indices(used_ids)
+        self.indices = self._order.list_unused_indices(*used_id_arrays)
         min_count = get_min_example_count(self.runner.task)
         if len(self.indices) < min_count:
             raise InsufficientDataError(

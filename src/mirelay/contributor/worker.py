@@ -17,7 +17,7 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
 from mirelay.tasks.heap import use_single_arena
 from mirelay.tasks.pinning import find_trusted_task_file
-from mirelay.tasks.task import ExampleIds, TaskError
+from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
@@ -40,7 +40,7 @@ class Worker:
         self.has_trainer = False
         # One thread, so that a cancelled computation ends before the next one starts.
         self._executor = ThreadPoolExecutor(1, "trainer")
-        self._excluded_ids: ExampleIds | None = None  # From the trainer's selection.
+        self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
 
     async def check_options(self) -> Path | None:
         """Refuse what can be detected without torch. Return the file of a custom task."""
@@ -69,10 +69,10 @@ class Worker:
 
     async def _select_examples(self) -> None:
         """Its time grows with the dataset, so it runs only after the used examples changed."""
-        used_ids = self.used_examples.ids
-        if not self.has_trainer or used_ids is not self._excluded_ids:
-            await self.run_computation(lambda: self.trainer.select_examples(used_ids))
-            self._excluded_ids = used_ids
+        revision, read_id_arrays = self.used_examples.revision, self.used_examples.read_id_arrays
+        if not self.has_trainer or revision != self._selected_revision:
+            await self.run_computation(lambda: self.trainer.select_examples(*read_id_arrays()))
+            self._selected_revision = revision
 
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
         # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
