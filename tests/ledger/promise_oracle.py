@@ -85,6 +85,8 @@ class PromiseOracle:
             case events.TurnAssigned():
                 assert not self.is_closed and event.account_id not in self.excluded_ids
                 assert event.deposit <= self.agreed_deposits[event.account_id]
+                backlog = self.acceptances.keys() - self.closures.keys() - self.audited_turn_ids
+                assert len(backlog) < self.parameters.max_audit_backlog
                 self.terms[event.turn_id] = self.parameters
                 assert event.turn_id not in self.assignments
                 assert event.parent_version == len(self.lineages) - 1
