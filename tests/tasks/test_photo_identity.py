@@ -97,7 +97,7 @@ async def test_photos_recorded_by_thumbnail_hash_stay_used(tmp_path, monkeypatch
     for name, replacement in {
         "trainer.load_pinned_task": lambda *_: MaskedPhotoTask(OPTIONS),
         "trainer.ModelRunner": lambda task: SimpleNamespace(task=task),
-        "trainer.MIN_EXAMPLE_COUNT": 1,
+        "work.MIN_EXAMPLE_COUNT": 1,
         "trainer.Trainer.warm_up": lambda *_: None,
         "worker.find_trusted_task_file": lambda *_: None,
     }.items():
