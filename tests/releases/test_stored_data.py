@@ -174,6 +174,9 @@ async def test_network_opens_whole_and_continues(directory, tmp_path):
         await join_network(newcomer, network.operator.invite, voucher)
         assert (await fetch_statement(newcomer)).balance == VOUCHER_AMOUNT
 
+        change = await network.operator.change_parameters({"pipeline_depth": "5"}, "Overlap")
+        assert (change.current.interval_ms, change.current.slack_ms) == (12_000, 12_000)
+
         used_count = len(UsedExamples(accounts[0]).ids)
         async with network.run_validator():
             open_turn = await network.wait_for_turn(expected["open_turn_id"])

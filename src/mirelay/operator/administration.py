@@ -29,7 +29,9 @@ from mirelay.operator.parameter_rules import (
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
+    compute_min_slack_ms,
 )
+from mirelay.operator.specification import derive_durations
 from mirelay.protocol.commands import (
     ActivateRules,
     ArchiveVersions,
@@ -180,6 +182,8 @@ class Operator:
             )
         previous, revision = status.parameters, status.parameters_revision
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
+        if parameters.pipeline_depth != previous.pipeline_depth and "turn_timeout_ms" not in values:
+            parameters = self._reset_turn_timeout(parameters)
         if parameters == previous:
             return ParameterChange(revision, previous, parameters, None)
         check_parameter_rules(parameters)
@@ -189,6 +193,15 @@ class Operator:
         return ParameterChange(
             request.revision, previous, parameters, await self._submit_request(request)
         )
+
+    def _reset_turn_timeout(self, parameters: Parameters) -> Parameters:
+        """With the slack of a smaller depth, one stall would cost several intervals."""
+        turn_ms, config = parameters.turn_duration_ms, self.config
+        timeout_ms = max(
+            derive_durations(turn_ms, parameters.pipeline_depth)["turn_timeout_ms"],
+            turn_ms + compute_min_slack_ms(config.turn_bytes, config.uplink_mbit_s),
+        )
+        return msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
 
     async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
         return await self._submit_request(ChangeRecipe(revision, record, explanation))

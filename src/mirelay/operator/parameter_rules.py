@@ -31,10 +31,15 @@ def check_upload_size(parameters: Parameters, turn_bytes: int) -> None:
         )
 
 
+def compute_min_slack_ms(turn_bytes: int, uplink_mbit_s: float) -> int:
+    """A holder uploads everything after the last step."""
+    return round(turn_bytes * 8 / (uplink_mbit_s * 1000)) + _COMMIT_MS
+
+
 def check_upload_time(parameters: Parameters, turn_bytes: int, uplink_mbit_s: float) -> None:
-    """A client whose steps are too long to stream uploads everything after its last step."""
-    upload_ms = round(turn_bytes * 8 / (uplink_mbit_s * 1000))
-    min_timeout_ms = parameters.turn_duration_ms + upload_ms + _COMMIT_MS
+    min_slack_ms = compute_min_slack_ms(turn_bytes, uplink_mbit_s)
+    upload_ms = min_slack_ms - _COMMIT_MS
+    min_timeout_ms = parameters.turn_duration_ms + min_slack_ms
     if parameters.turn_timeout_ms < min_timeout_ms:
         raise ConfigError(
             f"An upload cannot fit: {turn_bytes} bytes take {upload_ms} ms at "

@@ -115,7 +115,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         if not isinstance(depth, int) or depth < 1:
             depth = DEFAULT_PIPELINE_DEPTH
         fields = {
-            **_derive_durations(turn_ms, depth),
+            **derive_durations(turn_ms, depth),
             "max_upload_bytes": max_upload_bytes,
             **self.parameters,
         }
@@ -136,7 +136,7 @@ def check_distinct_ports(replicas: Sequence[ReplicaSpecification]) -> None:
                 raise ValueError(f"{key}={port} duplicates {first_key} on host {host}")
 
 
-def _derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
+def derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
     # The constant terms are slack for process start-up and overloaded machines, which does not
     # shrink with the turn.
     return {
