@@ -70,10 +70,14 @@ def test_refusal_without_any_validator_forfeits_no_deposit(driver):
     assert get_refusal_code(driver.report_confirmation(1)) is ErrorCode.TURN_CLOSED
 
 
-def test_late_refused_turn_pays_only_the_minimum_fee(driver):
-    refuse_turn(driver, held_ms=1900)
+@pytest.mark.parametrize(
+    ("held_ms", "expected_fee"), [(1000, 10), (1500, 10), (1900, 80), (2000, 100)]
+)
+def test_refused_turn_pays_for_lateness_beyond_half_of_the_slack(driver, held_ms, expected_fee):
+    refuse_turn(driver, held_ms)
+    driver.advance_time(500)
     driver.report_confirmation(1, None)
-    assert driver.get_settlement(1) == UNCONFIRMED
+    assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT - expected_fee, expected_fee)
 
 
 def test_confirmation_requires_a_first_finding(driver):

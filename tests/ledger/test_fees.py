@@ -29,6 +29,14 @@ def test_expiry_costs_the_time_before_the_last_lease(driver, held_ms, expected_f
     assert driver.get_settlement(turn_id)[3] == expected_fee
 
 
+@pytest.mark.parametrize(("silence_ms", "expected_fee"), [(0, 200), (300, 170), (900, 150)])
+def test_expiry_at_the_deadline_is_no_cheaper_than_a_withdrawal(driver, silence_ms, expected_fee):
+    turn_id = driver.start_turn()
+    driver.send(SUCCESSOR, commands.JoinQueue())
+    driver.apply(commands.ExpireTurn(turn_id, (), silence_ms), elapsed_ms=2001)
+    assert driver.get_settlement(turn_id)[3] == expected_fee
+
+
 def test_time_as_a_successor_is_free():
     driver = LedgerDriver.create_funded(
         pipeline_depth=4, turn_duration_ms=4000, turn_timeout_ms=5000

@@ -157,15 +157,16 @@ class LeaseTable:
 
     def _check_lease(self, turn: Turn) -> ExpireTurn | VoidTurn | None:
         time_ms, lease_ms = self._clock.time_ms, self._state.get_terms(turn).lease_ms
+        silence_ms = time_ms - self._get_lease(turn).renewed_ms
         if turn.deadline_ms is not None and time_ms > turn.deadline_ms:
             cause = Reason("no_submission", {"timeout_ms": turn.deadline_ms - turn.assigned_ms})
-        elif time_ms - self._get_lease(turn).renewed_ms > lease_ms:
+        elif silence_ms > lease_ms:
             cause = Reason("no_heartbeat", {"timeout_ms": lease_ms})
         else:
             return None
         if disruption := self._find_disruption(turn):
             return VoidTurn(turn.turn_id, (cause, disruption))
-        return ExpireTurn(turn.turn_id, (cause,))
+        return ExpireTurn(turn.turn_id, (cause,), silence_ms if silence_ms < lease_ms else None)
 
     def _find_disruption(self, turn: Turn) -> Reason | None:
         start_ms = turn.assigned_ms

@@ -58,9 +58,13 @@ def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} was disrupted and can only be voided."
         )
-    # The lease is the time that the network needs to detect a dropout, which is not her choice.
-    fee = compute_fee(state, turn, excused_ms=state.get_terms(turn).lease_ms)
-    return abandon_turn(state, turn, "lease_expired", command.reasons, fee)
+    # An expiry costs as much as a withdrawal at the last heartbeat.
+    excused_ms, reasons = state.get_terms(turn).lease_ms, command.reasons
+    if command.silence_ms is not None:
+        excused_ms = min(excused_ms, command.silence_ms)
+        reasons += (Reason("last_heartbeat", {"silence_ms": excused_ms}),)
+    fee = compute_fee(state, turn, excused_ms=excused_ms)
+    return abandon_turn(state, turn, "lease_expired", reasons, fee)
 
 
 def record_disruption(state: LedgerState, command: commands.RecordDisruption) -> list[Event]:

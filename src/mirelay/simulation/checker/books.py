@@ -104,10 +104,15 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
     if ledger.get_turn_events("turn_disrupted", turn_id):
         return [] if is_expiry else [min_fee]
     promotions = ledger.get_turn_events("role_changed", turn_id)
-    if closed["reason_code"] == "refused" or not promotions or not _is_awaited(ledger, closed):
+    if not promotions or not _is_awaited(ledger, closed):
         return [min_fee]
-    end = (ledger.get_turn_events("turn_submitted", turn_id) or [closed])[0]
-    held_ms = end.time_ms - promotions[0].time_ms - (terms["lease_ms"] if is_expiry else 0)
+    held_ms = closed.time_ms - promotions[0].time_ms
+    if submissions := ledger.get_turn_events("turn_submitted", turn_id):
+        slack_ms = terms["turn_timeout_ms"] - terms["turn_duration_ms"]
+        held_ms = 2 * (submissions[0].time_ms - promotions[0]["due_ms"]) - slack_ms
+    elif is_expiry:
+        heartbeats = [item for item in closed["reasons"] if item["code"] == "last_heartbeat"]
+        held_ms -= min([terms["lease_ms"], *(item["values"]["silence_ms"] for item in heartbeats)])
     price = terms["expiry_fee"] * held_ms // (terms["turn_duration_ms"] // terms["pipeline_depth"])
     return [min(max(price, min_fee), terms["deposit"])]
 
