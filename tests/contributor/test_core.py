@@ -70,10 +70,10 @@ class Device:
         self.receive_reply(QueueState.ASSIGNED, version, turn=SUCCESSOR, position=position)
         self.run_effects()
 
-    def become_holder(self, version=0, due_in_ms=30_000):
+    def become_holder(self, version=0, due_in_ms=30_000, slack_ms=INTERVAL_MS):
         due_ms = self.now_ms + due_in_ms
         turn = replace(SUCCESSOR, role=TurnRole.HOLDER, parent_version=version)
-        turn = replace(turn, due_ms=due_ms, deadline_ms=due_ms + INTERVAL_MS)
+        turn = replace(turn, due_ms=due_ms, deadline_ms=due_ms + slack_ms)
         self.receive_reply(QueueState.ASSIGNED, version, turn=turn, position=0)
 
     def create_presence(self):
@@ -107,6 +107,14 @@ def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
     device.run_effects()
     assert len(device.step_versions) == MIN_STEP_COUNT
     assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
+
+
+def test_minimum_step_count_leaves_time_for_the_upload_before_a_short_deadline():
+    device = Device(step_ms=5000, uplink_bytes_per_s=4e5)
+    device.become_holder(due_in_ms=20_000, slack_ms=10_000)
+    device.run_effects()
+    upload_ms = 1000 * device.find_effect(effects.EncodeResult).byte_share * BYTE_COUNT / 4e5
+    assert device.now_ms + upload_ms < device.core.turn.deadline_ms
 
 
 def test_slow_downlink_skips_versions_and_trains_on_the_head_even_when_late():

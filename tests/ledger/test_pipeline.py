@@ -20,8 +20,10 @@ class FullPipeline(LedgerDriver):
     """Turn N belongs to `keys[N]`."""
 
     @classmethod
-    def create(cls):
-        driver = cls.create_funded(pipeline_depth=4, turn_duration_ms=4000, turn_timeout_ms=4500)
+    def create(cls, slack_ms=500):
+        driver = cls.create_funded(
+            pipeline_depth=4, turn_duration_ms=4000, turn_timeout_ms=4000 + slack_ms
+        )
         driver.keys = {turn_id: driver.add_account() for turn_id in range(1, 6)}
         for key in driver.keys.values():
             driver.start_turn(key)
@@ -66,6 +68,26 @@ def test_holder_who_enters_an_empty_pipeline_gets_a_whole_interval():
     driver.complete_turn()
     driver.advance_time(9000)
     assert driver.state.turns[driver.start_turn()].due_ms == 9250
+
+
+def test_holder_who_has_trained_for_the_turn_duration_is_due_before_the_cadence(driver):
+    driver.apply(commands.ExpireTurn(1, ()), elapsed_ms=3300)
+    assert driver.state.turns[2].due_ms == 4000
+    driver.advance_time(700)
+    driver.finish_turn(2)
+    assert driver.state.turns[3].due_ms == 4500
+
+
+@pytest.mark.parametrize(
+    ("slack_ms", "stall_ms", "expected_slack_ms"),
+    [(1000, 1249, 1000), (1000, 1250, 500), (3000, 4000, 1500), (400, 1400, 400)],
+)
+def test_deadline_after_a_stall_has_no_time_for_a_download(slack_ms, stall_ms, expected_slack_ms):
+    driver = FullPipeline.create(slack_ms)
+    driver.apply(commands.ExpireTurn(1, ()), elapsed_ms=stall_ms)
+    driver.finish_turn(2)
+    turns = driver.state.turns[2], driver.state.turns[3]
+    assert [turn.deadline_ms - turn.due_ms for turn in turns] == [expected_slack_ms, slack_ms]
 
 
 def test_each_failure_promotes_the_next_turn_in_the_same_entry(driver):

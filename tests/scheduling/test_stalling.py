@@ -28,13 +28,24 @@ def test_consecutive_stallers_cost_under_two_intervals_each_and_then_yield_to_a_
     harness.run_for(500, stallers)
     harness.apply_request(honest, commands.JoinQueue())
     while harness.state.find_pending_turn(honest) is None:
-        assert len(harness.state.turns) < 14
+        assert len(harness.state.turns) < 7
         harness.run_for(100, harness.accounts)
         harness.run_for(400)
     for staller_turn in (harness.state.turns[2], harness.state.turns[3]):
         assert staller_turn.deadline_ms - staller_turn.promoted_ms <= 4000
         assert staller_turn.settlement.forfeited >= 75
         assert harness.scheduler.presence.is_deferred(staller_turn.account_id)
+
+
+@pytest.mark.parametrize(("held_ms", "is_deferred"), [(2500, False), (4900, True)])
+def test_refused_submission_near_the_deadline_counts_as_a_stall(held_ms, is_deferred):
+    harness = Harness(1)
+    turn = harness.assign_turn(harness.accounts[0])
+    harness.run_for(held_ms, harness.accounts)
+    harness.submit_turn(turn)
+    harness.report_gate(turn, commands.GateDecision.REFUSE)
+    harness.run_for(100)
+    assert harness.scheduler.presence.is_deferred(turn.account_id) == is_deferred
 
 
 def test_devices_that_are_ready_only_between_vacancies_lose_their_calls_and_their_seniority():

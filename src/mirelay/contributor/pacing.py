@@ -8,6 +8,7 @@ MIN_BYTE_SHARE = 0.12  # Of the network's bits per parameter.
 LATE_TRAINING_SHARE = 1 / 2
 
 _STEP_SMOOTHING = 0.25
+_DELIVERY_MARGIN = 1.5  # A factor on the estimated time of the encoding and the smallest upload.
 # Shares of the interval.
 _MIN_HOLD_SHARE = 1 / 2  # The ledger leaves this much between a promotion and the due time.
 _ASSUMED_UPLOAD_SHARE = 1 / 2  # All bytes on an unmeasured uplink, as on the target home link.
@@ -57,7 +58,11 @@ class Pacer:
     def should_holder_train(self, due_in_ms: float, slack_ms: float) -> bool:
         """Call it after the first step on the head."""
         if not self.has_enough_steps:
-            return due_in_ms + LATE_TRAINING_SHARE * slack_ms >= self.step_ms
+            max_upload_ms = _MIN_HOLD_SHARE * self.budget.interval_ms  # The slowest supported link.
+            upload_ms = min(MIN_BYTE_SHARE * self._upload_ms, max_upload_ms)
+            delivery_ms = self.budget.encode_ms + upload_ms
+            late_ms = min(LATE_TRAINING_SHARE * slack_ms, slack_ms - _DELIVERY_MARGIN * delivery_ms)
+            return due_in_ms + late_ms >= self.step_ms
         required_ms = self.step_ms + self.budget.encode_ms + self._upload_ms
         return self.remaining_step_count > 0 and due_in_ms >= required_ms
 

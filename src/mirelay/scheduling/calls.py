@@ -21,9 +21,10 @@ _MAX_VOIDED_COUNT = 2
 _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
-# While this many recent unproven holders have failed, proven accounts come first, except for every
-# eighth vacancy. An account is proven if its last turn was accepted.
-_MAX_UNPROVEN_FAILURE_COUNT = 10
+# While unproven holders fail frequently, proven accounts come first, except for every eighth
+# vacancy. An account is proven if its last turn was accepted.
+_FREQUENT_FAILURE_SHARE = 1 / 4
+_FAILURE_COUNT_MARGIN = 2
 _UNPROVEN_HISTORY_LENGTH = 32
 _OPEN_VACANCY_PERIOD = 8
 
@@ -41,9 +42,8 @@ class CallList:
         self._presence = presence
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
-        self._skipped_count = self._preferred_count = (
-            0  # As of the last update, as is `_pending_ids`.
-        )
+        # These three are as of the last update.
+        self._skipped_count = self._preferred_count = 0
         self._pending_ids: list[int] = []
         self._unproven_failures: deque[bool] = deque(maxlen=_UNPROVEN_HISTORY_LENGTH)
         self._drawn_ms = -_DRAW_INTERVAL_MS
@@ -99,7 +99,8 @@ class CallList:
         # A ticket that is about to be requeued must not be drawn with its old seniority.
         if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
             self._drawn_ms = time_ms
-            if sum(self._unproven_failures) >= _MAX_UNPROVEN_FAILURE_COUNT:
+            failures = self._unproven_failures
+            if sum(failures) >= _FREQUENT_FAILURE_SHARE * len(failures) + _FAILURE_COUNT_MARGIN:
                 self._call_proven_accounts(time_ms)
             self._draw_calls(time_ms)
         return commands
@@ -137,7 +138,8 @@ class CallList:
             if self._presence.find_online_device(account_id, time_ms):
                 self.record_poll(account_id, time_ms)
         elif turn.deadline_ms is not None and turn.due_ms is not None:
-            is_stall = turn.submission is None and 2 * time_ms > turn.due_ms + turn.deadline_ms
+            end_ms = time_ms if turn.submission is None else turn.submission.time_ms
+            is_stall = 2 * end_ms > turn.due_ms + turn.deadline_ms
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
     def _compute_precedence(self, account_id: str) -> tuple[bool, bool, bool]:
