@@ -32,5 +32,5 @@ ancestors". It was too strict in one case, an uncommitted entry whose blob nobod
 - The entry that names blobs is the submission, not the acceptance. Replication thus overlaps nothing and
   precedes the gate, but a verdict commits without any transfer, any validator can fetch the segments
   from any replica, and a submission survives its leader.
-- Rejected submissions are kept for ever. Each one cost its sender a deposit.
+- Rejected submissions were kept for ever, until [blob-retention.md](blob-retention.md).
 - Later entries wait behind a transfer. Ledger time stops if that takes over a second.

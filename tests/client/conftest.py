@@ -1,5 +1,6 @@
 import pytest
 
+from mirelay.client.synchronizer import WeightsSynchronizer
 from tests.client.mock_network import MockNetwork
 
 
@@ -13,3 +14,8 @@ async def mock(tmp_path):
 async def client(mock):
     async with mock.create_client() as network_client:
         yield network_client
+
+
+@pytest.fixture
+def synchronizer(client, tmp_path):
+    return WeightsSynchronizer(client, tmp_path / "weights")

@@ -8,7 +8,6 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from mirelay.client import mirrors
-from mirelay.client.synchronizer import WeightsSynchronizer
 
 
 class MockMirrors:
@@ -59,11 +58,6 @@ async def servers(mock, monkeypatch):
     async with TestServer(app, host="127.0.0.1") as server:
         servers.url = str(server.make_url(""))
         yield servers
-
-
-@pytest.fixture
-def synchronizer(client, tmp_path):
-    return WeightsSynchronizer(client, tmp_path / "weights")
 
 
 async def count_replica_files(mock, synchronizer, version):

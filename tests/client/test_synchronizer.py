@@ -6,11 +6,6 @@ from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.errors import RequestError
 
 
-@pytest.fixture
-def synchronizer(client, tmp_path):
-    return WeightsSynchronizer(client, tmp_path / "weights")
-
-
 async def check_version(mock, synchronizer, version):
     """Return the snapshots and the number of segments that `version` downloaded."""
     mock.requests.clear()

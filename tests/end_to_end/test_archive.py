@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -10,6 +11,7 @@ from mirelay.client.mirrors import get_blob_key
 from mirelay.client.transfers import describe_blob
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
+from mirelay.operator import backup
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.object_store import ObjectStore
@@ -19,6 +21,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_invite
 from mirelay.replica.blobs import checkpoint_keeper, collector, rebuilder
+from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.storage.blobs import get_blob_path
@@ -168,3 +171,27 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
         assert responses[0] == responses[1] and responses[0].status == 200
         error = (await network.send_raw(2, "GET", "/v1/versions/3/weights")).decode_error()
         assert url in error.message
+
+
+async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path, monkeypatch):
+    await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+    [config], list_used_names = network.replicas.configs, Mock(wraps=collector._list_used_names)
+    create_backup(config, tmp_path / "old")
+    with patch.object(checkpoint_keeper.CheckpointKeeper, "_write_checkpoint", side_effect=OSError):
+        async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+            await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        monkeypatch.setattr(collector, "_list_used_names", list_used_names)
+        await wait_until(lambda: asyncio.sleep(0, result=list_used_names.call_count >= 4))
+        store = network.get_data_directory(0).blob_directory
+        assert get_blob_path(store, network.versions[1].segments[0].hash).exists()
+    await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
+
+    # A backup that copied the log before the deletions starts again.
+    log_paths, backup_log = [DataDirectory(tmp_path / "old").log_path], backup.backup_log
+    monkeypatch.setattr(
+        backup,
+        "backup_log",
+        lambda source, target: backup_log(log_paths.pop() if log_paths else source, target),
+    )
+    genesis = await network.client.get_genesis()
+    assert create_backup(config, tmp_path / "new").blob_count == len(genesis.blobs) + 2
