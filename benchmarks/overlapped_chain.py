@@ -62,7 +62,7 @@ def parse_arguments():
     add("--precision", choices=("bfloat16", "float32"), default="bfloat16")
     add("--depth", type=int, default=4)
     add("--turn-duration", type=float, default=1.0)
-    add("--delay", type=float, default=0.125, help="until successors have a finished version")
+    add("--delay", type=float, default=0.21, help="until successors have a finished version")
     add("--head-duration", type=float, default=0.0, help="the minimum time trained on the head")
     add("--dropout", type=float, default=0.15, help="the share of turns that give no version")
     add("--bits", type=float, default=BITS_PER_PARAMETER)
