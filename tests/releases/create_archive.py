@@ -23,14 +23,15 @@ from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.backup import create_backup
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.payouts import export_payouts
-from mirelay.protocol.commands import OpenChallenge
+from mirelay.protocol.commands import ArchiveVersions, OpenChallenge
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.records import Archive
 from mirelay.protocol.tokens import encode_voucher
 from tests.contributor.network import run_network
 from tests.contributor.scripted import create_harmful_weights
-from tests.ledger.driver import WINDOW_MS, LedgerDriver
+from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
 from tests.support.findings import FULL_SCORE
 
 REPLICA_COUNT = 3
@@ -38,7 +39,7 @@ ACCOUNT_NAMES = ("account-0", "account-1")
 VOUCHER_AMOUNT = 700
 _FUNDING_COUNT = 130  # Enough entries for a state snapshot.
 _NETWORK_WINDOW_MS = 3000
-_LONG_HISTORY_TURN_COUNT = 100
+_LONG_HISTORY_TURN_COUNT = 200  # Enough versions for an archive.
 
 
 async def _contribute(network, account, turn_count=1, **options):
@@ -124,6 +125,7 @@ def _create_long_history():
             turn_id = driver.complete_turn(generator.choice(keys))
             driver.report_audit(turn_id, generator.randrange(2 * FULL_SCORE))
             driver.advance_time(WINDOW_MS)
+    driver.send(OPERATOR, ArchiveVersions(Archive("https://archive.invalid", 128), 0))
     return driver.export_lines()
 
 
