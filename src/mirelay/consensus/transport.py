@@ -40,6 +40,7 @@ class PeerTransport:
         self._peers = peers
         self._ssl_context = ssl_context
         self._deliver = deliver
+        self._is_stopped = False
         self._outboxes: dict[int, deque[Message]] = {
             peer_id: deque(maxlen=_MAX_OUTBOX_LENGTH) for peer_id in peers.peer_ids
         }
@@ -61,6 +62,8 @@ class PeerTransport:
                     tasks.create_task(self._keep_connection(session, peer_id))
         except ExceptionGroup as group:
             raise group.exceptions[0] from None
+        finally:
+            self._is_stopped = True
 
     async def accept_connection(
         self, request: web.Request, identity: NodeIdentity
@@ -87,6 +90,10 @@ class PeerTransport:
 
     async def _receive_frames(self, socket: web.WebSocketResponse, identity: NodeIdentity) -> None:
         async for frame in socket:
+            # A handshake can complete after the server's shutdown. Pongs on that connection would
+            # keep the peer from reaching a replica that starts again in this process.
+            if self._is_stopped:
+                break
             if frame.type is not aiohttp.WSMsgType.BINARY or not self._peers.is_current(identity):
                 break
             try:
