@@ -9,7 +9,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import QueueState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.records import TurnState
-from tests.deterministic.network_definition import OPERATOR_KEY, create_blob
+from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
 TURN_MS, GATE_MS, STEP_MS = 180_000, 15_000, 500
@@ -122,9 +122,6 @@ class Device:
                     turn.due_ms, now_ms + MIN_HEAD_TRAINING_MS + ENCODING_MS + upload_ms
                 )
                 vanish_ms = min(vanish_ms, submit_ms)
-            is_uploading = submit_ms is not None and now_ms >= submit_ms - upload_ms - 1000
-            if is_uploading and self.behavior not in ("vanish", "liar"):
-                model.scheduler.leases.reserve_upload(turn, create_blob("segment"))
             is_due = submit_ms is not None and submit_ms <= now_ms <= turn.deadline_ms
             if (
                 is_due

@@ -160,13 +160,6 @@ class LeaseTable:
         silence_ms = time_ms - self._get_lease(turn).renewed_ms
         if turn.deadline_ms is not None and time_ms > turn.deadline_ms:
             cause = Reason("no_submission", {"timeout_ms": turn.deadline_ms - turn.assigned_ms})
-        elif (
-            turn.due_ms is not None
-            and time_ms > turn.due_ms
-            and len(self._state.pending_turns) > 1
-            and not self._get_lease(turn).segments
-        ):
-            cause = Reason("no_submission", {"timeout_ms": turn.due_ms - turn.assigned_ms})
         elif silence_ms > lease_ms:
             cause = Reason("no_heartbeat", {"timeout_ms": lease_ms})
         else:
