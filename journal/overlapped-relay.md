@@ -37,6 +37,7 @@ Ranges over seeds 1 to 3. The ceiling is 80 versions per hour.
 
 The last row is the weak case. On a new network nobody is proven, and a liar needs no download, so she is
 always ready first. A proof of possession would not help, because one download serves all of her accounts.
+[A later entry](stalling-holders.md) improves both rows with stallers.
 
 ## When a turn ends
 

@@ -51,7 +51,8 @@ The documented task interface passes a CPU generator, and tasks keep constants s
 generator on the device would break `torch.rand(shape, generator=generator)`, and would give other masks on each
 device. `DeviceTransferMode` instead moves a tensor when an operation needs it.
 
-**No GPU was available, so CUDA and MPS have never run.** The transfers are tested on torch's `meta` device. On its
+**No GPU was available, so CUDA and MPS have never run.** `python -m benchmarks.accelerator cuda text` is the check to run first.
+The transfers are tested on torch's `meta` device. On its
 `lazy` device, which has values, the same test gave exactly the CPU's numbers, but whole models failed with errors from
 that backend.
 

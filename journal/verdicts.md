@@ -42,7 +42,7 @@ own", and the pause, in "Separate refusal, confirmation and pay in the ledger".
 
 - **Charging a refused turn for its lateness.** It was meant for a holder who stalls until her deadline and submits
   noise for 10 credits, where expiring costs about 200. But it also charged an honest slow link up to as much for one
-  unconfirmed test, and a late accepted turn is free anyway. The fee is the minimum, and that stall stays cheap.
+  unconfirmed test, and a late accepted turn is free anyway. The fee became the minimum, until [half of the slack was made free](stalling-holders.md#fees).
 - **Keeping undone versions in the copy detector.** The client reuses the examples of an undone turn, and the
   revert test's honest new delta had a cosine of 0.95 with the undone one. It was refused. The detector now forgets
   undone versions. So anyone can resubmit an undone delta, and only the other tests and a challenge judge it.
