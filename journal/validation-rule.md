@@ -209,3 +209,26 @@ overstates what weights can do.
 | The same, ConvNet | 0.53 | 2.3 | 10 | 34 |
 
 Whether a turn was paid is most of the leak, so coarser rounding would not close it. Rotating the dataset does.
+
+**Padding with noise** dilutes every cosine, and accumulates. Padded deltas have 0.3 to 1.2 times the expected
+curvature, and a limit there is the next thing to try. But an honest turn of four times the usual steps had 0.76.
+
+## Result
+
+The final rule and recipe, on two new seeds per task. No honest turn forfeited or exceeded a weight limit. Pay is
+of 100, and time is the rule's alone, in float32, as a share of the training.
+
+| Task | Honest turns | Refused | Unpaid | Minimum pay | Mean pay | Quarter / full | Noise refused | Wrong labels refused | Time |
+|---|---|---|---|---|---|---|---|---|---|
+| Classification | 146 | 0 | 1% | 37% | 18 | 0.22 | 3 of 9 | 4 of 9 | 27% |
+| Fine-tuning | 84 | 0 | 0% | 25% | 19 | 0.17 | 3 of 5 | 3 of 4 | 25% |
+| Text | 200 | 1 | 0% | 9% | 22 | 0.21 | 12 of 12 | | 34% |
+| MLP | 200 | 0 | 1% | 43% | 16 | 0.09 | 12 of 12 | 0 of 12 | 33% |
+| ConvNet | 200 | 0 | 1% | 42% | 16 | 0.14 | 5 of 12 | 5 of 12 | 30% |
+| 128 classes | 200 | 0 | 0% | 20% | 24 | 0.06 | 12 of 12 | | 35% |
+
+The final recipe gives a quarter of 512 examples less than a quarter of the steps, which flatters that column.
+Masked photos ran just before the last change to the limit against noise: none of 140 turns was refused. On text,
+honest turns of the maximum length on one or two sources do real harm, and **11 of 12 were refused**. A model of 189M
+parameters had five turns of 2 to 8 steps accepted, but the earlier limit accepted those too, so the fix is not
+confirmed at that size.
