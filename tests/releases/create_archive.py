@@ -23,7 +23,7 @@ from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.backup import create_backup
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.payouts import export_payouts
-from mirelay.protocol.commands import ArchiveVersions, OpenChallenge
+from mirelay.protocol.commands import ArchiveVersions, FundPool, OpenChallenge
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
@@ -118,6 +118,7 @@ def _create_long_history():
     """Return more turns than any trailing statistic covers, which no ledger test has."""
     driver, generator = LedgerDriver.create_funded(), random.Random(0)
     keys = [driver.add_account(balance=10_000) for _ in range(3)]
+    driver.send(OPERATOR, FundPool(100_000))
     for _ in range(_LONG_HISTORY_TURN_COUNT):
         if generator.random() < 0.3:
             driver.withdraw_turn(generator.choice(keys), held_ms=generator.randrange(1500))
