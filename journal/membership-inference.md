@@ -25,3 +25,17 @@ to a half of the speed.
   includes the smaller collections.
 - Augmentation lowered classification from 0.73 to 0.67. Mixup took off up to 0.03 more, and raised the loss.
 - A wrong guess was that coarser quantization hides examples. One bit per parameter raised the AUC from 0.63 to 0.67.
+
+## The mix of classes, and what contributors are told
+
+An earlier prototype of the recipe was attacked with a regression on public outputs and output weights, on
+32 turns of 512 CIFAR-10 photos per row. It was not repeated with the final recipe.
+
+| Most frequent class found (chance is 10%) | Full training | Last layer only |
+|---|---|---|
+| No prior offset | 81% | 78% |
+| Prior offset, 1 to 6 epochs | 44% to 56% | 22% to 28% |
+| DP-SGD with epsilon 3 or 8, which is not offered | 75% | 88% to 94% |
+
+Against unused photos of all classes, the mix raised the membership AUC to between 0.62 and 0.72. `check` and
+the first `contribute` print the whole ranges, because an operator can change the recipe and the task.

@@ -52,7 +52,9 @@ async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, m
     assert (report.has_passed, findings["Credits"].verdict) == (True, Verdict.WARNING)
     assert findings["Data"].verdict is findings["Upload"].verdict is Verdict.OK
     assert report.practice.backend in findings["Speed"].detail
-    assert "locks a deposit" in format_report(report)
+    text = " ".join(format_report(report).split())
+    assert "locks a deposit" in text and "reveals your mix of classes" in text
+    assert f"Expect about {report.parameters.max_reward // 5} for an average turn" in text
     status = await network.client.get_status()
     assert (status.account_count, status.ticket_count) == (0, 0)
 

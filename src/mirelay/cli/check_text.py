@@ -4,12 +4,14 @@ import click
 from rich.filesize import decimal as format_size
 
 from mirelay.cli.contributor_text import format_stall, format_wait, wrap_text
+from mirelay.cli.privacy_text import PRIVACY_NOTICE
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
 from mirelay.protocol.network import Parameters
 
 _COLORS = {Verdict.OK: "green", Verdict.WARNING: "yellow", Verdict.FAILED: "red"}
 _FINDING_INDENT = " " * 20
+_TYPICAL_REWARD_SHARE = 0.2  # Of `max_reward` (docs/validation.md).
 
 
 def format_report(report: ReadinessReport) -> str:
@@ -57,6 +59,9 @@ def _list_payment_terms(parameters: Parameters) -> list[str]:
         f"returns with a reward of up to {parameters.max_reward}, after a challenge window of "
         f"{parameters.window_ms / 1000:,g} s. If it is rejected or overturned, you lose the "
         "deposit.",
+        f"Expect about {_TYPICAL_REWARD_SHARE * parameters.max_reward:,.0f} for an average turn, "
+        "as measured on test networks. The reward depends on what yours adds to the model, "
+        "relative to recent turns. A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
         f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, it costs "
         f"{parameters.expiry_fee} for each {parameters.interval_ms / 1000:,g} s that others "
@@ -67,8 +72,8 @@ def _list_payment_terms(parameters: Parameters) -> list[str]:
 def _list_disclosures(turn_bytes: int) -> list[str]:
     return [
         f"In each turn, the change to the model's weights: about {format_size(turn_bytes)} or "
-        "less. An accepted change is public for ever. It is computed from your data, and can "
-        "reveal information about it.",
+        "less.",
+        *PRIVACY_NOTICE,
         "Signed messages with your account id, a random device id, the client version, hashes of "
         "weights, your progress, and whether you can take a turn. Your turns, "
         "credits and payout references are public. The operator also sees your IP address, and "

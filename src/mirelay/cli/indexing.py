@@ -1,6 +1,7 @@
 """Indexes photo directories with a progress bar, before torch is imported."""
 
 import os
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -41,6 +42,10 @@ def index_with_progress(task_name: str, options: Mapping[str, Any], path: Path) 
 
         index = update_index(path, photo_options, report_progress)
     lines = [f"{_format_path(path)} has {len(index.photo_hashes):,} usable photos."]
+    if class_names := photo_options.get_class_names():
+        counts = Counter(index.labels)
+        items = (f"{name} {counts[label]:,}" for label, name in enumerate(class_names))
+        lines.append(f"By class: {', '.join(items)}.")
     lines += _summarize_skipped_paths(index.skipped_paths)
     report = "".join(f"{_format_path(item.path)}: {item.reason}\n" for item in index.skipped_paths)
     write_file_atomically(index.cache.report_path, report.encode(), mode=0o600)

@@ -8,8 +8,9 @@ import click
 import msgspec
 
 from mirelay.cli.activities import CheckActivity, ContributorActivity
-from mirelay.cli.contributor_text import format_turn
+from mirelay.cli.contributor_text import format_turn, wrap_text
 from mirelay.cli.indexing import index_with_progress
+from mirelay.cli.privacy_text import PRIVACY_NOTICE
 from mirelay.cli.progress import ActivityDisplay
 from mirelay.cli.terminal import convert_output_errors, restrict_suspension
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
@@ -77,6 +78,10 @@ class Session:
                 raise click.ClickException(describe_missing_deposit(deposit))
             await require_resources(client, self._device.directory)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
+            if not account.turn_ids:
+                click.echo("Before your first turn (Ctrl-C stops):", err=True)
+                for paragraph in PRIVACY_NOTICE:
+                    click.echo(wrap_text(paragraph, "- ", "  "), err=True)
             return await self._verify_limits(client)
 
     def prepare_data(self, task: TaskSpecification) -> None:
