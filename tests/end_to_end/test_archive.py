@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import partial
 from unittest.mock import Mock, patch
 
 import pytest
@@ -15,6 +16,7 @@ from mirelay.operator import backup
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.object_store import ObjectStore
+from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -47,6 +49,9 @@ class InProcessReplicas:
         shutil.rmtree(self.configs[index].data_directory)
         if backup_directory:
             restore_backup(backup_directory, self.configs[index])
+        self.start_replica(index)
+
+    def start_replica(self, index):
         self.tasks[index] = asyncio.create_task(run_replica(self.configs[index]))
 
 
@@ -171,6 +176,43 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
         assert responses[0] == responses[1] and responses[0].status == 200
         error = (await network.send_raw(2, "GET", "/v1/versions/3/weights")).decode_error()
         assert url in error.message
+
+
+async def archive_restored_version(network, directory, monkeypatch):
+    """Version 6 restores version 2, which is archived. The archive is then lost."""
+    await network.operator.revert_version(3, "Test")
+    network.versions = await network.client.get_versions(0)
+    async with serve_directory(directory, monkeypatch) as (location, url):
+        await archive_versions(network.operator, ObjectStore(location), url, keep_count=2)
+    for replica_id in range(len(network.replicas.configs)):
+        await wait_for_files(network, replica_id, (4, 5), checkpoints=(4, 6))
+
+
+async def test_backup_needs_no_archive_for_a_restored_version(network, tmp_path, monkeypatch):
+    await archive_restored_version(network, tmp_path / "store", monkeypatch)
+    expected = await network.fetch_raw(0, "/v1/versions/6/weights")
+    create_backup(network.replicas.configs[0], tmp_path / "backup")
+    await network.replicas.replace_disk(0, tmp_path / "backup")
+    await network.client.get_head()
+    assert (await network.send_raw(0, "GET", "/v1/versions/6/weights")).body == expected.body
+
+
+async def test_replica_without_a_base_checkpoint_is_not_current(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoint_keeper, "_RESCAN_INTERVAL_S", 0)
+    await archive_restored_version(network, tmp_path / "store", monkeypatch)
+    directory = network.get_data_directory(0).checkpoint_directory
+    get_status = partial(network.client.get_replica_status, 0)
+    for version in (4, 6):
+        path = directory / f"{network.versions[version].weights_hash}.safetensors"
+        content = path.read_bytes()
+        path.write_bytes(content[:-4] + b"\x01" * 4)
+        status = await wait_until(get_status, lambda status: status.repair_error)
+        assert status.recovery_state is RecoveryState.REPAIRING
+        await network.replicas.stop_replica(0)
+        path.write_bytes(content)
+        network.replicas.start_replica(0)
+        await network.client.get_head()
+        await wait_until(get_status, lambda status: status.recovery_state is RecoveryState.CURRENT)
 
 
 async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path, monkeypatch):

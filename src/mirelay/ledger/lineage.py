@@ -37,3 +37,12 @@ def is_checkpoint(record: Version) -> bool:
     """
     base = get_base_version(record)
     return base is None or base // CHECKPOINT_INTERVAL < record.version // CHECKPOINT_INTERVAL
+
+
+def is_base_checkpoint(record: Version, archived_count: int) -> bool:
+    """Return whether `record` is unarchived, but cannot be rebuilt from unarchived versions.
+
+    These are the first unarchived version, and each later restore of an archived one.
+    """
+    base = get_base_version(record)
+    return base is not None and base < archived_count <= record.version

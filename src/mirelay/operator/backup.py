@@ -17,6 +17,7 @@ from mirelay.consensus.log_files import backup_log, read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
 from mirelay.ledger.books import LedgerInvariantError
+from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.node_config import ReplicaConfig
@@ -93,8 +94,8 @@ def _update_backup(source: DataDirectory, backup: DataDirectory, network_id: str
             raise BackupError("The log has only the genesis entry. Start the replicas first.")
         if backup.log_path.exists():
             _check_successor(_read_log_content(backup.log_path, network_id), log_path)
-        blobs, checkpoint_hash = _replay_log(log_path)
-        _copy_checkpoint(checkpoint_hash, source, backup)
+        blobs, checkpoint_hashes = _replay_log(log_path)
+        _copy_checkpoints(checkpoint_hashes, source, backup)
         return content.create_summary(blobs, _copy_blobs(blobs, source, backup))
 
 
@@ -104,12 +105,13 @@ def verify_backup(backup_directory: Path) -> BackupSummary:
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
         store = BlobStore(backup.blob_directory)
-        blobs, checkpoint_hash = _replay_log(backup.log_path)
-        if checkpoint_hash and not SnapshotCache(backup.checkpoint_directory).load(checkpoint_hash):
-            raise BackupError(
-                f"Checkpoint {checkpoint_hash} in {backup_directory} is missing or corrupt. "
-                "`mirelay backup create` copies it again."
-            )
+        blobs, checkpoint_hashes = _replay_log(backup.log_path)
+        for weights_hash in checkpoint_hashes:
+            if not SnapshotCache(backup.checkpoint_directory).load(weights_hash):
+                raise BackupError(
+                    f"Checkpoint {weights_hash} in {backup_directory} is missing or corrupt. "
+                    "`mirelay backup create` copies it again."
+                )
         if hashes := [blob.hash for blob in blobs if not store.verify(blob.hash)]:
             raise BackupError(
                 f"{len(hashes)} of {len(blobs)} blobs in {backup_directory} are missing or "
@@ -130,8 +132,8 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             )
         with _stage_log(backup, target) as log_path:
             content = _read_log_content(log_path, config.network_id)
-            blobs, checkpoint_hash = _replay_log(log_path)
-            _copy_checkpoint(checkpoint_hash, backup, target)
+            blobs, checkpoint_hashes = _replay_log(log_path)
+            _copy_checkpoints(checkpoint_hashes, backup, target)
             with closing(SqliteLogStore(log_path)) as log:
                 log.truncate(content.last_entry.index)  # This removes only the write ids.
             open_write_counter(config).clear()
@@ -194,8 +196,8 @@ def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
     return _LogContent(network_id, last_entry, committed_entry)
 
 
-def _replay_log(log_path: Path) -> tuple[list[BlobReference], str | None]:
-    """Return the blobs that the log needs, and the weights hash at the end of the archive.
+def _replay_log(log_path: Path) -> tuple[list[BlobReference], list[str]]:
+    """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
 
     The newest blobs come first, because a running replica may soon release them.
     """
@@ -213,17 +215,20 @@ def _replay_log(log_path: Path) -> tuple[list[BlobReference], str | None]:
     state = ledger.state
     names = [*retention.iterate_names(state.genesis), *uncommitted_names]
     blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
-    return blobs, state.versions[state.archived_count].weights_hash if state.archive else None
+    versions = state.versions.iterate_from(state.archived_count)
+    return blobs, [
+        item.weights_hash for item in versions if is_base_checkpoint(item, state.archived_count)
+    ]
 
 
-def _copy_checkpoint(
-    weights_hash: str | None, source: DataDirectory, target: DataDirectory
+def _copy_checkpoints(
+    weights_hashes: list[str], source: DataDirectory, target: DataDirectory
 ) -> None:
     """Copy the weights from which the unarchived versions are rebuilt."""
-    if weights_hash is None:
-        return
-    checkpoints = SnapshotCache(target.checkpoint_directory)
-    if checkpoints.load(weights_hash) is None:
+    for weights_hash in weights_hashes:
+        checkpoints = SnapshotCache(target.checkpoint_directory)
+        if checkpoints.load(weights_hash) is not None:
+            continue
         path = get_snapshot_path(source.checkpoint_directory, weights_hash)
         try:
             checkpoints.save(load_weights(path), weights_hash)

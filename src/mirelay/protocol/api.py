@@ -98,7 +98,7 @@ class NetworkStatus(Message, frozen=True):
 
 class RecoveryState(StrEnum):
     RECOVERING = "recovering"  # Its disk may be old, so it counts only in a unanimous quorum.
-    REPAIRING = "repairing"  # It lacks blobs that its log names, and does not vote.
+    REPAIRING = "repairing"  # It lacks a base checkpoint, or lacks blobs and does not vote.
     CATCHING_UP = "catching_up"  # It votes, but has not reached the leader's commit index yet.
     CURRENT = "current"
 

@@ -90,7 +90,7 @@ async def run_replica(
         connections = ConnectionTable(raise_file_descriptor_limit(), pacer.acquire_bytes)
         workers = WorkerPool(config, connections, runtime)
         public_app, internal_app = create_applications(
-            config, runtime, blobs, repair, files, quotas, batcher, session
+            config, runtime, blobs, repair, keeper, files, quotas, batcher, session
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)

@@ -9,6 +9,7 @@ from typing import NoReturn
 import aiohttp
 
 from mirelay.client.mirrors import MirrorError
+from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Version
 from mirelay.replica.blobs.rebuilder import VersionRebuilder, is_kept_checkpoint
@@ -23,7 +24,7 @@ _logger = logging.getLogger(__name__)
 
 
 class CheckpointKeeper:
-    """A scan verifies the first unarchived checkpoint, which local blobs cannot rebuild."""
+    """A scan verifies the base checkpoints, which local blobs cannot rebuild."""
 
     def __init__(
         self, core: ReplicaCore, rebuilder: VersionRebuilder, session: aiohttp.ClientSession
@@ -34,6 +35,15 @@ class CheckpointKeeper:
         self._first_version = 0  # Of the last complete scan.
         self._next_version = 0
         self._rescan_time = 0.0
+        self._problem: str | None = "the checkpoints are not verified yet"
+
+    def describe_missing_base(self) -> str | None:
+        """Return why this disk alone may be unable to rebuild the unarchived versions, or None."""
+        if not self._core.is_serving or not (state := self._core.get_ledger().state).archive:
+            return None
+        if not self._is_stored(state.versions[state.archived_count]):
+            return self._problem or f"the checkpoint of version {state.archived_count} is missing"
+        return self._problem
 
     def is_blob_protected(self, blob_hash: str) -> bool:
         """Archived segments stay until this disk can rebuild the later versions without them."""
@@ -41,17 +51,16 @@ class CheckpointKeeper:
         return self._first_version != state.archived_count and blob_hash in state.public_blob_hashes
 
     async def run(self) -> NoReturn:
-        last_message = None
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_S)
             try:
                 if self._core.is_serving:
                     await self.update_checkpoints(self._core.get_ledger().state)
-                last_message = None
+                self._problem = None
             except (BlobUnavailableError, OSError) as error:
-                if str(error) != last_message:
+                if (problem := f"cannot write a checkpoint: {error}") != self._problem:
                     _logger.warning("Cannot write a checkpoint: %s", error)
-                last_message = str(error)
+                self._problem = problem
 
     async def update_checkpoints(self, state: LedgerState) -> None:
         if self._first_version == state.archived_count and time.monotonic() < self._rescan_time:
@@ -59,8 +68,6 @@ class CheckpointKeeper:
             return
         checkpoints, first_version = self._rebuilder.checkpoints, state.archived_count
         stored_hashes = set(checkpoints.list_hashes())
-        if first_version:
-            await self._write_checkpoint(state, state.versions[first_version])
         for weights_hash in stored_hashes - await self._write_checkpoints(state, first_version):
             await asyncio.to_thread(checkpoints.delete, weights_hash)
         self._first_version = first_version
@@ -74,10 +81,14 @@ class CheckpointKeeper:
                 await asyncio.sleep(0)
             if is_kept_checkpoint(state, version := state.versions[number]):
                 weights_hashes.add(version.weights_hash)
-                if self._rebuilder.checkpoints.get_path(version.weights_hash) is None:
+                is_base = is_base_checkpoint(version, state.archived_count)
+                if is_base or not self._is_stored(version):
                     await self._write_checkpoint(state, version)
         self._next_version = stop_version
         return weights_hashes
+
+    def _is_stored(self, version: Version) -> bool:
+        return self._rebuilder.checkpoints.get_path(version.weights_hash) is not None
 
     async def _write_checkpoint(self, state: LedgerState, version: Version) -> None:
         try:

@@ -4,6 +4,7 @@ import aiohttp
 from aiohttp import web
 
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
@@ -30,6 +31,7 @@ def create_applications(
     runtime: ReplicaRuntime,
     blobs: BlobStore,
     repair: BlobRepair,
+    keeper: CheckpointKeeper,
     files: ServedFiles,
     quotas: Quotas,
     batcher: PollBatcher,
@@ -37,7 +39,7 @@ def create_applications(
 ) -> tuple[web.Application, web.Application]:
     """Return the applications of the public port and of the internal port."""
     forwarder = Forwarder(runtime, session)
-    status_api = StatusApi(config, runtime, repair)
+    status_api = StatusApi(config, runtime, repair, keeper)
     read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)

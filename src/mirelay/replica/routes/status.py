@@ -14,6 +14,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
+from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
@@ -24,12 +25,19 @@ _PROBLEM_DECODER = msgspec.json.Decoder(api.ValidatorProblem)
 
 
 class StatusApi:
-    def __init__(self, config: ReplicaConfig, runtime: ReplicaRuntime, repair: BlobRepair) -> None:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        runtime: ReplicaRuntime,
+        repair: BlobRepair,
+        keeper: CheckpointKeeper,
+    ) -> None:
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
         self._core = runtime.core
         self._leadership = runtime.leadership
         self._repair = repair
+        self._keeper = keeper
         # By validator index.
         self._validator_problems: dict[int, str] = {}
         self._validator_expiries_s: dict[int, int] = {}
@@ -74,6 +82,7 @@ class StatusApi:
 
     def describe_replica(self) -> api.ReplicaStatus:
         core, inventory = self._core, self._core.inventory
+        checkpoint_problem = self._keeper.describe_missing_base()
         return api.ReplicaStatus(
             replica_id=core.peers.replica_id,
             is_serving=core.is_serving,
@@ -82,13 +91,13 @@ class StatusApi:
             term=core.node.term,
             last_index=core.node.last_index,
             applied_index=core.applied_index,
-            recovery_state=self._get_recovery_state(),
+            recovery_state=self._get_recovery_state(checkpoint_problem is not None),
             blob_count=inventory.named_count,
             blob_bytes=inventory.named_bytes,
             missing_blob_count=inventory.missing_count,
             missing_blob_bytes=inventory.missing_bytes,
             scrub=self._repair.scrubber.progress,
-            repair_error=self._repair.fetcher.fetch_error if core.has_needed_blobs else None,
+            repair_error=self._repair.fetcher.fetch_error or checkpoint_problem,
             free_disk_bytes=self._measure_free_disk(),
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
@@ -141,9 +150,9 @@ class StatusApi:
         except OSError:
             return None
 
-    def _get_recovery_state(self) -> RecoveryState:
+    def _get_recovery_state(self, lacks_checkpoint: bool) -> RecoveryState:
         if not self._core.node.is_active:
             return RecoveryState.RECOVERING
-        if self._core.inventory.missing_count:
+        if self._core.inventory.missing_count or lacks_checkpoint:
             return RecoveryState.REPAIRING
         return RecoveryState.CURRENT if self._core.is_serving else RecoveryState.CATCHING_UP
