@@ -42,10 +42,14 @@ _NEXT_RELEASE_EDITS: list[_Edit] = [
         f"    if turn.rules_version >= {_NEXT_VERSION}:\n"
         "        reward = min(reward, state.get_terms(turn).reward_cap)\n    audit = Audit(",
     ),
-    ("protocol/reasons.py", "The audit passed", "The audit found no harm"),
+    ("protocol/reasons.py", "The turn was accepted, and", "The turn passed the gate, and"),
 ]
-# The harness must verify the new rules, but create the network with the old ones.
-_HARNESS_EDIT = ("ledger/machine.py", "rules_versions.MAX_RULES_VERSION", str(MAX_RULES_VERSION))
+# The harness must verify the new rules, but create the network with the old ones. Old replicas
+# refuse a `change_parameters` request that has `reward_cap`, so it omits that default.
+_HARNESS_EDITS: list[_Edit] = [
+    ("ledger/machine.py", "rules_versions.MAX_RULES_VERSION", str(MAX_RULES_VERSION)),
+    ("protocol/network.py", "Parameters(Message,", "Parameters(Message, omit_defaults=True,"),
+]
 _SCENARIO = """seed = {seed}
 turn_count = 45
 remote_replicas = [{replicas}]
@@ -142,7 +146,7 @@ def summarize_run(directory: Path) -> dict[str, Any]:
 
 async def run_benchmark(directory: Path, seed: int) -> None:
     next_command = create_release(directory / "next", _NEXT_RELEASE_EDITS)
-    command = create_release(directory / "harness", [*_NEXT_RELEASE_EDITS, _HARNESS_EDIT])
+    command = create_release(directory / "harness", [*_NEXT_RELEASE_EDITS, *_HARNESS_EDITS])
     scenario_path, log_path = directory / "scenario.toml", directory / "harness.log"
     command += ["simulate", str(scenario_path), "--directory", str(directory / "run")]
     command += ["--report", str(directory / "report.json")]
