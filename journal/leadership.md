@@ -50,3 +50,34 @@ and 400 ms of delay triggers none of the earlier signs of a disruption.
 **Reports and handovers wait for rules version 2.** The previous release closes a connection on an unknown message, which
 would disturb a rolling upgrade twice a second.
 
+## Separate machines
+
+Five replicas and three validators each had a 2-core virtual machine, in three sites with round trips of 70, 110
+and 150 ms. Ten honest contributors ran on three more, at depth 4 and an interval of 2 s, beside 5 writes and 30
+reads a second. Each fault lasted 35 s. [fault-tests.md](../docs/fault-tests.md#slow-leaders) has the results.
+
+The floor of a handover is two and a half round trips: the request, the votes, and the first commit. That is 175 ms
+between the two nearer sites, and 140 ms within one. Without a slow machine, eight handovers took 140 to 230 ms. Nearly all the rest of an
+outage is detection: 3 s of confirmation, after 1.5 to 2.5 s for the measurements to change or 3 s for a validator's last poll to age.
+
+The first run used the task of `scenarios/faults-leader.toml`, with 24 calibrated steps but turns of 8 s. The gate
+refused 14 of its 116 honest turns, each at a fee of 10, so it **missed** both targets. No turn expired or was voided, and no promise
+broke. The second run used the default task with measured steps, another seed, and the same handover code.
+
+| First run | Successor after | Versions a minute before | From 15 to 35 s |
+|---|---|---|---|
+| Delay | 5.5 s | 36.1 | 29.7 |
+| Disk | 4.8 s | 36.9 | **24.5**, with two refusals |
+| Validators | 6.3 s | 29.1 | 28.7 |
+
+## Wrong guesses
+
+- **A mutant whose successor takes office without votes would fork the ledger.** The consensus simulator detects it in
+  37 of 100 seeds, but the whole-replica simulator detected it in none of 190. It was replaced there by the lease mutant, and a check of
+  `refuse_lost_checkpoint` after every step.
+- **The usual mix of faults would find the two mutants quickly.** It took 20 s and 12 s. Runs of planned stops only, with a
+  pause or a partition at the moment of the request, take under 0.4 s.
+- **A slow disk is always visible.** An idle ledger writes nothing, so the leader stays until there is work.
+- **A stop is complete once the server has shut down.** With handovers, 7 of 24 rolling restarts within one event loop
+  left a replica unreachable. A peer's handshake had completed during the shutdown, and that connection
+  answered pings for the stopped runtime. Since the transport closes it, 0 of 32 did.
