@@ -70,6 +70,18 @@ broke. The second run used the default task with measured steps, another seed, a
 | Disk | 4.8 s | 36.9 | **24.5**, with two refusals |
 | Validators | 6.3 s | 29.1 | 28.7 |
 
+## Reads without a majority
+
+With three replicas rebooted and one gone, reads timed out although the fifth answered. A client prefers near
+replicas, and a quick `replica_recovering` counted as no failure, so it kept asking those. Now each refusal lowers a
+replica's rank for that call, and reads avoid a recovering replica for 5 s. Twenty clients of each kind read side by side for 25 s,
+with a timeout of 3 s and the fifth replica 150 ms away:
+
+| Client | Answered | Timed out | Median | Maximum |
+|---|---|---|---|---|
+| Before | 108 | 109 | 1.35 s | 3.00 s |
+| After | 1,744 | 0 | 0.16 s | 0.66 s |
+
 ## Wrong guesses
 
 - **A mutant whose successor takes office without votes would fork the ledger.** The consensus simulator detects it in
