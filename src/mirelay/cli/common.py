@@ -13,6 +13,7 @@ import msgspec
 
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.rules_versions import UpgradeRequiredError
+from mirelay.storage.files import FULL_DISK_ERRNOS
 
 _Result = TypeVar("_Result")
 
@@ -44,7 +45,16 @@ def report_expected_errors() -> Iterator[None]:
         raise  # Click exits silently when the reader of standard output has closed it.
     except _EXPECTED_ERRORS as error:
         _logger.debug("The command failed.", exc_info=True)
-        raise click.ClickException(str(error) or type(error).__name__) from error
+        raise click.ClickException(_format_error(error)) from error
+
+
+def _format_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.errno in FULL_DISK_ERRNOS and error.filename:
+        return (
+            f"Cannot write {error.filename}: {error.strerror}. "
+            "Free some space on that disk, and repeat this command."
+        )
+    return str(error) or type(error).__name__
 
 
 def run_command(coroutine: Coroutine[Any, Any, _Result]) -> _Result:

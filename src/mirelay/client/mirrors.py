@@ -15,6 +15,7 @@ from mirelay.client.link import RateMeter
 from mirelay.protocol.api import NetworkDescription
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import T
+from mirelay.storage.files import attribute_full_disk
 
 MIRROR_TIMEOUT_S = 3.0  # For a response, and for each chunk beyond its time at the minimum rate.
 MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M parameters.
@@ -60,7 +61,7 @@ async def append_from_url(
 ) -> None:
     """Extend `path` to the end of the file at `url`, or to `max_bytes`. Nothing is verified."""
     downlink = downlink or RateMeter()
-    with await asyncio.to_thread(path.open, "ab") as file:
+    with attribute_full_disk(path), await asyncio.to_thread(path.open, "ab") as file:
         if (offset := file.tell()) >= max_bytes:
             return
         headers = {"Range": f"bytes={offset}-"} if offset else {}

@@ -18,6 +18,7 @@ from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadDeclaration
 from mirelay.protocol.records import Version
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import BlobReference, T
+from mirelay.storage.files import attribute_full_disk
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import load_weights
 
@@ -130,7 +131,7 @@ async def _append_chunks(
     The download stays with one replica while that responds, so a hash mismatch has one suspect.
     """
     downlink = client.link.downlink
-    with await asyncio.to_thread(path.open, "ab") as file:
+    with attribute_full_disk(path), await asyncio.to_thread(path.open, "ab") as file:
         while (offset := file.tell()) < size_bytes:
             byte_count = min(_get_download_chunk_bytes(downlink), size_bytes - offset)
             byte_count = downlink.limit_chunk_bytes(byte_count)

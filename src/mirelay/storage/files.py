@@ -13,10 +13,22 @@ from typing import BinaryIO
 TEMPORARY_SUFFIX = ".tmp"
 _MAX_UNSYNCED_BYTES = 8 << 20
 _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY)
+FULL_DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 
 
 class DirectoryLockedError(OSError):
     """Another process holds the lock of a data directory."""
+
+
+@contextmanager
+def attribute_full_disk(path: Path) -> Iterator[None]:
+    """Name `path` in the error of a full disk, because a write to a descriptor names no file."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in FULL_DISK_ERRNOS and error.filename is None:
+            error.filename = str(path)
+        raise
 
 
 def fsync_file(descriptor: int) -> None:
@@ -58,7 +70,7 @@ def open_atomically(path: Path, *, mode: int = 0o644) -> Iterator[BinaryIO]:
     descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, f".{path.name}.", path.parent)
     temporary_path = Path(name)
     try:
-        with os.fdopen(descriptor, "wb") as file:
+        with attribute_full_disk(path), os.fdopen(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
             yield file
             file.flush()
