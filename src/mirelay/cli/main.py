@@ -47,6 +47,8 @@ _SECTIONS = {
 _SUBCOMMANDS = {name: entry for section in _SECTIONS.values() for name, entry in section.items()}
 # Their commands end within a moment, and never run a task's code, which may use public hosts.
 _QUICK_MODULES = ("account", "key")
+# Servers, simulations and the operator's commands connect directly.
+_PROXIED_COMMANDS = {*_SECTIONS["Contributing"], *_SECTIONS["Exporting and auditing"]}
 _CERTIFICATE_VARIABLE = "SSL_CERT_FILE"
 
 
@@ -96,6 +98,11 @@ class _LazyGroup(click.Group):
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})
 @click.version_option(package_name="mirelay")
 @click.option("-v", "--verbose", is_flag=True, help="Log debug messages and tracebacks.")
-def main(verbose: bool) -> None:
+@click.pass_context
+def main(context: click.Context, verbose: bool) -> None:
     """Take turns training one shared model on private data, and get paid for improving it."""
     configure_logging(is_verbose=verbose)
+    if context.invoked_subcommand in _PROXIED_COMMANDS:
+        from mirelay.client.proxies import use_system_proxies
+
+        context.with_resource(use_system_proxies())

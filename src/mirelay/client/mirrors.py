@@ -12,6 +12,7 @@ import aiohttp
 from aiohttp import hdrs
 
 from mirelay.client.link import RateMeter
+from mirelay.client.proxies import ProxySettingError, find_proxy
 from mirelay.protocol.api import NetworkDescription
 from mirelay.protocol.records import Version
 from mirelay.protocol.types import T
@@ -68,7 +69,9 @@ async def append_from_url(
         try:
             async with asyncio.timeout(timeout_s):
                 # A redirect would let a mirror send requests into the client's own network.
-                response = await session.get(url, headers=headers, allow_redirects=False)
+                response = await session.get(
+                    url, headers=headers, allow_redirects=False, proxy=find_proxy(url)
+                )
             async with response:
                 _check_status(url, response.status)
                 if response.status == HTTPStatus.OK:  # A server may ignore the range.
@@ -83,7 +86,9 @@ async def append_from_url(
                     offset += await asyncio.to_thread(file.write, chunk)
         except TimeoutError as error:
             raise MirrorError(f"{url} is too slow for timeout_s={timeout_s}") from error
-        except aiohttp.ClientError as error:
+        except aiohttp.ClientHttpProxyError as error:
+            raise MirrorError(f"the proxy refused {url} with status {error.status}") from None
+        except (aiohttp.ClientError, ProxySettingError) as error:
             raise MirrorError(f"{url} failed: {error}") from error
 
 

@@ -10,11 +10,13 @@ from dataclasses import replace
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from mirelay.client.calls import Attempt, Call, Observer, Response, StartObserver
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
+from mirelay.client.proxies import find_proxy
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, REPLACEMENTS_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
@@ -74,6 +76,7 @@ class Transport:
         if not call.is_local and (checkpoints := self._history.load_checkpoints()):
             headers = {**call.headers, CHECKPOINT_HEADER: ",".join(map(str, checkpoints))}
             call = replace(call, headers=headers)
+        proxy = find_proxy(self.urls[replica_id])
         attempt = Attempt(
             method=call.method,
             path=call.path,
@@ -86,7 +89,9 @@ class Transport:
             self._start_observer.observe_start(attempt)
         try:
             try:
-                response = await self._exchange(call, attempt, silence_timeout_s, on_progress)
+                response = await self._exchange(
+                    call, attempt, proxy, silence_timeout_s, on_progress
+                )
                 result = self._decode_response(call, attempt, response)
             except (aiohttp.ClientError, OSError, ValueError) as error:
                 attempt.failure = _describe_error(error)
@@ -117,6 +122,7 @@ class Transport:
         self,
         call: Call[T],
         attempt: Attempt,
+        proxy: URL | None,
         silence_timeout_s: float,
         on_progress: Callable[[int], None],
     ) -> Response:
@@ -136,6 +142,7 @@ class Transport:
                 data=data or None,
                 headers=headers,
                 allow_redirects=False,
+                proxy=proxy,
                 ssl=self.connections.get_ssl_context(self.policy.traffic_class),
             ) as response,
         ):
@@ -180,13 +187,17 @@ class Transport:
 
 def _describe_error(error: Exception) -> str:
     """aiohttp's text has the `repr` of the SSL context, and omits the name of the errno."""
+    if isinstance(error, aiohttp.ClientHttpProxyError):  # Its text can have the proxy's password.
+        return f"the proxy refused the connection with status {error.status}"
     if not isinstance(error, aiohttp.ClientConnectorError):
         return str(error) or type(error).__name__
-    cause = error.os_error
+    cause, prefix = error.os_error, "cannot connect"
+    if isinstance(error, aiohttp.ClientProxyConnectionError):
+        prefix += f" to the proxy {error.host}:{error.port}"
     # The errno of a TLS or DNS error is not one of the operating system.
     if cause.errno and not isinstance(cause, ssl.SSLError | socket.gaierror):
-        return f"cannot connect: {os.strerror(cause.errno)}"
-    return f"cannot connect: {str(cause) or type(cause).__name__}"
+        return f"{prefix}: {os.strerror(cause.errno)}"
+    return f"{prefix}: {str(cause) or type(cause).__name__}"
 
 
 async def iterate_blocks(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
