@@ -40,6 +40,13 @@ have discarded the only record of the old Pillow's output. Matching resized copi
 The last case cannot be recovered without the old Pillow. Indexing 10,000 CIFAR-10 JPEG files on a loaded
 machine took 12 and 17 s before, and 20 s twice after. An unchanged directory took 0.1 to 0.2 s, and now 0.4 s.
 
+## AVIF, TIFF, BMP and GIF
+
+AVIF shares HEIC's container. A TIFF's id covers the first page's strips or tiles, a GIF's the first frame,
+and a BMP's everything but its resolution and color space. Most raw camera files are TIFF containers that
+start with a preview, which would duplicate the JPEG beside them, so a reduced-resolution first page is
+skipped. That was tested on a generated file only. An index remembers unrecognized files, so it retries them once.
+
 ## Other stored hashes
 
 A pack's fingerprint, and so the secret data's hash, covers stored pixels and involves no decoder. A pack

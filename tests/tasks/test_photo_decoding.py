@@ -13,7 +13,8 @@ from mirelay.tasks.photos.decoding import SkipReason, create_thumbnail, decode_t
 from tests.tasks.photo_files import create_image
 
 SIZE = 32
-FORMATS = ["JPEG", "PNG", "WEBP", "HEIF"]
+FORMATS = ["JPEG", "PNG", "WEBP", "HEIF", "AVIF", "TIFF"]
+ALL_FORMATS = [*FORMATS, "BMP", "GIF"]  # These two have no orientation.
 
 pillow_heif.register_heif_opener()
 
@@ -26,6 +27,10 @@ def path(tmp_path):
 def assert_thumbnail_shows(path, image):
     expected = np.asarray(ImageOps.fit(image.convert("RGB"), (SIZE, SIZE)), dtype=float)
     assert np.abs(decode_thumbnail(create_thumbnail(path, SIZE)) - expected).mean() < 5
+
+
+def save_image(image, path, image_format, **options):
+    image.save(path, image_format, **options, **({} if image_format == "TIFF" else {"quality": 95}))
 
 
 def write_png_header(path, side):
@@ -41,24 +46,34 @@ def write_png_header(path, side):
 def test_every_format_is_recognized_by_content_and_made_upright(path, image_format, orientation):
     image = create_image(0, (96, 64))
     image.getexif()[ExifTags.Base.Orientation] = orientation
-    image.save(path, image_format, exif=image.getexif().tobytes(), quality=95)
+    save_image(image, path, image_format, exif=image.getexif().tobytes())
     assert_thumbnail_shows(path, ImageOps.exif_transpose(image))
 
 
 @pytest.mark.parametrize(
     ("mode", "image_format"),
-    [("L", "JPEG"), ("CMYK", "JPEG"), ("P", "PNG"), ("LA", "PNG"), ("1", "PNG"), ("L", "HEIF")],
+    [
+        ("L", "JPEG"),
+        ("CMYK", "JPEG"),
+        ("P", "PNG"),
+        ("LA", "PNG"),
+        ("1", "PNG"),
+        ("L", "HEIF"),
+        ("RGB", "BMP"),
+        ("P", "GIF"),
+        ("CMYK", "TIFF"),
+    ],
 )
 def test_color_modes_become_rgb(path, mode, image_format):
     image = create_image(1, (96, 64)).convert(mode)
-    image.save(path, image_format, quality=95)
+    save_image(image, path, image_format)
     assert_thumbnail_shows(path, image)
 
 
-@pytest.mark.parametrize("image_format", ["PNG", "HEIF"])
+@pytest.mark.parametrize("image_format", ["PNG", "HEIF", "TIFF"])
 def test_16_bit_values_are_scaled_and_not_clipped(path, image_format):
     image = create_image(2, (96, 64)).convert("L")
-    Image.fromarray(np.asarray(image).astype(np.uint16) * 257).save(path, image_format, quality=95)
+    save_image(Image.fromarray(np.asarray(image).astype(np.uint16) * 257), path, image_format)
     assert_thumbnail_shows(path, image)
 
 
@@ -76,6 +91,12 @@ def test_transparent_pixels_become_white(path, mode, options):
     assert_thumbnail_shows(path, Image.new("RGB", (64, 64), "white"))
 
 
+@pytest.mark.parametrize(("mode", "tags"), [("RGB", {ExifTags.Base.NewSubfileType: 1}), ("F", {})])
+def test_raw_preview_and_float_tiff_are_skipped(path, mode, tags):
+    create_image(3).convert(mode).save(path, "TIFF", tiffinfo=tags)
+    assert create_thumbnail(path, SIZE) is SkipReason.NOT_A_PHOTO
+
+
 def test_thumbnail_has_no_metadata(path):
     exif = Image.Exif()
     exif[ExifTags.Base.Artist] = "MARKER"
@@ -83,7 +104,7 @@ def test_thumbnail_has_no_metadata(path):
     assert b"MARKER" not in create_thumbnail(path, SIZE)
 
 
-@pytest.mark.parametrize("image_format", FORMATS)
+@pytest.mark.parametrize("image_format", ALL_FORMATS)
 @pytest.mark.parametrize("kept_share", [0.02, 0.5, 0.9])
 def test_truncated_file_is_skipped(path, image_format, kept_share):
     Image.effect_mandelbrot((128, 128), (-2, -1, 1, 1), 50).convert("RGB").save(path, image_format)
@@ -93,7 +114,7 @@ def test_truncated_file_is_skipped(path, image_format, kept_share):
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")
-@pytest.mark.parametrize("image_format", FORMATS)
+@pytest.mark.parametrize("image_format", ALL_FORMATS)
 def test_corrupt_bytes_never_raise(path, image_format):
     exif, buffer, generator = Image.Exif(), io.BytesIO(), np.random.default_rng(0)
     exif[ExifTags.Base.Orientation] = 6

@@ -1,6 +1,7 @@
 import contextlib
 import io
 import sqlite3
+import struct
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -24,7 +25,7 @@ from mirelay.tasks.photos.tasks import MaskedPhotoTask
 from tests.tasks.photo_files import create_image, write_photos
 
 OPTIONS = PhotoOptions(image_size=16)
-FORMATS = ["JPEG", "PNG", "WEBP", "HEIF"]
+FORMATS = ["JPEG", "PNG", "WEBP", "HEIF", "AVIF", "TIFF"]
 
 pillow_heif.register_heif_opener()
 
@@ -75,10 +76,33 @@ def test_hash_covers_the_image_and_no_tags(image_format):
         (b"\xff\xd8\xff\xe1\0\4\xff\xd9", b"\xff\xda\0\2a\xff\0b\xff\xd0c", b"\xff\xd9"),
         (b"\x89PNG\r\n\x1a\n\0\0\0\3IDAT", b"abc", b"crc_\0\0\0\0IENDcrc_"),
         (b"RIFF\x10\0\0\0WEBPVP8L\3\0\0\0", b"abc", b"\0"),
+        (b"GIF89a\1\0\1\0\0\0\0!\xfe\1a\0", b",\0\0\0\0\1\0\1\0\0\2\3abc\0", b";"),
+        (b"MM\0*\0\0\0\x0b", b"abc", struct.pack(">HHHIIHHII", 2, 273, 4, 1, 8, 279, 4, 1, 3)),
+        (b"BM" + bytes(12) + b"\x0c\0\0\0", b"\1\0\1\0\1\0\x18\0abc\0", b""),
     ],
 )
 def test_hashed_bytes_are_fixed(prefix, image_data, suffix):
     assert compute_content_hash(prefix + image_data + suffix) == blake3(image_data).digest(16)
+
+
+@pytest.mark.parametrize(
+    ("image_format", "tags"), [("GIF", {"comment": "MARKER"}), ("BMP", {"dpi": (300, 300)})]
+)
+def test_hash_omits_comments_and_resolution(image_format, tags):
+    plain, tagged = encode_image(0, image_format), encode_image(0, image_format, **tags)
+    assert plain != tagged and compute_content_hash(plain) == compute_content_hash(tagged)
+    assert compute_content_hash(plain) != compute_content_hash(encode_image(1, image_format))
+
+
+def test_old_index_retries_files_of_added_formats(tmp_path, monkeypatch):
+    root = write_photos(tmp_path / "photos", [0])
+    create_image(1).save(root / "1.bmp")
+    with monkeypatch.context() as patch:
+        patch.delitem(decoding._SIGNATURES, "BMP")
+        assert len(load_photos(root, OPTIONS)) == 1
+    with contextlib.closing(sqlite3.connect(get_cache_path(root, 16, ()))) as connection:
+        connection.execute("PRAGMA user_version = 0")
+    assert len(load_photos(root, OPTIONS)) == 2
 
 
 def test_lossless_copy_and_pack_are_the_same_photo(tmp_path):

@@ -15,6 +15,8 @@ from mirelay.tasks.photos.decoding import SkipReason
 
 # Part of the file name. Increment it when existing tables or the thumbnails change.
 CACHE_FORMAT_VERSION = 1
+# Increment it when an image format is added, so that an index retries its unrecognized files.
+_DECODER_REVISION = 1
 
 _REPORT_SUFFIX = "-skipped.txt"
 _MAX_IDLE_S = 90 * 24 * 3600
@@ -71,6 +73,11 @@ class ThumbnailCache:
         )
         weakref.finalize(self, self._connection.close)
         self._connection.executescript(_SCHEMA)
+        if self._connection.execute("PRAGMA user_version").fetchone()[0] < _DECODER_REVISION:
+            self._connection.executescript(
+                f"DELETE FROM files WHERE skip_reason = '{SkipReason.NOT_A_PHOTO.name}';"
+                f"PRAGMA user_version = {_DECODER_REVISION};"
+            )
 
     def read_records(self) -> dict[bytes, FileRecord]:
         rows = self._connection.execute(

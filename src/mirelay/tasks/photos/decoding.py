@@ -27,8 +27,12 @@ _SIGNATURES = {
     "PNG": re.compile(rb"\x89PNG\r\n\x1a\n"),
     "WEBP": re.compile(rb"RIFF....WEBP", re.DOTALL),
     "HEIF": re.compile(rb"....ftyp(hei[cxms]|hev[cxms]|mif1|msf1)", re.DOTALL),
+    "AVIF": re.compile(rb"....ftypavi[fs]", re.DOTALL),
+    "TIFF": re.compile(rb"(II\*\x00|MM\x00\*)(?!....CR\x02)", re.DOTALL),  # Not Canon's raw files.
+    "BMP": re.compile(rb"BM.{12}[\x0c\x28\x34\x38\x40\x6c\x7c]\x00{3}", re.DOTALL),
+    "GIF": re.compile(rb"GIF8[79]a"),
 }
-_SIGNATURE_BYTES = 12
+_SIGNATURE_BYTES = 18
 
 # By EXIF orientation. `ImageOps.exif_transpose` would rotate the full image and re-encode its
 # metadata, while only the small square needs rotating.
@@ -51,6 +55,7 @@ _DECODER_ERRORS = (
     RuntimeError,
     LookupError,
     TypeError,
+    ArithmeticError,
     struct.error,
 )
 
@@ -82,7 +87,7 @@ class SkipReason(enum.StrEnum):
     UNKNOWN_CLASS = "not one of the network's class directories"
     AMBIGUOUS_CLASS = "the same photo is in several classes"
     DUPLICATE = "a copy of another photo"
-    NOT_A_PHOTO = "not JPEG, PNG, WebP or HEIC"
+    NOT_A_PHOTO = "not a JPEG, PNG, WebP, HEIC, AVIF, TIFF, BMP or GIF photo"
 
 
 def detect_format(content: bytes) -> str | None:
@@ -105,6 +110,8 @@ def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
         return SkipReason.NO_HEIC_DECODER
     try:
         with Image.open(path, formats=[image_format]) as image:
+            if image_format == "TIFF" and not _is_tiff_photo(image):
+                return SkipReason.NOT_A_PHOTO
             return _reduce_image(image, size)
     except Image.DecompressionBombError:
         return SkipReason.TOO_LARGE
@@ -129,6 +136,12 @@ def _register_heic_decoder() -> bool:
         return False
     pillow_heif.register_heif_opener(decode_threads=1, depth_images=False, aux_images=False)
     return True
+
+
+def _is_tiff_photo(image: Image.Image) -> bool:
+    """A camera's raw file starts with a preview, and 32-bit samples have no defined range."""
+    is_preview = image.getexif().get(ExifTags.Base.NewSubfileType, 0) & 1
+    return not is_preview and image.mode not in ("I", "F")
 
 
 def _reduce_image(image: Image.Image, size: int) -> bytes | SkipReason:

@@ -16,6 +16,11 @@ from mirelay.tasks.photos.decoding import detect_format
 _JPEG_MARKER = re.compile(rb"\xff[^\x00\xd0-\xd7\xff]")
 _JPEG_END_OF_IMAGE = 0xD9
 _JPEG_METADATA_MARKERS = {*range(0xE0, 0xF0), 0xFE}  # APP0 to APP15, and COM.
+_GIF_EXTENSION = 0x21
+_TIFF_INTEGER_FORMATS = {3: "H", 4: "I"}  # By field type.
+_TIFF_STRIP_TAGS = (273, 279)  # The offsets, and the byte counts.
+_TIFF_TILE_TAGS = (324, 325)
+_TIFF_COLOR_MAP_TAG = 320
 
 
 def compute_content_hash(content: bytes) -> bytes:
@@ -61,6 +66,60 @@ def _iterate_webp_data(content: bytes) -> Iterator[bytes]:
         offset += 8 + length + length % 2
 
 
+def _iterate_bmp_data(content: bytes) -> Iterator[bytes]:
+    """The resolution and the color space are omitted."""
+    (header_size,) = struct.unpack_from("<I", content, 14)
+    yield content[18 : 14 + min(header_size, 20)]  # The dimensions, depth and compression.
+    yield content[14 + header_size :]
+
+
+def _iterate_gif_data(content: bytes) -> Iterator[bytes]:
+    """Yield the global color table and the first frame."""
+
+    def get_color_table_bytes(flags: int) -> int:
+        return 6 << (flags & 7) if flags & 0x80 else 0
+
+    def skip_sub_blocks(offset: int) -> int:
+        while content[offset]:
+            offset += 1 + content[offset]
+        return offset + 1
+
+    offset = 13 + get_color_table_bytes(content[10])
+    yield content[13:offset]
+    while content[offset] == _GIF_EXTENSION:
+        offset = skip_sub_blocks(offset + 2)
+    if not content.startswith(b",", offset):
+        raise ValueError(f"no image descriptor at offset {offset}")
+    data_offset = offset + 11 + get_color_table_bytes(content[offset + 9])
+    yield content[offset : skip_sub_blocks(data_offset)]
+
+
+def _iterate_tiff_data(content: bytes) -> Iterator[bytes]:
+    """Yield the color map and the strips or tiles of the first page."""
+    order = "<" if content.startswith(b"II") else ">"
+    (start,) = struct.unpack_from(f"{order}I", content, 4)
+    (entry_count,) = struct.unpack_from(f"{order}H", content, start)
+    directory = content[start + 2 : start + 2 + 12 * entry_count]
+    entries = {tag: fields for tag, *fields in struct.iter_unpack(f"{order}HHI4s", directory)}
+
+    def read_integers(tag: int) -> tuple[int, ...]:
+        field_type, count, value = entries[tag]
+        layout = struct.Struct(f"{order}{count}{_TIFF_INTEGER_FORMATS[field_type]}")
+        if layout.size <= len(value):
+            return layout.unpack_from(value)
+        return layout.unpack_from(content, *struct.unpack(f"{order}I", value))
+
+    offsets, lengths = map(
+        read_integers, _TIFF_STRIP_TAGS if _TIFF_STRIP_TAGS[0] in entries else _TIFF_TILE_TAGS
+    )
+    if not any(lengths):
+        raise ValueError("the first page has no byte counts")
+    if _TIFF_COLOR_MAP_TAG in entries:
+        yield from (value.to_bytes(4) for value in read_integers(_TIFF_COLOR_MAP_TAG))
+    for offset, length in zip(offsets, lengths, strict=True):
+        yield content[offset : offset + length]
+
+
 class _FieldReader:
     """Reads the big-endian fields of ISO/IEC 14496-12 boxes."""
 
@@ -90,7 +149,7 @@ class _FieldReader:
 
 
 def _iterate_heif_data(content: bytes) -> Iterator[bytes]:
-    """Tags are items beside the HEVC tiles, so the `mdat` box cannot be hashed whole."""
+    """Tags are items beside the coded tiles, so the `mdat` box cannot be hashed whole."""
     for box_type, box in _FieldReader(memoryview(content)).iterate_boxes():
         if box_type == b"meta":
             box.read_version()
@@ -107,7 +166,7 @@ def _iterate_image_item_ids(box: _FieldReader) -> Iterator[int]:
     for _, entry in box.iterate_boxes():
         item_id = entry.read_integer(4 if entry.read_version() > 2 else 2)
         entry.read_bytes(2)  # item_protection_index
-        if bytes(entry.read_bytes(4)) == b"hvc1":
+        if bytes(entry.read_bytes(4)) in (b"hvc1", b"av01"):
             yield item_id
 
 
@@ -136,4 +195,8 @@ _PARSERS = {
     "PNG": _iterate_png_data,
     "WEBP": _iterate_webp_data,
     "HEIF": _iterate_heif_data,
+    "AVIF": _iterate_heif_data,
+    "TIFF": _iterate_tiff_data,
+    "BMP": _iterate_bmp_data,
+    "GIF": _iterate_gif_data,
 }
