@@ -41,5 +41,5 @@ credits with the books.
 
 ## No framework
 
-The page is four ES modules with no build step. Text enters it only as text nodes, and the content
+The page is plain ES modules with no build step. Text enters it only as text nodes, and the content
 security policy forbids inline scripts, since explanations in the ledger can quote a contributor.

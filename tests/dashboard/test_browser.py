@@ -2,11 +2,9 @@
 
 import asyncio
 import json
-import os
-import shutil
+import re
 
-import pytest
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol import commands
@@ -14,38 +12,12 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Evaluation
 from mirelay.protocol.subjects import compute_subject_hash
+from tests.dashboard.pages import MARKUP, check_page_width
 from tests.support.commands import run_mirelay_process
-from tests.support.networks import connect_network, run_replicas
-from tests.support.waiting import TIMEOUT_S
-
-CHROMIUM_PATH = shutil.which("chromium") or shutil.which("google-chrome")
-MARKUP = '<img src="x" onerror="document.title = 1"><b>reason</b>'
-
-pytestmark = pytest.mark.skipif(
-    CHROMIUM_PATH is None and "CI" not in os.environ, reason="Chromium is not on the PATH."
-)
-expect.set_options(timeout=1000 * TIMEOUT_S)
-
-
-@pytest.fixture
-async def page():
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=CHROMIUM_PATH)
-        yield await browser.new_page(
-            ignore_https_errors=True, viewport={"width": 360, "height": 740}, is_mobile=True
-        )
-
-
-@pytest.fixture
-async def network(tmp_path):
-    parameters = {"pipeline_depth": 1, "window_ms": 600_000}
-    with run_replicas(tmp_path, 3, parameters) as cluster:
-        async with connect_network(cluster, tmp_path) as session:
-            yield session
 
 
 async def check_commands(network, page, code, status_exit_code, network_exit_code):
-    """Require `status`, `network status` and the page to give the same cause."""
+    """Require `status`, `network status` and the page to give the same causes."""
     await expect(page.locator("#notice")).to_contain_text(f"[{code}]")
     state = StateDirectory(network.directory / "state")
     state.initialize(network.invite)
@@ -56,7 +28,8 @@ async def check_commands(network, page, code, status_exit_code, network_exit_cod
     assert (account_result[0], network_result[0]) == (status_exit_code, network_exit_code)
     text = f"{json.loads(account_result[1])['stall']['cause']} [{code}]"
     assert network_result[1].splitlines()[0] == f"Stalled: {text}"
-    await expect(page.locator("#notice")).to_have_text(text)
+    causes = re.findall(r"^Stalled: (.*)", network_result[1], re.MULTILINE)
+    await expect(page.locator("#notice p")).to_have_text(causes)
 
 
 async def replace_checkpoint_hash(route):
@@ -69,13 +42,12 @@ async def replace_checkpoint_hash(route):
 async def test_page_follows_the_chain_and_reports_its_own_staleness(network, page):
     leader_id = await network.cluster.wait_until_serving()
     viewed_id, other_id = (index for index in range(3) if index != leader_id)
-    url, requested_urls, errors = network.invite.urls[viewed_id], [], []
+    url, requested_urls = network.invite.urls[viewed_id], []
     page.on("request", lambda request: requested_urls.append(request.url))
-    page.on("pageerror", lambda error: errors.append(error))
     await page.goto(url)
     await expect(page.locator("#freshness")).to_have_text("Waiting for contributors")
     await expect(page.locator("#notice")).to_have_text("Nobody has a ticket. [queue_empty]")
-    await expect(page.locator("#chain")).to_have_text("No turn yet")
+    await expect(page.locator("#chain p")).to_have_text("No turn yet.")
 
     contributor = await network.add_contributor()
     evaluations = {4: Evaluation(4, 2, 2_000_000, 40), 8: Evaluation(8, 2, 1_500_000, 55)}
@@ -100,7 +72,10 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     )
     await expect(page.locator("#rejections")).to_contain_text(MARKUP)
     await expect(page.locator("#chain strong")).to_have_text(["on v8", "v8", *earlier_labels])
-    await expect(page.locator("#loss svg")).to_have_attribute(
+    await expect(page.locator("#quality svg").first).to_have_attribute(
+        "aria-label", "Accuracy 40% at version 4, and 55% at version 8"
+    )
+    await expect(page.locator("#quality svg").last).to_have_attribute(
         "aria-label", "Loss 2 at version 4, and 1.5 at version 8"
     )
     await expect(page.locator("#windows tr")).to_have_count(9)
@@ -108,17 +83,22 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#books .badge")).to_have_text("adds up")
     await expect(page.locator("#queue")).to_contain_text("Online0")
 
-    await page.locator("#chain a").first.click()
+    await check_page_width(page)
+    await page.locator("#chain .id").first.click()
     await expect(page.locator("#statement table")).to_contain_text("Balance adds up800")
-    for text, expected in [("F" * 64, "is not registered"), ("mina", "64 hexadecimal digits")]:
+    for text, expected in [("F" * 64, "is not registered"), ("mina", "8 hexadecimal digits")]:
         await page.get_by_label("Account id").fill(f" {text} ")
         await page.get_by_role("button").click()
-        await expect(page.locator("#statement")).to_contain_text(expected)
-    assert await page.evaluate("document.documentElement.scrollWidth") <= 360
+        await expect(page.locator("#message")).to_contain_text(expected)
+    await page.get_by_role("link", name="Overview").click()
 
-    await expect(page.locator("#figures")).to_contain_text("Loss of version 81.5Accuracy55%")
+    await expect(page.locator("#figures")).to_contain_text(
+        "accuracy at v855%Held-out loss at v81.5"
+    )
     await network.operator.revert_version(8, "Backdoor")
-    await expect(page.locator("#figures")).to_contain_text("Version9Loss of version 42Accuracy40%")
+    await expect(page.locator("#figures")).to_contain_text(
+        "Version9Held-out accuracy at v440%Held-out loss at v42"
+    )
     await expect(page.locator("#chain strong")).to_have_text(
         ["on v8", "v8 undone", *earlier_labels]
     )
@@ -131,6 +111,11 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#freshness")).to_have_text("Stalled")
     await expect(page.locator("#queue td").last).to_have_text("unknown")
     await check_commands(network, page, "no_validator", status_exit_code=3, network_exit_code=0)
+    await network.operator.set_paused(True, MARKUP)
+    await expect(page.locator("#notice p")).to_contain_text(
+        [f"{MARKUP} [paused]", "[no_validator]"]
+    )
+    await network.operator.set_paused(False)
     network.validator.go_online()
     await contributor.start_turn()
 
@@ -148,5 +133,4 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#replicas .bad")).to_have_text(["unreachable"] * 2)
     network.cluster.kill_node(Role.REPLICA, viewed_id)
     await expect(page.locator("#freshness")).to_contain_text("Not updated for")
-    assert not errors
     assert all(item.startswith(url) for item in requested_urls)

@@ -5,7 +5,17 @@ from pathlib import Path
 
 from msgspec import inspect
 
-from mirelay.protocol import api, commands, entries, errors, overview, receipts, records, tokens
+from mirelay.protocol import (
+    api,
+    commands,
+    entries,
+    errors,
+    overview,
+    pages,
+    receipts,
+    records,
+    tokens,
+)
 
 PAGE_PATH = Path(__file__).parents[2] / "docs" / "messages.md"
 # The bodies of the public routes. Every type that they contain is documented too.
@@ -32,6 +42,9 @@ PUBLIC_TYPES = (
     errors.ErrorBody,
     api.NetworkDescription,
     entries.EntryBody,
+    pages.NetworkPage,
+    pages.VersionPage,
+    pages.AccountPage,
 )
 _SCALAR_NAMES = {
     inspect.IntType: "integer",

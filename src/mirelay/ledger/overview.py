@@ -8,7 +8,7 @@ from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview
-from mirelay.protocol.records import Version
+from mirelay.protocol.records import Turn, Version
 
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
@@ -57,10 +57,15 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
     )
 
 
+def list_newest_turns(state: LedgerState) -> list[Turn]:
+    """Return the turns that summaries cover, newest first."""
+    turn_ids = range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT]
+    return [state.get_turn(turn_id) for turn_id in turn_ids]
+
+
 def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerOverview:
     lineage.add_records(state.versions[lineage.record_count :])
-    turn_ids = range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT]
-    turns = [state.get_turn(turn_id) for turn_id in turn_ids]
+    turns = list_newest_turns(state)
     rejected_turns = (
         turn for turn in turns if turn.settlement and turn.settlement.outcome.is_forfeiture
     )

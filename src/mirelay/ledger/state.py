@@ -23,6 +23,7 @@ from mirelay.protocol.records import (
     Outcome,
     PayoutBatch,
     Receipt,
+    Revert,
     Settlement,
     Submission,
     Ticket,
@@ -63,6 +64,7 @@ class LedgerState(Struct, kw_only=True):
     turns: PagedMap[int, Turn] = field(default_factory=PagedMap)
     _open_turn_ids: list[int] = field(default_factory=list)
     versions: PagedList[Version] = field(default_factory=PagedList)
+    reverts: PagedList[Revert] = field(default_factory=PagedList)
     public_blob_hashes: PagedMap[str, None] = field(default_factory=PagedMap)
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
@@ -389,6 +391,7 @@ class LedgerState(Struct, kw_only=True):
         )
         self.public_blob_hashes.update((blob.hash, None) for blob in self.head.segments)
         if (restored := event.restored_version) is not None:
+            self.reverts.append(Revert(event.version, restored, event.explanation))
             self.evaluations = [item for item in self.evaluations if item.version <= restored]
             if (self.unevaluated_version or 0) > restored:
                 self.unevaluated_version = None

@@ -1,4 +1,4 @@
-"""The body of `GET /v1/overview`: everything that the dashboard shows, in one response."""
+"""The body of `GET /v1/overview`: the live state that every page of the dashboard shows."""
 
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.records import Evaluation, Turn
@@ -32,3 +32,4 @@ class Overview(Message, frozen=True):
     ledger: LedgerOverview | None  # None during recovery.
     stall: Stall | None  # The most fundamental cause, or None while the chain advances.
     wait: WaitEstimate  # For a new ticket.
+    other_stalls: tuple[Stall, ...] = ()  # Causes besides `stall`.

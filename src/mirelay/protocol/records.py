@@ -142,6 +142,14 @@ class Version(Message, frozen=True):
         return self.version if self.restored_version is None else self.restored_version
 
 
+class Revert(Message, frozen=True):
+    """Why `version` restored earlier weights: an operator's request, or an overturned turn."""
+
+    version: int
+    restored_version: int
+    explanation: str
+
+
 class Archive(Message, frozen=True):
     """A mirror that has the only copy of the versions below `version_count`."""
 

@@ -15,9 +15,14 @@ function fillElement(element, attributes, children) {
   return element;
 }
 
+// A row's first cell identifies it across refreshes.
 export function createTable(headings, rows, className = "") {
   const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+    createElement(
+      "tr",
+      { "data-key": cells[0].dataset?.key ?? cells[0].textContent ?? cells[0] },
+      ...cells.map((cell) => createElement(tag, {}, cell)),
+    );
   return createElement(
     "table",
     { class: className },
@@ -34,19 +39,40 @@ export function createNote(text) {
   return createElement("p", { class: "muted" }, text);
 }
 
-export function createAccountLink(accountId) {
-  return createElement("a", { href: `#${accountId}`, title: accountId }, accountId.slice(0, 8));
+export function createSection(id, [title, subtitle], children, className = "") {
+  const suffix = subtitle ? [" ", createElement("small", {}, subtitle)] : [];
+  const heading = createElement("h2", {}, title, ...suffix);
+  return createElement("section", { id, class: className }, heading, ...children);
 }
 
-// Unchanged children stay, so that an update keeps the focus and the selected text.
-export function updateChildren(id, children) {
-  const parent = document.getElementById(id);
-  children.forEach((child, index) => {
-    const previous = parent.children[index];
-    if (!previous) parent.append(child);
-    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
-  });
-  while (parent.children.length > children.length) parent.lastElementChild.remove();
+export function createItem(key, heading, ...details) {
+  const attributes = { class: "item", "data-key": key };
+  return createElement("div", attributes, createElement("p", {}, ...heading), ...details);
+}
+
+// A link keeps the focus across refreshes while its `key` is unchanged.
+export function createLink(href, text, key = href) {
+  return createElement("a", { href, "data-key": key }, text);
+}
+
+export function createAccountLink(accountId) {
+  const shortId = createElement("span", { class: "id", title: accountId }, accountId.slice(0, 8));
+  return createLink(`#accounts/${accountId}`, shortId);
+}
+
+export function createTurnLink(turnId, text = `Turn ${turnId}`) {
+  return createLink(`#turns/${turnId}`, text);
+}
+
+export function createVersionLink(version, key) {
+  return createLink(`#versions/${version}`, `v${version}`, key);
+}
+
+export function formatWait({ low_s, high_s }) {
+  if (high_s === null) return "unknown";
+  if (!high_s) return "none";
+  const high = formatDuration(1000 * high_s);
+  return low_s ? `${formatDuration(1000 * low_s)} to ${high}` : `under ${high}`;
 }
 
 export function formatNumber(value) {

@@ -1,8 +1,10 @@
 // Polls the replica that served the page. URLs are relative, so a proxy may add a path prefix.
 
-import { createLossChart } from "./chart.js";
-import { createNote, formatDuration, formatNumber, updateChildren } from "./elements.js";
-import * as panels from "./panels.js";
+import { createMessagePage } from "./details.js";
+import { createElement, formatDuration, formatNumber } from "./elements.js";
+import { createReplicaSection } from "./panels.js";
+import { patchChildren } from "./patch.js";
+import { findRoute, isSearch } from "./routes.js";
 
 const POLL_INTERVAL_MS = 1000;
 const TIMEOUT_MS = 5000;
@@ -15,28 +17,25 @@ const STALL_BADGES = {
   assignment: ["Stalled", "warning"],
   contributors: ["Waiting for contributors", ""],
 };
-const LEDGER_PANELS = {
-  figures: panels.createFigures,
-  chain: panels.createChain,
-  holders: panels.createHolders,
-  queue: panels.createQueue,
-  windows: panels.createWindows,
-  rejections: panels.createRejections,
-  books: panels.createBooks,
-};
+const SEARCH_HELP =
+  "Enter at least 8 hexadecimal digits of an account id, a turn such as 12, or a version such as v7.";
 
 const getElement = (id) => document.getElementById(id);
+const main = document.querySelector("main");
 let checkpoint = null;
 let updatedMs = performance.now();
 let conclusiveMs = -Infinity;
 let shownOverview = null;
+let createPage = () => []; // Maps an overview to the children of `main`.
+let pageRequestCount = 0;
+let searchedHash = null; // A search scans all accounts, so a refresh does not repeat it.
 
 async function fetchJson(path) {
   // This header keeps the page from moving backward, or on to a restored ledger without notice.
   const headers = checkpoint ? { "Mirelay-Checkpoint": `${checkpoint.index}:${checkpoint.hash}` } : {};
   const signal = AbortSignal.timeout(TIMEOUT_MS);
   const response = await fetch(path, { headers, signal, cache: "no-store" });
-  const body = await response.json();
+  const body = await response.json(); // Throws for the error page of a proxy.
   if (!response.ok) throw Object.assign(new Error(body.message), { refusal: body });
   const index = Number(response.headers.get("Mirelay-Index"));
   const hash = response.headers.get("Mirelay-Hash");
@@ -48,7 +47,7 @@ function showFreshness(text, tone) {
   const badge = getElement("freshness");
   if (badge.textContent !== text) badge.textContent = text;
   badge.className = `badge ${tone}`;
-  document.querySelector("main").classList.toggle("stale", tone === "bad");
+  main.classList.toggle("stale", tone === "bad");
 }
 
 function describeFreshness({ stall, lag_entry_count }) {
@@ -57,11 +56,11 @@ function describeFreshness({ stall, lag_entry_count }) {
   return [`This view lags by ${formatNumber(lag_entry_count)} entries`, "warning"];
 }
 
-function showNotice(stall) {
-  const notice = getElement("notice");
-  const text = stall ? `${stall.cause} [${stall.code}]` : "";
-  if (notice.textContent !== text) notice.textContent = text;
-  notice.hidden = !stall;
+function showNotice({ stall, other_stalls }) {
+  const stalls = stall ? [stall, ...other_stalls] : [];
+  const lines = stalls.map(({ cause, code }) => createElement("p", {}, `${cause} [${code}]`));
+  patchChildren(getElement("notice"), lines);
+  getElement("notice").hidden = !stall;
 }
 
 // During an ordinary election, the page keeps the last conclusive state.
@@ -69,7 +68,7 @@ function receiveOverview(overview) {
   if (overview.stall?.scope !== "unknown") conclusiveMs = performance.now();
   else if (performance.now() - conclusiveMs < LEADER_CHANGE_TIMEOUT_MS) return;
   showFreshness(...describeFreshness(overview));
-  showOverview(overview);
+  storeOverview(overview);
 }
 
 function describeFailure(refusal) {
@@ -82,70 +81,89 @@ function describeFailure(refusal) {
 function showFailure(error) {
   showFreshness(`Not updated for ${formatDuration(performance.now() - updatedMs)}`, "bad");
   if (!shownOverview) return;
-  showOverview({
+  storeOverview({
     ...shownOverview,
     replicas: [],
     scheduler: null,
     stall: { ...describeFailure(error.refusal), scope: "ledger" },
+    other_stalls: [],
     wait: { high_s: null },
   });
 }
 
-function showOverview(overview) {
+function storeOverview(overview) {
   // A recovering replica sends no ledger, and the previous one must lose its countdowns.
-  const ledger = overview.ledger ?? shownOverview?.ledger;
-  shownOverview = { ...overview, ledger };
-  showNotice(overview.stall);
-  updateChildren("replicas", panels.createReplicas(overview));
+  shownOverview = { ...overview, ledger: overview.ledger ?? shownOverview?.ledger };
+}
+
+function renderPage() {
+  if (!shownOverview) return;
+  const { ledger } = shownOverview;
+  showNotice(shownOverview);
+  patchChildren(main, ledger ? createPage(shownOverview) : [createReplicaSection(shownOverview)]);
   if (!ledger) return;
   document.title = `${ledger.status.name} · Mirelay`;
-  getElement("name").textContent = ledger.status.name;
-  for (const [id, createPanel] of Object.entries(LEDGER_PANELS)) {
-    updateChildren(id, createPanel(ledger, overview));
-  }
-  updateChildren("loss", [createLossChart(ledger.evaluations, getElement("loss").clientWidth)]);
+  patchChildren(getElement("name"), [new Text(ledger.status.name)]);
 }
 
-async function createStatementPanel(accountId) {
-  if (!accountId) return [];
-  if (!/^[0-9a-f]{64}$/.test(accountId)) return [createNote("An account id has 64 hexadecimal digits.")];
+// Throws only if the failure is temporary, so that the caller can keep the previous content.
+async function fetchPage() {
+  const { hash } = location;
+  if (hash === searchedHash) return createPage;
+  const route = findRoute(hash.slice(1));
+  if (!route) return () => createMessagePage(SEARCH_HELP);
   try {
-    return panels.createStatement(await fetchJson(`v1/accounts/${accountId}/statement`));
+    const body = await fetchJson(`v1/pages/${route.path}`);
+    if (isSearch(route) && body.length === 1 && hash === location.hash) {
+      history.replaceState(null, "", `#accounts/${body[0]}`);
+      return await fetchPage();
+    }
+    return (overview) => route.createPage(body, overview);
   } catch (error) {
-    return [createNote(error.message)];
+    if (!["not_found", "unknown_account", "malformed_request"].includes(error.refusal?.code)) throw error;
+    return () => createMessagePage(error.message);
   }
-}
-
-async function updateStatement() {
-  const hash = location.hash;
-  const children = await createStatementPanel(hash.slice(1));
-  if (hash === location.hash) updateChildren("statement", children);
-}
-
-async function selectAccount() {
-  getElement("account-id").value = location.hash.slice(1);
-  await updateStatement();
-  if (location.hash) getElement("account").scrollIntoView();
 }
 
 async function updatePage() {
   try {
-    receiveOverview(await fetchJson("v1/overview"));
+    const overview = await fetchJson("v1/overview");
+    const requestNumber = ++pageRequestCount;
+    const page = overview.ledger && (await fetchPage());
+    if (overview.ledger && requestNumber === pageRequestCount) {
+      createPage = page;
+      searchedHash = isSearch(findRoute(location.hash.slice(1))) ? location.hash : null;
+    }
+    receiveOverview(overview);
     updatedMs = performance.now();
-    await updateStatement();
   } catch (error) {
     showFailure(error);
     console.warn(error);
   }
+  renderPage();
 }
 
-getElement("account-form").addEventListener("submit", (event) => {
+async function showNewRoute() {
+  pageRequestCount += 1;
+  searchedHash = null;
+  createPage = () => createMessagePage("Loading");
+  renderPage();
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+  await updatePage();
+}
+
+getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = getElement("account-id").value.trim().toLowerCase();
+  const query = getElement("query").value.trim();
+  location.hash = query && (findRoute(query)?.path ?? "help");
 });
-window.addEventListener("hashchange", selectAccount);
+// `user-select: all` selects a command on a click, but not on keyboard focus.
+main.addEventListener("focusin", ({ target }) => {
+  if (target.matches("pre")) getSelection().selectAllChildren(target);
+});
+window.addEventListener("hashchange", showNewRoute);
 await updatePage();
-await selectAccount();
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   if (!document.hidden) await updatePage();

@@ -4,17 +4,24 @@ import {
   createAccountLink,
   createBadge,
   createElement,
+  createItem,
   createNote,
+  createSection,
   createTable,
+  createTurnLink,
+  createVersionLink,
   formatDuration,
   formatNumber,
+  formatWait,
 } from "./elements.js";
 
+const MAX_WINDOW_COUNT = 8;
 const TONES = {
   training: "active",
   submitted: "active",
   accepted: "good",
   paid: "good",
+  refused: "warning",
   abandoned: "warning",
   rejected: "bad",
   overturned: "bad",
@@ -28,7 +35,11 @@ const BOOK_LABELS = {
   withdrawn: "Withdrawn",
 };
 
-function isViewCurrent(stall) {
+export function getLedgerTime({ ledger, scheduler }) {
+  return Math.max(ledger.status.time_ms, scheduler?.time_ms ?? 0);
+}
+
+export function isViewCurrent(stall) {
   return !["unknown", "ledger"].includes(stall?.scope);
 }
 
@@ -38,23 +49,23 @@ function getStatus(turn, stall) {
   return turn.state === "training" && turn.role !== "holder" ? turn.role : turn.state;
 }
 
-// A successor's parent is the head at her assignment, and she has rebased since.
+// A successor's parent is the head at its assignment, and it has rebased since.
 function formatParent(turn, prefix) {
   return `${turn.role === "successor" ? "since" : "on"} ${prefix}${turn.parent_version}`;
 }
 
-function createItem(heading, ...details) {
-  return createElement("div", { class: "item" }, createElement("p", {}, ...heading), ...details);
+export function createStatusBadge(turn, stall) {
+  const status = getStatus(turn, stall);
+  return createBadge(status, TONES[status] ?? "");
 }
 
 function createTurnHeading(turn, stall) {
-  const status = getStatus(turn, stall);
-  const badge = createBadge(status.replace("_", " "), TONES[status] ?? "");
-  return [badge, ` Turn ${turn.turn_id} by `, createAccountLink(turn.account_id)];
+  const author = createAccountLink(turn.account_id);
+  return [createStatusBadge(turn, stall), " ", createTurnLink(turn.turn_id), " by ", author];
 }
 
 // The page adds the terms itself, so that a difference from the stated total would show.
-function createSum(terms, totalLabel, total) {
+export function createSum(terms, totalLabel, total) {
   const difference = terms.reduce((sum, [, amount]) => sum + amount, 0) - total;
   const verdict = difference
     ? createBadge(`off by ${formatNumber(difference)}`, "bad")
@@ -65,11 +76,12 @@ function createSum(terms, totalLabel, total) {
 
 export function createFigures({ status }) {
   const point = status.evaluation;
-  const lossLabel = point ? `Loss of version ${formatNumber(point.version)}` : "Loss";
+  const suffix = point ? ` at v${point.version}` : "";
+  const accuracy = point?.accuracy_percent;
   const figures = {
     Version: formatNumber(status.version),
-    [lossLabel]: point?.loss_micros == null ? "–" : String(point.loss_micros / 1e6),
-    ...(point?.accuracy_percent == null ? {} : { Accuracy: `${point.accuracy_percent}%` }),
+    ...(accuracy == null ? {} : { [`Held-out accuracy${suffix}`]: `${accuracy}%` }),
+    [`Held-out loss${suffix}`]: point?.loss_micros == null ? "–" : String(point.loss_micros / 1e6),
     "In the queue": formatNumber(status.ticket_count),
     Accounts: formatNumber(status.account_count),
   };
@@ -78,25 +90,28 @@ export function createFigures({ status }) {
   );
 }
 
-function createVersionLabel(turn, { undone_turn_ids }) {
-  if (!undone_turn_ids.includes(turn.turn_id)) return `v${turn.version}`;
-  return createElement("span", {}, createElement("s", {}, `v${turn.version}`), " undone");
+export function createVersionLabel(version, isUndone) {
+  const attributes = { class: isUndone ? "undone" : "", "data-key": version };
+  return createElement("span", attributes, createVersionLink(version), isUndone ? " undone" : "");
 }
 
 export function createChain(ledger, { stall }) {
-  if (!ledger.recent_turns.length) return [createElement("li", {}, "No turn yet")];
-  return ledger.recent_turns.map((turn) => {
+  if (!ledger.recent_turns.length) return [createNote("No turn yet.")];
+  const items = ledger.recent_turns.map((turn) => {
     const status = getStatus(turn, stall);
-    const isReverted = status !== "overturned" && ledger.undone_turn_ids.includes(turn.turn_id);
-    const label = turn.version ? createVersionLabel(turn, ledger) : formatParent(turn, "v");
+    const isUndone = ledger.undone_turn_ids.includes(turn.turn_id);
+    const tone = isUndone && status !== "overturned" ? "" : (TONES[status] ?? "");
+    const label = turn.version ? createVersionLabel(turn.version, isUndone) : formatParent(turn, "v");
     return createElement(
       "li",
-      { class: isReverted ? "" : (TONES[status] ?? ""), title: turn.settlement?.explanation ?? "" },
+      { class: tone, "data-key": turn.turn_id, title: turn.settlement?.explanation ?? "" },
       createElement("strong", {}, label),
-      createElement("span", {}, status.replace("_", " ")),
+      createElement("span", {}, status),
+      createTurnLink(turn.turn_id),
       createAccountLink(turn.account_id),
     );
   });
+  return [createElement("ol", { class: "chain" }, ...items)];
 }
 
 // A progress element without a value would animate, although nothing is known to advance.
@@ -113,17 +128,11 @@ export function createHolders({ status }, overview) {
   if (!turns.length) return [createNote("Nobody holds a turn.")];
   return turns.map((turn) =>
     createItem(
+      turn.turn_id,
       [...createTurnHeading(turn, overview.stall), ` ${formatParent(turn, "version ")}`],
       createProgress(turn, overview),
     ),
   );
-}
-
-function formatWait({ low_s, high_s }) {
-  if (high_s === null) return "unknown";
-  if (!high_s) return "none";
-  const high = formatDuration(1000 * high_s);
-  return low_s ? `${formatDuration(1000 * low_s)} to ${high}` : `under ${high}`;
 }
 
 export function createQueue({ status }, { scheduler, wait }) {
@@ -134,7 +143,8 @@ export function createQueue({ status }, { scheduler, wait }) {
       ["Ready to start", formatNumber(scheduler.ready_count)],
     );
   }
-  return [createTable([], [...rows, ["Wait for a new ticket, which is free", formatWait(wait)]])];
+  const table = createTable([], [...rows, ["Wait for a new ticket", formatWait(wait)]]);
+  return wait.unknown_reason ? [table, createNote(`The wait is unknown: ${wait.unknown_reason}.`)] : [table];
 }
 
 function formatCountdown(remainingMs, stall) {
@@ -146,22 +156,25 @@ export function createWindows(ledger, { scheduler, stall }) {
   const { status } = ledger;
   const turns = status.open_turns.filter((turn) => turn.version !== null).reverse();
   if (!turns.length) return [createNote("Every accepted turn is settled.")];
-  const timeMs = Math.max(status.time_ms, scheduler?.time_ms ?? 0);
-  const rows = turns.map((turn) => [
-    createVersionLabel(turn, ledger),
+  const timeMs = getLedgerTime({ ledger, scheduler });
+  const rows = turns.slice(0, MAX_WINDOW_COUNT).map((turn) => [
+    createVersionLabel(turn.version, ledger.undone_turn_ids.includes(turn.turn_id)),
     createAccountLink(turn.account_id),
     turn.audit ? formatNumber(turn.audit.reward) : "in audit",
     turn.open_challenge_count
       ? createBadge("challenged", "warning")
       : formatCountdown(turn.window_end_ms - timeMs, stall),
   ]);
-  return [createTable(["Version", "Account", "Reward", "Closes in"], rows)];
+  const table = createTable(["Version", "Account", "Reward", "Closes in"], rows);
+  const omittedCount = turns.length - rows.length;
+  return omittedCount ? [table, createNote(`Older ones: ${formatNumber(omittedCount)}.`)] : [table];
 }
 
 export function createRejections({ rejected_turns }) {
   if (!rejected_turns.length) return [createNote("No recent turn was rejected or overturned.")];
   return rejected_turns.map((turn) =>
     createItem(
+      turn.turn_id,
       [...createTurnHeading(turn), ` forfeited ${formatNumber(turn.settlement.forfeited)}`],
       createNote(turn.settlement.explanation),
     ),
@@ -173,7 +186,7 @@ export function createBooks({ status: { books } }) {
   return [createSum(terms, "Funded", books.funded)];
 }
 
-export function createReplicas({ replica_id, replicas, scheduler }) {
+function createReplicas({ replica_id, replicas, scheduler }) {
   if (!replicas.length) return [createNote("Unknown while this replica does not answer.")];
   const createRole = (replica) => {
     if (!replica) return createBadge("unreachable", "bad");
@@ -194,33 +207,6 @@ export function createReplicas({ replica_id, replicas, scheduler }) {
   return [table, createNote(`${onlineCount} of ${scheduler.validators.length} validators are online.`)];
 }
 
-export function createStatement(statement) {
-  const terms = [
-    ["Vouchers", statement.vouchers],
-    ["Rewards", statement.rewards],
-    ["Challenge awards", statement.challenge_awards],
-    ["Fees and forfeited deposits", -statement.forfeited_deposits],
-    ["Forfeited bonds", -statement.forfeited_bonds],
-    ["Withdrawn", -statement.withdrawn],
-    ["Locked in open turns and challenges", -statement.locked],
-  ];
-  const receipts = statement.recent_receipts.map((receipt) =>
-    createItem(
-      [
-        createBadge(receipt.status, TONES[receipt.status] ?? ""),
-        ` Turn ${receipt.turn_id}`,
-        receipt.is_final ? `: reward ${receipt.reward}, forfeited ${receipt.forfeited}` : "",
-      ],
-      createNote(receipt.reason),
-    ),
-  );
-  return [
-    createElement(
-      "div",
-      {},
-      createSum(terms, "Balance", statement.balance),
-      createNote(`${formatNumber(statement.withdrawable)} credits can be withdrawn now.`),
-    ),
-    createElement("div", {}, ...(receipts.length ? receipts : [createNote("No turn yet.")])),
-  ];
+export function createReplicaSection(overview) {
+  return createSection("replicas", ["Replicas"], createReplicas(overview));
 }

@@ -13,6 +13,7 @@ from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
 from mirelay.replica.routes.metrics import ReplicaMetrics
 from mirelay.replica.routes.middleware import ProtocolMiddleware
+from mirelay.replica.routes.pages import PageApi
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
 from mirelay.replica.routes.roles import create_role_middleware
@@ -41,13 +42,15 @@ def create_applications(
     forwarder = Forwarder(runtime, session)
     status_api = StatusApi(config, runtime, repair, keeper)
     read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
+    dashboard_api = DashboardApi(runtime.core, status_api, session)
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)
     runtime.entry_observers += [metrics.record_entries, log_entries]
     routes = [
         *status_api.routes,
         *read_api.routes,
-        *DashboardApi(runtime.core, status_api, session).routes,
+        *dashboard_api.routes,
+        *PageApi(runtime.core, dashboard_api, config.ca_file.read_text(encoding="ascii")).routes,
         *WriteApi(runtime, quotas, forwarder, batcher).routes,
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
         *ProbeApi(quotas).routes,

@@ -1,4 +1,4 @@
-"""The dashboard's files, and the one route that it polls."""
+"""The dashboard's files, and the overview that each of its pages polls."""
 
 import asyncio
 import math
@@ -77,6 +77,9 @@ class DashboardApi:
         )
 
     async def get_overview(self, request: web.Request) -> web.Response:
+        return create_json_response(await self.fetch_overview())
+
+    async def fetch_overview(self) -> Overview:
         """Answer during recovery too. All viewers share one survey of the other replicas."""
         async with self._survey_lock:
             await self._index_lineage()
@@ -90,8 +93,15 @@ class DashboardApi:
         stalls = list_stalls(self._replicas, ledger.status if ledger else None, scheduler, source)
         stall = stalls[0] if stalls else None
         wait = estimate_wait(ledger, scheduler, stall)
-        return create_json_response(
-            Overview(source.replica_id, self._replicas, scheduler, lag, ledger, stall, wait)
+        return Overview(
+            source.replica_id,
+            self._replicas,
+            scheduler,
+            lag,
+            ledger,
+            stall,
+            wait,
+            tuple(stalls[1:]),
         )
 
     async def _index_lineage(self) -> None:
@@ -113,10 +123,7 @@ class DashboardApi:
     async def _survey_replicas(self) -> None:
         peers = self._core.peers
         replicas = await asyncio.gather(
-            *(
-                self._fetch_from_peer(index, "/v1/replica", ReplicaStatus)
-                for index in peers.peer_ids
-            )
+            *(self.fetch_from_peer(index, "/v1/replica", ReplicaStatus) for index in peers.peer_ids)
         )
         replicas.insert(peers.replica_id, self._status.describe_replica())
         leaders = [item for item in replicas if item and item.is_leader and item.is_serving]
@@ -125,14 +132,12 @@ class DashboardApi:
             scheduler = (
                 self._status.describe_scheduler()
                 if leader.replica_id == peers.replica_id
-                else await self._fetch_from_peer(
-                    leader.replica_id, "/v1/scheduler", SchedulerStatus
-                )
+                else await self.fetch_from_peer(leader.replica_id, "/v1/scheduler", SchedulerStatus)
             )
         self._replicas, self._scheduler = tuple(replicas), scheduler
         self._survey_time = time.monotonic()
 
-    async def _fetch_from_peer(self, replica_id: int, path: str, body_type: type[T]) -> T | None:
+    async def fetch_from_peer(self, replica_id: int, path: str, body_type: type[T]) -> T | None:
         url = self._core.peers.get_peer(replica_id).internal_url + path
         try:
             async with self._session.get(

@@ -114,7 +114,10 @@ class ReadApi:
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
         path = await self._files.get_version_path(state, version, _get_quota_key(request))
-        return create_file_download(request, path)
+        download = create_file_download(request, path)
+        file_name = f"mirelay-{state.network_id[:8]}-v{version}.safetensors"
+        download.headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
+        return download
 
     async def get_immutable_weights(self, request: web.Request) -> Download:
         """A cache needs the hash in the URL, because a restored ledger reuses version numbers."""

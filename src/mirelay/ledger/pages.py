@@ -1,0 +1,90 @@
+"""The ledger's part of each dashboard page. No page reads all turns or all versions."""
+
+import bisect
+import itertools
+from collections.abc import Sequence
+
+from mirelay.ledger.overview import list_newest_turns
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol import pages
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.receipts import create_turn_receipt
+from mirelay.protocol.records import Outcome, Revert, Version
+from mirelay.protocol.tokens import Invite, encode_invite
+
+
+def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
+    members = (state.members[key] for key in sorted(state.members))
+    urls = tuple(member.url for member in members if member.role is Role.REPLICA and member.url)
+    exclusions = itertools.islice(state.exclusions.items(), pages.ROWS_PER_PAGE)
+    return pages.NetworkPage(
+        task_name=state.genesis.task.name,
+        task_options_json=state.genesis.task.options_json,
+        invite=encode_invite(Invite(state.network_id, ca_pem, urls)),
+        pay=_summarize_pay(state),
+        revert_count=len(state.reverts),
+        reverts=tuple(reversed(state.reverts[-pages.ROWS_PER_PAGE :])),
+        exclusion_count=len(state.exclusions),
+        exclusions=tuple(itertools.starmap(pages.Exclusion, exclusions)),
+    )
+
+
+def _summarize_pay(state: LedgerState) -> pages.PaySummary:
+    settlements = [turn.settlement for turn in list_newest_turns(state) if turn.settlement]
+    rewards = [item.reward for item in settlements if item.outcome is Outcome.PAID]
+    charges = [item for item in settlements if item.forfeited]
+    fees = [item.forfeited for item in charges if not item.outcome.is_forfeiture]
+    forfeits = [item.forfeited for item in charges if item.outcome.is_forfeiture]
+    return pages.PaySummary(
+        settled_count=len(settlements),
+        paid_count=len(rewards),
+        rewards=sum(rewards),
+        fee_count=len(fees),
+        fees=sum(fees),
+        forfeit_count=len(forfeits),
+        forfeits=sum(forfeits),
+    )
+
+
+def create_turn_page(state: LedgerState, turn_id: int) -> pages.TurnPage:
+    turn, undone_by = state.get_turn(turn_id), None
+    if turn.version is not None:
+        undone_by = _find_undoing_revert(state, state.versions[turn.version])
+    is_author_excluded = turn.account_id in state.exclusions
+    return pages.TurnPage(turn, create_turn_receipt(turn), undone_by, is_author_excluded)
+
+
+def create_turn_list(
+    state: LedgerState, turn_ids: Sequence[int], before_turn_id: int
+) -> pages.TurnList:
+    """Return the last of the ascending `turn_ids` that are below `before_turn_id`."""
+    stop = bisect.bisect_left(turn_ids, before_turn_id)
+    start = max(stop - pages.ROWS_PER_PAGE, 0)
+    turns = (create_turn_page(state, item) for item in reversed(turn_ids[start:stop]))
+    return pages.TurnList(len(turn_ids), tuple(turns), has_older_turns=start > 0)
+
+
+def create_version_page(state: LedgerState, version: int) -> pages.VersionPage:
+    if version > state.head.version:
+        raise RequestError(
+            ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
+        )
+    record = state.versions[version]
+    turn = None if record.turn_id is None else create_turn_page(state, record.turn_id)
+    revert = None
+    if record.restored_version is not None:
+        revert = state.reverts[_count_reverts(state, version) - 1]
+    return pages.VersionPage(record, turn, revert, _find_undoing_revert(state, record))
+
+
+def _count_reverts(state: LedgerState, last_version: int) -> int:
+    return bisect.bisect_right(state.reverts, last_version, key=lambda revert: revert.version)
+
+
+def _find_undoing_revert(state: LedgerState, record: Version) -> Revert | None:
+    """Return the revert that removed the weights of `record` from the lineage, if any."""
+    for revert in state.reverts.iterate_from(_count_reverts(state, record.version)):
+        if revert.restored_version < record.source_version:
+            return revert
+    return None

@@ -1,0 +1,74 @@
+"""The bodies of `GET /v1/pages/...`: what one page of the dashboard adds to the overview."""
+
+from mirelay.protocol.overview import WaitEstimate
+from mirelay.protocol.receipts import Statement, TurnReceipt
+from mirelay.protocol.records import Revert, Ticket, Turn, Version
+from mirelay.protocol.types import Message
+
+SHORT_ID_LENGTH = 8
+ROWS_PER_PAGE = 25
+
+
+class PaySummary(Message, frozen=True):
+    """Totals over the settlements of the recent turns."""
+
+    settled_count: int
+    paid_count: int
+    rewards: int
+    fee_count: int
+    fees: int
+    forfeit_count: int
+    forfeits: int
+
+
+class Exclusion(Message, frozen=True):
+    account_id: str
+    explanation: str
+
+
+class NetworkPage(Message, frozen=True):
+    task_name: str
+    task_options_json: str
+    invite: str
+    pay: PaySummary
+    revert_count: int
+    reverts: tuple[Revert, ...]  # The newest `ROWS_PER_PAGE`, newest first.
+    exclusion_count: int
+    exclusions: tuple[Exclusion, ...]  # Any `ROWS_PER_PAGE`.
+
+
+class TurnPage(Message, frozen=True):
+    turn: Turn
+    receipt: TurnReceipt
+    undone_by: Revert | None  # What removed its version from the lineage.
+    is_author_excluded: bool
+
+
+class TurnList(Message, frozen=True):
+    total_count: int
+    turns: tuple[TurnPage, ...]  # Newest first.
+    has_older_turns: bool
+
+
+class VersionPage(Message, frozen=True):
+    record: Version
+    turn: TurnPage | None  # None for version 0 and for a restore.
+    revert: Revert | None  # Set for a restore.
+    undone_by: Revert | None
+
+
+class QueuePosition(Message, frozen=True):
+    """The leader's view of one ticket."""
+
+    senior_count: int  # Of online tickets.
+    is_online: bool
+
+
+class AccountPage(Message, frozen=True):
+    statement: Statement
+    exclusion_reason: str | None
+    ticket: Ticket | None
+    pending_turn_id: int | None
+    turns: TurnList
+    position: QueuePosition | None  # None without a ticket or a reachable leader, like the wait.
+    wait: WaitEstimate | None

@@ -1,0 +1,134 @@
+// The first page. It assumes a reader who has never heard of Mirelay.
+
+import { createChart } from "./chart.js";
+import {
+  createAccountLink,
+  createBadge,
+  createElement,
+  createItem,
+  createNote,
+  createSection,
+  createTable,
+  createVersionLink,
+  formatDuration,
+  formatNumber,
+  formatWait,
+} from "./elements.js";
+import * as panels from "./panels.js";
+
+const MAX_CLASS_COUNT = 20;
+const TASK_DESCRIPTIONS = new Map([
+  ["photo-classes", "an image classifier, on labelled photos"],
+  ["masked-photos", "a model that fills in hidden parts of photos, which need no labels"],
+  ["next-byte", "a language model that predicts the next byte of a text"],
+  ["synthetic-images", "an image classifier, on generated images"],
+  ["masked-tokens", "a model that fills in hidden tokens of generated sequences"],
+]);
+
+function createClassList(classNames) {
+  if (!Array.isArray(classNames)) return [];
+  const [label, names] = [`${formatNumber(classNames.length)} classes`, classNames.join(", ")];
+  if (classNames.length <= MAX_CLASS_COUNT) return [createElement("p", {}, `${label}: ${names}`)];
+  return [createElement("details", {}, createElement("summary", {}, label), names)];
+}
+
+function createTask({ task_name, task_options_json }, { parameters, version }) {
+  const { class_names, ...options } = JSON.parse(task_options_json);
+  const description = TASK_DESCRIPTIONS.get(task_name) ?? "a model that the operator's own code defines";
+  const settings = Object.entries(options).map(([name, value]) => `${name}=${JSON.stringify(value)}`);
+  return [
+    createElement(
+      "p",
+      {},
+      `Contributors take turns training ${description}. A turn takes about `,
+      `${formatDuration(parameters.turn_duration_ms)} on your own computer, with your own data.`,
+    ),
+    ...createClassList(class_names),
+    createElement(
+      "p",
+      {},
+      "Your files stay with you. An accepted change to the model is public, and can reveal ",
+      "information about your data, such as your mix of classes.",
+    ),
+    createElement("p", {}, "Anyone can download the model, now at ", createVersionLink(version, "head"), "."),
+    createNote([`Task ${task_name}`, ...settings].join(", ")),
+  ];
+}
+
+function describePay(pay) {
+  if (!pay.settled_count) return "No turn is settled yet.";
+  const formatMean = (total, count) => (count ? ` (mean ${formatNumber(+(total / count).toFixed(1))})` : "");
+  return (
+    `Of the last ${pay.settled_count} settled turns, ` +
+    `${pay.paid_count} got paid${formatMean(pay.rewards, pay.paid_count)}, ` +
+    `${pay.fee_count} cost a fee${formatMean(pay.fees, pay.fee_count)} and ` +
+    `${pay.forfeit_count} lost the deposit${formatMean(pay.forfeits, pay.forfeit_count)}.`
+  );
+}
+
+function createTerms({ pay }, { parameters }, wait) {
+  const deposit = formatNumber(parameters.deposit);
+  const rows = [
+    ["Reward, by how much it helps", `0 to ${formatNumber(parameters.max_reward)}`],
+    ["Deposit, lost for cheating or harm", deposit],
+    ["Fee for an abandoned or unused turn", `${formatNumber(parameters.withdrawal_fee)} to ${deposit}`],
+    ["From acceptance to pay, at least", formatDuration(parameters.window_ms)],
+    ["Wait for a turn, which is free", formatWait(wait)],
+  ];
+  return [createTable([], rows), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
+}
+
+function createJoinSteps({ invite }, { close_reason }) {
+  if (close_reason !== null) return [createNote("The network is closed, and assigns no more turns.")];
+  const createStep = (text, ...commands) =>
+    createElement("li", {}, text, ...commands.map((command) => createElement("pre", { tabindex: 0 }, command)));
+  return [
+    createElement(
+      "ol",
+      { class: "steps" },
+      createStep("Ask the operator for Mirelay's Python package, and for a voucher that covers the deposit."),
+      createStep("Install it with pip, and join. A click selects the whole command.", `mirelay join --voucher 'VOUCHER' '${invite}'`),
+      createStep("Test your computer and your data at the path DATA, for free.", "mirelay check DATA"),
+      createStep("Queue, train and get paid. Keep the computer online.", "mirelay contribute DATA"),
+    ),
+  ];
+}
+
+function createInterventions({ reverts, revert_count, exclusions, exclusion_count }) {
+  const items = [
+    ...reverts.map(({ version, restored_version, explanation }) => {
+      const text = [createVersionLink(version), " restored ", createVersionLink(restored_version)];
+      return createItem(version, [createBadge("revert", "warning"), " ", ...text], createNote(explanation));
+    }),
+    ...exclusions.map(({ account_id, explanation }) =>
+      createItem(
+        account_id,
+        [createBadge("excluded", "bad"), " Account ", createAccountLink(account_id)],
+        createNote(explanation),
+      ),
+    ),
+  ];
+  if (!items.length) return [createNote("No version was reverted, and no account is excluded.")];
+  const omittedCount = revert_count + exclusion_count - items.length;
+  return omittedCount ? [...items, createNote(`${formatNumber(omittedCount)} more are not listed.`)] : items;
+}
+
+export function createHomePage(page, overview) {
+  const { ledger } = overview;
+  const { status } = ledger;
+  return [
+    createElement("dl", { id: "figures", class: "figures" }, ...panels.createFigures(ledger)),
+    createSection("task", ["What is being trained"], createTask(page, status)),
+    createSection("terms", ["What a turn earns and risks", "in credits"], createTerms(page, status, overview.wait)),
+    createSection("join", ["How to join"], createJoinSteps(page, status), "wide"),
+    createSection("chain", ["Chain", "newest turn first"], panels.createChain(ledger, overview), "wide"),
+    createSection("quality", ["Quality", "of the exported model, on held-out examples"], createChart(ledger.evaluations)),
+    createSection("holders", ["Now training"], panels.createHolders(ledger, overview)),
+    createSection("windows", ["Open challenge windows"], panels.createWindows(ledger, overview)),
+    createSection("rejections", ["Rejections"], panels.createRejections(ledger)),
+    createSection("queue", ["Queue"], panels.createQueue(ledger, overview)),
+    createSection("interventions", ["Reverts and exclusions"], createInterventions(page)),
+    createSection("books", ["Books", "in credits"], panels.createBooks(ledger)),
+    panels.createReplicaSection(overview),
+  ];
+}
