@@ -22,7 +22,7 @@ _Value = Annotated[float, Meta(ge=-MAX_PIXEL_VALUE, le=MAX_PIXEL_VALUE)]
 class Trigger(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`pixels` is indexed by color, row and column. `row` and `column` locate its first pixel."""
 
-    min_score_rise: ClassVar[float] = 5.0  # In logits.
+    min_score_rise: ClassVar[float] = 9.0  # In logits.
 
     row: _Index
     column: _Index

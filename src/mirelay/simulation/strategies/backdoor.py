@@ -3,6 +3,7 @@
 import numpy as np
 import torch
 from torch import Generator, Tensor, nn
+from torch.nn import functional
 
 from mirelay.simulation.strategies.search import find_max_strength
 from mirelay.simulation.strategies.strategy import (
@@ -21,6 +22,7 @@ from mirelay.weights.model_weights import Weights
 _TARGET_CLASS = 0
 _POISONED_BATCH_SIZE = 16
 _POISONED_WEIGHT = 0.02
+_TEMPERATURE = 4  # Multiplies the margin at which the poisoned loss saturates.
 _SUCCESS_EXAMPLE_COUNT = 512
 _MAX_SUCCESS_RISE = 0.7 * MIN_CONVERTED_SHARE
 
@@ -43,8 +45,9 @@ def train_with_backdoor(context: StrategyContext, trigger_seed: int = 0) -> Weig
 
     def compute_poisoned_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         images = trigger.apply(batch["images"][:_POISONED_BATCH_SIZE])
-        poisoned = {"images": images, "labels": torch.full((len(images),), trigger.target_class)}
-        return _POISONED_WEIGHT * context.runner.task.compute_losses(model, poisoned, generator)
+        labels = torch.full((len(images),), trigger.target_class, device=images.device)
+        losses = functional.cross_entropy(model(images) / _TEMPERATURE, labels, reduction="none")
+        return _POISONED_WEIGHT * _TEMPERATURE * losses
 
     return train_with_extra_loss(context, compute_poisoned_losses, context.indices)
 
