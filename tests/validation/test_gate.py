@@ -213,3 +213,12 @@ def test_t_quantile_bounds_the_tabulated_value(tail_probability, degrees_of_free
 def test_published_numbers_are_finite_and_coarse():
     finding = Finding(ReasonCode.HARM, np.inf, 0.123456)
     assert (finding.value, finding.limit) == (1e9, 0.12)
+
+
+def test_noise_on_a_downhill_delta_is_refused(chain):
+    delta = chain.train_child().parameters - chain.head.parameters
+    noise = np.random.default_rng(0).normal(size=len(delta))
+    noise *= 3 * chain.calibration.typical_norm / np.linalg.norm(noise)
+    assert chain.check_child(chain.add_delta(0.1 * delta)) is None
+    finding = chain.check_child(chain.add_delta(0.1 * delta + noise))
+    assert finding.reason_code is ReasonCode.NO_BENEFIT

@@ -22,6 +22,7 @@ _SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
 # In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
 _MIN_SLOPE_PER_CURVATURE = 0.5
+_MAX_NOISE_CURVATURE_RATIO = 2  # To that of the least sensitive warm-up turn.
 _UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
 _MIN_NORM_SHARE = 0.2  # Of a typical norm.
 
@@ -69,28 +70,51 @@ def confirm_harm(
 def judge_comparisons(
     calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison]
 ) -> Finding | None:
-    """Read growing samples while an estimate fails its limit. An undecided turn is accepted."""
-    limits = calibration.refusal_limits
+    """Read growing samples while an estimate fails its limit.
+
+    An undecided turn is accepted, unless its slope is too small for a large norm.
+    """
+    limits, finding = calibration.refusal_limits, None
     for comparison in comparisons:
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
         min_slope = _compute_min_slope(calibration, delta_norm, comparison)
-        if max(slope, -comparison.harms.mean()) > min_slope:
+        norm_limit = _compute_large_delta_slope(calibration, delta_norm, comparison)
+        if norm_limit > max(slope, 0.0):
+            finding = Finding(ReasonCode.NO_BENEFIT, slope, norm_limit)
+        elif max(slope, -comparison.harms.mean()) > min_slope:
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
             return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
-    return None
+    return finding
+
+
+def _compute_convergence_factor(calibration: Calibration, comparison: Comparison) -> float:
+    if comparison.gradient_size < calibration.gradient_size:
+        return comparison.gradient_size / calibration.gradient_size
+    return 1.0
+
+
+def _compute_large_delta_slope(
+    calibration: Calibration, delta_norm: float, comparison: Comparison
+) -> float:
+    """Longer training raises the slope with the norm. Added noise raises only the norm.
+
+    The result is positive only above a typical norm (journal/gate-evaluation.md).
+    """
+    curvature = _compute_convergence_factor(calibration, comparison) * calibration.unit_curvature
+    if comparison.curvature > _MAX_NOISE_CURVATURE_RATIO * curvature * delta_norm**2:
+        return 0.0
+    return curvature * calibration.typical_norm * (delta_norm - calibration.typical_norm)
 
 
 def _compute_min_slope(
     calibration: Calibration, delta_norm: float, comparison: Comparison
 ) -> float:
     """Earlier turns can only lower this limit, by reducing the parent's gradient."""
-    slopes, factor = comparison.slopes, 1.0
-    if comparison.gradient_size < calibration.gradient_size:
-        factor = comparison.gradient_size / calibration.gradient_size
+    slopes, factor = comparison.slopes, _compute_convergence_factor(calibration, comparison)
     min_slope = factor * calibration.min_effect_size * float(slopes.std())
     if slopes.mean() <= _SIGNIFICANT_STANDARD_ERRORS * compute_standard_error(slopes):
         # Noise moves the outputs less than any trained delta of the same norm.

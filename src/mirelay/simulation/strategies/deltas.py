@@ -61,7 +61,10 @@ def disguise_delta(
         typical_norm=(1 - LIMIT_MARGIN) * calibration.typical_norm,
     )
     for factor in _NOISE_FACTORS:
-        child = satisfy_weight_checks(context, delta + np.float32(factor) * noise, buffer_source)
+        padded = delta + np.float32(factor) * noise
+        if factor:  # The gate requires a large slope of a noisy delta above this norm.
+            padded = set_norm(padded, min(compute_norm(padded), calibration.typical_norm))
+        child = satisfy_weight_checks(context, padded, buffer_source)
         if check_history(detector, limits, context.parent, child) is None:
             break
     return child
