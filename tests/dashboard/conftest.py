@@ -56,8 +56,14 @@ def window_ms():
 
 
 @pytest.fixture
-async def network(tmp_path, window_ms):
-    with run_replicas(tmp_path, 3, {"pipeline_depth": 1, "window_ms": window_ms}) as cluster:
+def replica_count():
+    return 3
+
+
+@pytest.fixture
+async def network(tmp_path, replica_count, window_ms):
+    parameters = {"pipeline_depth": 1, "window_ms": window_ms}
+    with run_replicas(tmp_path, replica_count, parameters) as cluster:
         async with connect_network(cluster, tmp_path) as session:
             yield session
 

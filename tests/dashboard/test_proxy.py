@@ -1,10 +1,16 @@
 """The dashboard under a path prefix, behind the nginx configuration of docs/dashboard.md."""
 
+import pytest
 from playwright.async_api import expect
 
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
 from tests.dashboard.pages import check_download, submit_search
+
+
+@pytest.fixture
+def replica_count():
+    return 1
 
 
 async def test_pages_and_downloads_work_behind_the_documented_proxy(proxy_url, page, network):
