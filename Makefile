@@ -2,6 +2,11 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 LOWEST := .venv-lowest
+PIP_INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check
+# On Linux, PyPI's torch is the CUDA build. `make install CUDA=1` selects it without an NVIDIA GPU.
+CUDA ?= $(shell nvidia-smi --list-gpus >/dev/null 2>&1 && echo 1 || echo 0)
+CPU_TORCH := $(shell grep '^torch==' constraints.txt)+cpu
+CPU_TORCH_INDEX ?= https://download.pytorch.org/whl/cpu
 
 .PHONY: install demo test test-lower-bounds lint
 
@@ -9,7 +14,11 @@ install: $(INSTALLED)
 
 $(INSTALLED): pyproject.toml constraints.txt
 	test -x $(BIN)/python || $(PYTHON) -m venv .venv
-	$(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint constraints.txt --editable '.[dev]'
+ifeq ($(shell uname -s) $(CUDA),Linux 0)
+	$(PIP_INSTALL) --no-deps $(CPU_TORCH) 2>/dev/null || \
+		$(PIP_INSTALL) --no-deps --index-url $(CPU_TORCH_INDEX) $(CPU_TORCH)
+endif
+	$(PIP_INSTALL) --constraint constraints.txt --editable '.[dev]'
 	touch $@
 
 demo: $(INSTALLED)
