@@ -4,7 +4,7 @@ import os
 import sqlite3
 import time
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,6 +36,10 @@ CREATE TABLE IF NOT EXISTS contents (
     path BLOB PRIMARY KEY, stamp TEXT NOT NULL, content_hash BLOB
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS thumbnails (photo_hash BLOB PRIMARY KEY, jpeg BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS signatures (photo_hash BLOB PRIMARY KEY, signature BLOB NOT NULL);
+CREATE TRIGGER IF NOT EXISTS remove_signature AFTER DELETE ON thumbnails BEGIN
+    DELETE FROM signatures WHERE photo_hash = old.photo_hash;
+END;
 """
 
 
@@ -93,6 +97,20 @@ class ThumbnailCache:
         query = "SELECT jpeg FROM thumbnails WHERE photo_hash = ?"
         thumbnail: bytes = self._connection.execute(query, (photo_hash,)).fetchone()[0]
         return thumbnail
+
+    def read_signatures(self) -> dict[bytes, bytes]:
+        return dict(self._connection.execute("SELECT photo_hash, signature FROM signatures"))
+
+    def add_missing_signatures(self, convert_thumbnail: Callable[[bytes], bytes]) -> None:
+        query = "SELECT photo_hash FROM thumbnails EXCEPT SELECT photo_hash FROM signatures"
+        rows = [
+            (photo_hash, convert_thumbnail(thumbnail))
+            for photo_hash, thumbnail in self._connection.execute(
+                f"SELECT photo_hash, jpeg FROM thumbnails WHERE photo_hash IN ({query})"
+            )
+        ]
+        with self._connection as connection:
+            connection.executemany("REPLACE INTO signatures VALUES (?, ?)", rows)
 
     def get_size_bytes(self) -> int:
         query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"

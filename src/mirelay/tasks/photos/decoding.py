@@ -87,6 +87,7 @@ class SkipReason(enum.StrEnum):
     UNKNOWN_CLASS = "not one of the network's class directories"
     AMBIGUOUS_CLASS = "the same photo is in several classes"
     DUPLICATE = "a copy of another photo"
+    SIMILAR = "almost identical to another photo, such as a resized or re-encoded copy"
     NOT_A_PHOTO = "not a JPEG, PNG, WebP, HEIC, AVIF, TIFF, BMP or GIF photo"
 
 

@@ -17,6 +17,7 @@ from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, 
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.scanning import PhotoFile, Scan, SkippedPath, scan_directory
+from mirelay.tasks.photos.similarity import compute_signature, find_originals
 from mirelay.tasks.task import TaskError
 from mirelay.weights.parallel import get_core_count
 
@@ -29,6 +30,7 @@ _FILES_PER_COMMIT = 128  # An interruption loses at most this many files.
 _TEMPORARY_REASONS = (SkipReason.UNREADABLE, SkipReason.NO_HEIC_DECODER)
 
 
+_PhotoKey = tuple[bytes, bytes]  # The hashes of the thumbnail and of the content.
 IndexProgress = Callable[[int, int], None]  # Receives the finished and the total file count.
 
 
@@ -65,6 +67,7 @@ def update_index(
         cache = ThumbnailCache(cache_path)
         new_files = _remove_outdated_records(cache, scan.files)
         _decode_files(cache, directory, new_files, image_size, on_progress)
+        cache.add_missing_signatures(lambda jpeg: compute_signature(decode_thumbnail(jpeg)))
         index = _create_index(cache, scan)
         if not index.photo_hashes:
             raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
@@ -156,8 +159,8 @@ def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
     records = cache.read_records()
     skipped_paths = list(scan.skipped_paths)
     # Files that share either hash are copies. The first one's two hashes are the key of all.
-    keys: dict[bytes, tuple[bytes, bytes]] = {}
-    copies: dict[tuple[bytes, bytes], list[PhotoFile]] = {}
+    keys: dict[bytes, _PhotoKey] = {}
+    copies: dict[_PhotoKey, list[PhotoFile]] = {}
     for file in scan.files:
         _, result, content_hash = records.get(file.path) or FileRecord("", SkipReason.CACHE_FULL)
         if isinstance(result, SkipReason):
@@ -176,6 +179,9 @@ def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
         else:
             photos[key] = files[0]
             skipped_paths += [SkippedPath(file.path, SkipReason.DUPLICATE) for file in files[1:]]
+    originals = _find_similar_photos(cache, photos)
+    skipped_paths += [SkippedPath(photos.pop(key).path, SkipReason.SIMILAR) for key in originals]
+    keys = {alias: originals.get(key, key) for alias, key in keys.items()}
     return PhotoIndex(
         photo_hashes=[photo_hash for photo_hash, _ in photos],
         content_hashes=[content_hash for _, content_hash in photos],
@@ -185,6 +191,27 @@ def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
         skipped_paths=sorted(skipped_paths),
         cache=cache,
     )
+
+
+def _find_similar_photos(
+    cache: ThumbnailCache, photos: Mapping[_PhotoKey, PhotoFile]
+) -> dict[_PhotoKey, _PhotoKey]:
+    """Map copies to originals within each class, because a small detail can decide the class."""
+    signatures, originals = cache.read_signatures(), {}
+    keys_by_label: dict[int, list[_PhotoKey]] = {}
+    for key, file in photos.items():
+        keys_by_label.setdefault(file.label, []).append(key)
+    for keys in keys_by_label.values():
+        # A signature is missing while another process is indexing.
+        class_signatures = [
+            signatures.get(photo_hash)
+            or compute_signature(decode_thumbnail(cache.read_thumbnail(photo_hash)))
+            for photo_hash, _ in keys
+        ]
+        for key, index in zip(keys, find_originals(class_signatures), strict=True):
+            if keys[index] != key:
+                originals[key] = keys[index]
+    return originals
 
 
 def _describe_empty_index(
