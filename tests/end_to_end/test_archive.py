@@ -7,12 +7,13 @@ from unittest.mock import Mock, patch
 
 import pytest
 
+from mirelay.client import synchronizer
 from mirelay.client.exports import export_model
 from mirelay.client.mirrors import get_blob_key
 from mirelay.client.transfers import describe_blob
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
-from mirelay.operator import backup
+from mirelay.operator import archiving, backup
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import create_backup, restore_backup, verify_backup
 from mirelay.operator.object_store import ObjectStore
@@ -27,6 +28,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.storage.blobs import get_blob_path
+from mirelay.validation import copies, score
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import connect_network, run_replicas
 from tests.support.object_stores import serve_bucket, serve_directory
@@ -61,6 +63,7 @@ async def network(request, tmp_path, monkeypatch):
     replica_count = getattr(request, "param", 1)
     for module in (lineage, archives):
         monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", 2)
+    monkeypatch.setattr(archiving, "MIN_KEPT_ANCESTOR_COUNT", 0)
     monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
     monkeypatch.setattr(checkpoint_keeper, "_CHECK_INTERVAL_S", 0.1)
     monkeypatch.setattr(LocalCluster, "start_nodes", lambda self, role: None)
@@ -178,14 +181,26 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
         assert url in error.message
 
 
+def test_kept_ancestors_include_all_that_validators_read():
+    read_count = max(copies.VERSION_COUNT, score.STACK_LENGTH) + synchronizer._MAX_REPLAY_LENGTH
+    assert read_count <= archiving.MIN_KEPT_ANCESTOR_COUNT
+
+
+async def test_ancestors_of_the_head_are_kept_across_a_revert(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(archiving, "MIN_KEPT_ANCESTOR_COUNT", 1)
+    await network.operator.revert_version(5, "Test")  # The lineage of version 6 is 4, 3, ...
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        summary = await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    assert summary.version_count == 2
+
+
 async def archive_restored_version(network, directory, monkeypatch):
     """Version 6 restores version 2, which is archived. The archive is then lost."""
-    await network.operator.revert_version(3, "Test")
-    network.versions = await network.client.get_versions(0)
     async with serve_directory(directory, monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=2)
-    for replica_id in range(len(network.replicas.configs)):
-        await wait_for_files(network, replica_id, (4, 5), checkpoints=(4, 6))
+        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        await network.operator.revert_version(3, "Test")
+        network.versions = await network.client.get_versions(0)
+        await wait_for_files(network, 0, (4, 5), checkpoints=(4, 6))
 
 
 async def test_backup_needs_no_archive_for_a_restored_version(network, tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
 """Moves old versions to an archive: copy, read back, and only then record (journal/mirrors.md)."""
 
+import itertools
 import secrets
 import tempfile
 from pathlib import Path
@@ -13,8 +14,11 @@ from mirelay.ledger.rules.archives import get_archive_limit
 from mirelay.operator.administration import Operator
 from mirelay.operator.object_store import ObjectStore
 from mirelay.operator.publishing import Publisher
+from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.records import Archive
 
+# A validator reads 256 ancestors of a turn, and replays each from one of its own last 64.
+MIN_KEPT_ANCESTOR_COUNT = 320
 _PROBE_TIMEOUT_S = 10.0
 _CLIENT_TIMEOUT_S = 600.0  # Checkpoints count against the replicas' quota for rebuilds.
 
@@ -41,10 +45,12 @@ async def archive_versions(
     async with NetworkClient(operator.invite, timeout_s=_CLIENT_TIMEOUT_S) as client:
         status, previous = await client.get_status(), (await client.get_network()).archive
         archived_count = previous.version_count if previous else 0
-        limit = get_archive_limit(max(status.version + 1 - keep_count, 0), status.open_turns)
+        publisher = Publisher(client, store, is_verified=True)
+        first_needed = await _find_first_needed_version(publisher, status, archived_count)
+        max_version = min(max(status.version + 1 - keep_count, 0), first_needed)
+        limit = get_archive_limit(max_version, status.open_turns)
         is_extension = previous is not None and previous.url == url and not is_full_check
         first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
-        publisher = Publisher(client, store, is_verified=True)
         # The archive also has the weights at `stop`, from which an empty replica starts.
         async for version in publisher.iterate_versions(first_version, stop + 1):
             number = version.version
@@ -59,6 +65,24 @@ async def archive_versions(
             # It may repeat the last request: a replica deletes only after one further entry.
             await operator.record_archive(Archive(url, stop), first_version)
     return ArchiveSummary(url, stop, publisher.uploaded_count)
+
+
+async def _find_first_needed_version(
+    publisher: Publisher, status: NetworkStatus, archived_count: int
+) -> int:
+    """Return the oldest version that validators read for the open turns and the next one."""
+    versions = publisher.iterate_versions(archived_count, status.version + 1)
+    records = {record.version: record async for record in versions}
+    try:
+        return min(
+            record.version
+            for parent in {status.version, *(turn.parent_version for turn in status.open_turns)}
+            for record in itertools.islice(
+                lineage.iterate_lineage(records.__getitem__, parent), MIN_KEPT_ANCESTOR_COUNT + 1
+            )
+        )
+    except KeyError:  # An ancestor is archived already.
+        return archived_count
 
 
 async def _check_url(store: ObjectStore, url: str) -> None:

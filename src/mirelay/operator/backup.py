@@ -94,7 +94,7 @@ def _update_backup(source: DataDirectory, backup: DataDirectory, network_id: str
             raise BackupError("The log has only the genesis entry. Start the replicas first.")
         if backup.log_path.exists():
             _check_successor(_read_log_content(backup.log_path, network_id), log_path)
-        blobs, checkpoint_hashes = _replay_log(log_path)
+        blobs, checkpoint_hashes = _replay_log(log_path, source)
         _copy_checkpoints(checkpoint_hashes, source, backup)
         return content.create_summary(blobs, _copy_blobs(blobs, source, backup))
 
@@ -105,7 +105,7 @@ def verify_backup(backup_directory: Path) -> BackupSummary:
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
         store = BlobStore(backup.blob_directory)
-        blobs, checkpoint_hashes = _replay_log(backup.log_path)
+        blobs, checkpoint_hashes = _replay_log(backup.log_path, backup)
         for weights_hash in checkpoint_hashes:
             if not SnapshotCache(backup.checkpoint_directory).load(weights_hash):
                 raise BackupError(
@@ -132,7 +132,7 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             )
         with _stage_log(backup, target) as log_path:
             content = _read_log_content(log_path, config.network_id)
-            blobs, checkpoint_hashes = _replay_log(log_path)
+            blobs, checkpoint_hashes = _replay_log(log_path, backup)
             _copy_checkpoints(checkpoint_hashes, backup, target)
             with closing(SqliteLogStore(log_path)) as log:
                 log.truncate(content.last_entry.index)  # This removes only the write ids.
@@ -196,28 +196,36 @@ def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
     return _LogContent(network_id, last_entry, committed_entry)
 
 
-def _replay_log(log_path: Path) -> tuple[list[BlobReference], list[str]]:
+def _replay_log(log_path: Path, source: DataDirectory) -> tuple[list[BlobReference], list[str]]:
     """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
 
-    The newest blobs come first, because a running replica may soon release them.
+    The newest blobs come first, because a running replica may soon release them. A version after
+    the stored commit index may be uncommitted, so its checkpoint counts only if `source` has it.
     """
-    retention, uncommitted_names = BlobRetention(), []
+    retention, uncommitted_names, committed_version = BlobRetention(), [], 0
     with read_log(log_path) as (hard_state, entries):
         genesis_entry = next(entries)
         ledger = Ledger(read_genesis_entry(genesis_entry))
         reader = EntryReader(lambda start, stop: [genesis_entry])  # It reads all the others.
         for entry in entries:
+            ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
             if entry.index <= hard_state.commit_index:
-                ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
                 retention.apply_entry(entry, ledger)
+                committed_version = ledger.state.head.version
             else:
                 uncommitted_names += list_entry_names(entry)
     state = ledger.state
     names = [*retention.iterate_names(state.genesis), *uncommitted_names]
     blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
-    versions = state.versions.iterate_from(state.archived_count)
+    archived_count = retention.archived_version_count
     return blobs, [
-        item.weights_hash for item in versions if is_base_checkpoint(item, state.archived_count)
+        item.weights_hash
+        for item in state.versions.iterate_from(archived_count)
+        if is_base_checkpoint(item, archived_count)
+        and (
+            item.version <= committed_version
+            or get_snapshot_path(source.checkpoint_directory, item.weights_hash).exists()
+        )
     ]
 
 
