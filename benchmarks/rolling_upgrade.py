@@ -24,7 +24,7 @@ from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.simulation.cluster.processes import ProcessGroup
 
 _NEXT_VERSION = MAX_RULES_VERSION + 1
-_REWARD_CAP = 37
+_REWARD_CAP = 1  # Below nearly every reward, so that each audit shows which rules it applied.
 _NODES = [(Role.REPLICA, index) for index in range(3)] + [(Role.VALIDATOR, i) for i in range(2)]
 _TIMEOUT_S = 600
 
