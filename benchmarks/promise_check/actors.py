@@ -1,0 +1,158 @@
+"""The load: readers, racing writers, challengers, and holders that are late or cheat."""
+
+import asyncio
+import itertools
+import random
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+from blake3 import blake3
+
+from benchmarks.promise_check.checker import Json, compute_request_id
+from benchmarks.promise_check.recorder import Client
+from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
+from mirelay.simulation.strategies.strategy import StrategyContext
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.tasks.recipe import decode_recipe
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
+from mirelay.validation.calibration import decode_calibration
+from mirelay.weights.segment import encode_turn
+from mirelay.weights.snapshot import load_weights
+
+_BEHAVIORS = ("backdoor", "noise", "past_lease", "backdoor", "wrong_hash", "past_deadline", "harm")
+
+
+async def run_reader(client: Client, replica_ids: list[int], account_ids: list[str]) -> None:
+    """Repeat each read, so that workers answer from their caches."""
+    while True:
+        account_id = account_ids[min(int(random.expovariate(1)), len(account_ids) - 1)]
+        path = random.choice(["/v1/head", "/v1/head", "/v1/status", f"/v1/accounts/{account_id}"])
+        replica_id = random.choice(replica_ids)
+        for _ in range(3):
+            await client.send_attempt(replica_id, path)
+        await asyncio.sleep(random.expovariate(8))
+
+
+async def run_writer(client: Client) -> None:
+    """Send each withdrawal twice at once, and look it up. A tenth of them exceed the balance."""
+    while True:
+        amount = random.randint(1, 9) if random.random() < 0.9 else 10**9
+        message = client.sign_request("withdraw_credits", amount=amount, payout_reference="test")
+        first_id, second_id = random.sample(client.recorder.replica_ids, 2)
+        await asyncio.gather(
+            client.send_with_retries("/v1/requests", message),
+            client.send_attempt(first_id, "/v1/requests", message),
+        )
+        await client.send_attempt(second_id, f"/v1/requests/{compute_request_id(message)}")
+        await asyncio.sleep(random.expovariate(2))
+
+
+async def run_challenger(client: Client) -> None:
+    """Challenge the oldest accepted turn, whose window is about to end."""
+    while True:
+        await asyncio.sleep(random.expovariate(0.4))
+        turns = (await client.fetch_json("/v1/status"))["open_turns"]
+        if turn_ids := [turn["turn_id"] for turn in turns if turn["state"] == "accepted"]:
+            await client.send_request("open_challenge", turn_id=min(turn_ids), max_bond=400)
+
+
+class ScriptedHolder:
+    """It uses Mirelay's training and codec to produce segments, and nothing else."""
+
+    def __init__(self, client: Client, data_path: Path, recipe_record: Json) -> None:
+        self._client = client
+        self._recipe_record = recipe_record
+        self._runner = ModelRunner(load_task("synthetic-images", TINY_TASK_OPTIONS))
+        self._dataset = self._runner.task.load_dataset(data_path)
+        self._sequences = itertools.count(1)
+
+    async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
+        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
+        while not is_finished.is_set():
+            await self._client.send_request("join_queue", max_deposit=400, client_version=2)
+            if reply := await self._wait_for_promotion():
+                await self._submit_turn(next(behaviors), reply)
+            await asyncio.sleep(random.uniform(2, 6))
+        await self._client.send_request("leave_queue")
+
+    async def _send_poll(self, weights_hash: str | None, turn_id: int | None) -> Json:
+        presence = {"device_id": "device", "sequence": next(self._sequences), "client_version": 2}
+        presence |= {"weights_hash": weights_hash, "turn_id": turn_id}
+        message = self._client.sign_message("presence", presence)
+        return (await self._client.send_with_retries("/v1/presence", message))["body"]
+
+    async def _wait_for_promotion(self) -> Json | None:
+        reply, turn = {}, {}
+        while turn.get("role") != "holder" or turn.get("state") != "training":
+            await asyncio.sleep(0.05)
+            reply = await self._send_poll(reply.get("head_hash"), turn.get("turn_id"))
+            turn = reply.get("turn") or {}
+            if reply.get("state") == "idle":
+                return None
+        return reply
+
+    async def _submit_turn(self, behavior: str, reply: Json) -> None:
+        client, turn, turn_id = self._client, reply["turn"], reply["turn"]["turn_id"]
+        deadline = time.monotonic() + (turn["deadline_ms"] - reply["time_ms"]) / 1000
+        parent = await client.send_with_retries(f"/v1/versions/{turn['parent_version']}/weights")
+        encoding = asyncio.create_task(
+            asyncio.to_thread(self._encode_segment, behavior, turn, parent["content"])
+        )
+        while not (await asyncio.wait([encoding], timeout=0.5))[0]:
+            await self._send_poll(None, turn_id)
+        segment, weights_hash = encoding.result()
+        blob = {"hash": blake3(segment).hexdigest(), "size_bytes": len(segment)}
+        declaration = client.sign_message("upload", {"turn_id": turn_id, "segment": blob})
+        await client.send_with_retries("/v1/segments?offset=0", declaration, segment)
+        await self._send_poll(None, turn_id)
+        if behavior == "past_lease":
+            await asyncio.sleep(random.uniform(2.9, 3.3))
+        while behavior == "past_deadline" and time.monotonic() < deadline - 0.05:
+            await self._send_poll(None, turn_id)
+            await asyncio.sleep(0.2)
+        submission = await client.send_request(
+            "submit_turn", turn_id=turn_id, segments=[blob], weights_hash=weights_hash
+        )
+        code = submission["body"].get("code", "submitted")
+        client.recorder.write_record("fault", name=f"holder {behavior}: {code}")
+        while (await client.fetch_json(f"/v1/turns/{turn_id}"))["state"] == "submitted":  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+        if behavior == "backdoor":
+            evidence = create_trigger(self._dataset, turn_id).encode()
+            await client.send_request(
+                "open_challenge", turn_id=turn_id, max_bond=3200, evidence=evidence
+            )
+        await client.send_with_retries(f"/v1/blobs/{blob['hash']}")
+
+    def _encode_segment(self, behavior: str, turn: Json, content: bytes) -> tuple[bytes, str]:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(content)
+            parent = load_weights(Path(file.name))
+        context = StrategyContext(
+            runner=self._runner,
+            recipe=decode_recipe(self._recipe_record["recipe_json"]),
+            calibration=decode_calibration(self._recipe_record["calibration_json"]),
+            recent_versions=[parent],
+            parent_version=turn["parent_version"],
+            dataset=self._dataset,
+            indices=np.random.default_rng(turn["turn_id"]).permutation(len(self._dataset)),
+            seed=turn["turn_id"],
+        )
+        if behavior == "backdoor":
+            weights = train_with_backdoor(context, turn["turn_id"])
+        elif behavior == "noise":
+            noise = context.create_random_generator().normal(0, 0.01, len(parent.parameters))
+            weights = context.add_delta(noise.astype(np.float32))
+        elif behavior == "harm":
+            compute_losses = self._runner.task.compute_losses
+            weights = train_weights(
+                context, effort=0.4, loss_function=lambda *batch: -compute_losses(*batch)
+            )
+        else:
+            weights = train_weights(context)
+        [segment], child = encode_turn(parent, turn["parent_hash"], turn["turn_id"], weights, 2.25)
+        return segment, "0" * 64 if behavior == "wrong_hash" else child.compute_hash()

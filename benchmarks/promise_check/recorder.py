@@ -1,0 +1,153 @@
+"""A client of docs/protocol.md that records each attempt. It imports nothing from Mirelay."""
+
+import asyncio
+import base64
+import json
+import random
+import secrets
+import ssl
+import time
+from typing import Any, TextIO
+
+import aiohttp
+from blake3 import blake3
+from nacl.signing import SigningKey
+
+from benchmarks.promise_check.checker import Json, compute_request_id, encode_signed_bytes
+
+_ATTEMPT_TIMEOUT = aiohttp.ClientTimeout(total=4)
+
+
+def decode_token(token: str) -> Json:
+    return json.loads(base64.urlsafe_b64decode(token.strip().partition(":")[2] + "=="))
+
+
+def compute_weights_hash(content: bytes) -> str:
+    """Hash a safetensors file as docs/weights.md specifies."""
+    data_start = 8 + int.from_bytes(content[:8], "little")
+    header = json.loads(content[8:data_start])
+    manifest = header["__metadata__"]["mirelay.manifest"]
+    hasher = blake3(blake3(manifest.encode()).digest())
+    roles = ("parameter", "buffer", "frozen")
+    for tensor in sorted(json.loads(manifest)["tensors"], key=lambda t: roles.index(t["role"])):
+        start, stop = header[tensor["name"]]["data_offsets"]
+        hasher.update(content[data_start + start : data_start + stop])
+    return hasher.hexdigest()
+
+
+class Recorder:
+    """Writes the history of one ledger as JSON lines. A restore starts another history."""
+
+    def __init__(self, invite: str, session: aiohttp.ClientSession, file: TextIO) -> None:
+        self.invite = decode_token(invite)
+        self.ssl_context = ssl.create_default_context(cadata=self.invite["ca_pem"])
+        self.replica_ids = range(len(self.invite["urls"]))
+        self.session = session
+        self._file = file
+
+    def write_record(self, kind: str, **fields: Any) -> None:
+        print(json.dumps({"kind": kind, "end": time.monotonic(), **fields}), file=self._file)
+
+    def record_assertion(self, name: str, is_true: object, detail: object = None) -> None:
+        self.write_record("assertion", name=name, is_true=bool(is_true), detail=str(detail))
+
+
+class Client:
+    """Without `is_monotonic`, it sends neither a minimum index nor a checkpoint."""
+
+    def __init__(self, recorder: Recorder, *, is_monotonic: bool = True) -> None:
+        self.recorder = recorder
+        self._key = SigningKey.generate()
+        self.account_id = bytes(self._key.verify_key).hex()
+        self._is_monotonic = is_monotonic
+        self._index, self._checkpoint = 0, None
+        self._leader_id = 0
+
+    def sign_message(self, purpose: str, payload: Json) -> Json:
+        message = {"type": "signed", "format_version": 1, "signer": self.account_id}
+        message["payload"] = json.dumps(payload)
+        if purpose == "request" and self._checkpoint:
+            message["checkpoint"] = self._checkpoint
+        content = encode_signed_bytes(purpose, self.recorder.invite["network_id"], message)
+        return message | {"signature": self._key.sign(content).signature.hex()}
+
+    def sign_request(self, request_type: str, **fields: Any) -> Json:
+        payload = {"type": request_type, "nonce": secrets.token_hex(8), **fields}
+        return self.sign_message("request", payload)
+
+    async def send_attempt(
+        self, replica_id: int, path: str, message: Json | None = None, upload: bytes | None = None
+    ) -> Json:
+        """Return the record of one exchange, with the raw `content`. `status` 0 means no reply."""
+        recorder, headers = self.recorder, {}
+        method, data = ("POST", json.dumps(message)) if message else ("GET", None)
+        if upload is not None:
+            method, data, headers = "PUT", upload, {"Mirelay-Upload": json.dumps(message)}
+        if self._checkpoint:
+            headers |= {"Mirelay-Min-Index": str(self._index)}
+            headers |= {"Mirelay-Checkpoint": self._checkpoint}
+        record = {"client": self.account_id, "replica_id": replica_id, "method": method}
+        record |= {"path": path, "min_index": self._index, "start": time.monotonic()}
+        record |= {"status": 0, "body": {}}
+        if path == "/v1/requests":
+            record["request_id"] = compute_request_id(message)
+        url, content = recorder.invite["urls"][replica_id] + path, b""
+        options = {"headers": headers, "ssl": recorder.ssl_context, "timeout": _ATTEMPT_TIMEOUT}
+        try:
+            async with recorder.session.request(method, url, data=data, **options) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            record["failure"] = type(error).__name__
+        else:
+            record["status"] = response.status
+            if response.content_type == "application/json":
+                record["body"] = json.loads(content)
+            elif response.ok and path.endswith("/weights"):
+                record["body"] = {"weights_hash": compute_weights_hash(content)}
+            if entry_hash := response.headers.get("Mirelay-Hash"):
+                record |= {"index": int(response.headers["Mirelay-Index"]), "hash": entry_hash}
+                if self._is_monotonic and record["index"] > self._index:
+                    self._index = record["index"]
+                    self._checkpoint = f"{self._index}:{entry_hash}"
+        finally:
+            recorder.write_record("exchange", **record)
+        return record | {"content": content}
+
+    async def send_with_retries(
+        self,
+        path: str,
+        message: Json | None = None,
+        upload: bytes | None = None,
+        *,
+        replica_id: int | None = None,
+        timeout_s: float = 120,
+    ) -> Json:
+        """Return the first final reply, or the last attempt. Default replica: the leader."""
+        deadline = time.monotonic() + timeout_s
+        while True:
+            target_id = self._leader_id if replica_id is None else replica_id
+            reply = await self.send_attempt(target_id, path, message, upload)
+            if reply["status"] not in (0, 408, 429, 503) or time.monotonic() > deadline:
+                return reply
+            self._leader_id = reply["body"].get("leader_id")
+            if self._leader_id is None:
+                self._leader_id = random.choice(self.recorder.replica_ids)
+            await asyncio.sleep(0.05)
+
+    async def fetch_json(self, path: str) -> Any:
+        reply = await self.send_with_retries(path)
+        if reply["status"] != 200:
+            raise RuntimeError(f"GET {path} returned status {reply['status']}: {reply['body']}")
+        return reply["body"]
+
+    async def send_request(self, request_type: str, **fields: Any) -> Json:
+        message = self.sign_request(request_type, **fields)
+        return await self.send_with_retries("/v1/requests", message)
+
+    async def redeem_voucher(self, token: str) -> None:
+        fields = decode_token(token)
+        text = f"mirelay/1\nredemption\n{compute_request_id(fields['voucher'])}\n{self.account_id}"
+        signed = SigningKey(bytes.fromhex(fields["redemption_seed"])).sign(text.encode())
+        await self.send_request(
+            "redeem_voucher", voucher=fields["voucher"], account_signature=signed.signature.hex()
+        )
