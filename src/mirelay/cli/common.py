@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import signal
 import time
 from collections.abc import Coroutine, Iterator, Mapping
 from contextlib import contextmanager
@@ -11,6 +10,7 @@ from typing import Any, TypeVar
 import click
 import msgspec
 
+from mirelay.cli.signals import HANGUP_SIGNAL, handle_stop_signals
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.rules_versions import UpgradeRequiredError
 from mirelay.storage.files import FULL_DISK_ERRNOS
@@ -78,18 +78,14 @@ async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         now = time.monotonic()
         if not received_signals:
             first_signal_time = now
-        elif signal_number == signal.SIGHUP or now - first_signal_time < _DUPLICATE_SIGNAL_S:
+        elif signal_number == HANGUP_SIGNAL or now - first_signal_time < _DUPLICATE_SIGNAL_S:
             return
         received_signals.append(signal_number)
         task.cancel()
 
-    signal_numbers = [signal.SIGINT, signal.SIGTERM, signal.SIGQUIT]
-    if signal.getsignal(signal.SIGHUP) is not signal.SIG_IGN:  # `nohup` ignores it.
-        signal_numbers.append(signal.SIGHUP)
-    for signal_number in signal_numbers:
-        asyncio.get_running_loop().add_signal_handler(signal_number, cancel_task, signal_number)
     try:
-        return await task
+        with handle_stop_signals(cancel_task):
+            return await task
     except asyncio.CancelledError:
         if not received_signals:
             raise

@@ -11,6 +11,8 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any, TextIO, cast
 
+from mirelay.cli.signals import HANGUP_SIGNAL
+
 _MAX_QUEUED_WRITE_COUNT = 10_000  # Per stream. Further output is dropped while it blocks.
 
 _logger = logging.getLogger(__name__)
@@ -46,7 +48,7 @@ class _QueuedStream:
             null_descriptor = os.open(os.devnull, os.O_WRONLY)
             os.dup2(null_descriptor, self._stream.fileno())
             os.close(null_descriptor)
-            os.kill(os.getpid(), signal.SIGHUP)
+            signal.raise_signal(HANGUP_SIGNAL)
 
 
 @contextmanager
@@ -65,11 +67,12 @@ def convert_output_errors() -> Iterator[None]:
 
 def restrict_suspension(can_suspend: Callable[[], bool]) -> None:
     """Until the event loop closes, SIGTSTP suspends the process only if `can_suspend()`."""
+    if sys.platform != "win32":
 
-    def suspend_process() -> None:
-        if can_suspend():
-            signal.raise_signal(signal.SIGSTOP)
-        else:
-            _logger.warning("Not suspending, because your turn would expire. Ctrl-C stops.")
+        def suspend_process() -> None:
+            if can_suspend():
+                signal.raise_signal(signal.SIGSTOP)
+            else:
+                _logger.warning("Not suspending, because your turn would expire. Ctrl-C stops.")
 
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTSTP, suspend_process)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTSTP, suspend_process)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import mmap
+import sys
 from typing import Literal
 
 import msgspec
@@ -99,8 +100,11 @@ class UsedExamples:
         """The ids are views of the file, which is unmapped when the last of them is released."""
         try:
             with self._path.open("rb") as file:
-                mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-            return msgspec.msgpack.decode(mapping, type=_UsedExamplesFile)
+                if sys.platform == "win32":  # There, a mapped file cannot be replaced.
+                    buffer = file.read()
+                else:
+                    buffer = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+            return msgspec.msgpack.decode(buffer, type=_UsedExamplesFile)
         except FileNotFoundError:
             return _UsedExamplesFile(2, memoryview(b""))
         except ValueError as error:

@@ -1,17 +1,23 @@
 """File system operations whose effects survive a power loss."""
 
 import errno
-import fcntl
 import os
 import sys
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+if sys.platform == "win32":
+    import filelock
+else:
+    import fcntl
+
 TEMPORARY_SUFFIX = ".tmp"
 _MAX_UNSYNCED_BYTES = 8 << 20
+_REPLACE_RETRY_DELAYS_S = (0.01, 0.1, 0.5, 2.0) if sys.platform == "win32" else ()
 _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY)
 FULL_DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 
@@ -47,11 +53,12 @@ def fsync_file(descriptor: int) -> None:
 
 def fsync_directory(path: Path) -> None:
     """Make the creations, renames and deletions of entries in `path` durable."""
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fsync_file(descriptor)
-    finally:
-        os.close(descriptor)
+    if sys.platform != "win32":  # There, `os.open` cannot open a directory.
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fsync_file(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def create_directory(path: Path) -> None:
@@ -71,14 +78,25 @@ def open_atomically(path: Path, *, mode: int = 0o644) -> Iterator[BinaryIO]:
     temporary_path = Path(name)
     try:
         with attribute_full_disk(path), os.fdopen(descriptor, "wb") as file:
-            os.fchmod(descriptor, mode)
+            temporary_path.chmod(mode)
             yield file
             file.flush()
             fsync_file(descriptor)
-        temporary_path.replace(path)
+        _replace_file(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)
     fsync_directory(path.parent)
+
+
+def _replace_file(source: Path, target: Path) -> None:
+    """Windows refuses while a reader or a virus scanner has either file open."""
+    for delay_s in _REPLACE_RETRY_DELAYS_S:
+        try:
+            source.replace(target)
+            return
+        except PermissionError:
+            time.sleep(delay_s)
+    source.replace(target)
 
 
 def write_gradually(file: BinaryIO, parts: Iterable[bytes | memoryview]) -> None:
@@ -109,10 +127,26 @@ def remove_temporary_files(directory: Path) -> None:
 
 
 @contextmanager
+def _lock_file(path: Path, *, is_blocking: bool) -> Iterator[None]:
+    """filelock polls, so it is used only where `flock` is missing."""
+    with ExitStack() as stack:
+        try:
+            if sys.platform == "win32":
+                stack.enter_context(filelock.FileLock(path, blocking=is_blocking))
+            else:
+                file = stack.enter_context(path.open("ab"))
+                fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+        except (BlockingIOError, TimeoutError):
+            raise DirectoryLockedError(
+                f"directory {path.parent} is in use by another process"
+            ) from None
+        yield
+
+
+@contextmanager
 def lock_files(directory: Path) -> Iterator[None]:
     """Serialize short updates of files in `directory`, independently of `lock_directory`."""
-    with (directory / "files.lock").open("ab") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
+    with _lock_file(directory / "files.lock", is_blocking=True):
         yield
 
 
@@ -123,9 +157,5 @@ def lock_directory(path: Path) -> Iterator[None]:
     The kernel releases the lock when the process exits, so a crash leaves no stale lock.
     """
     create_directory(path)
-    with (path / "lock").open("ab") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise DirectoryLockedError(f"directory {path} is in use by another process") from None
+    with _lock_file(path / "lock", is_blocking=False):
         yield

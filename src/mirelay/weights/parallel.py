@@ -19,7 +19,10 @@ MIN_THREADED_ELEMENT_COUNT = 1 << 23
 _BACKGROUND_NICENESS_INCREMENT = 10
 
 # `cpu_count` ignores the affinity that taskset, a cpuset or a container assigns.
-_core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+if sys.platform == "linux":
+    _core_count = len(os.sched_getaffinity(0))
+else:
+    _core_count = os.cpu_count() or 1
 _worker_initializer: Callable[[], None] | None = None
 
 Item = TypeVar("Item")

@@ -1,8 +1,5 @@
 """`mirelay check`: measures the machine, the link and the data, with no ticket or deposit."""
 
-import resource
-import sys
-
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.battery import is_on_battery
@@ -13,6 +10,7 @@ from mirelay.contributor.check.practice import PracticeResult, PracticeTurn
 from mirelay.contributor.check.resources import (
     measure_available_disk_bytes,
     measure_available_memory_bytes,
+    measure_peak_memory_bytes,
 )
 from mirelay.contributor.requirements import Limits, Requirements
 from mirelay.contributor.state import Device
@@ -91,12 +89,7 @@ class ReadinessCheck:
         except InsufficientDataError as error:
             return [Finding("Data", Verdict.FAILED, str(error), "Add data, and check again.")]
         return [
-            findings.assess_memory(_measure_peak_bytes(), available_bytes, is_measured=True),
+            findings.assess_memory(measure_peak_memory_bytes(), available_bytes, is_measured=True),
             findings.assess_speed(self._result, parameters),
             findings.assess_data(self._result),
         ]
-
-
-def _measure_peak_bytes() -> int:
-    unit_bytes = 1 if sys.platform == "darwin" else 1024
-    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * unit_bytes

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import resource
 import shutil
+import sys
 from pathlib import Path
 
 import psutil
@@ -12,6 +12,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.check import findings
 from mirelay.contributor.requirements import LimitError, Requirements
 from mirelay.contributor.state import StateDirectory
+
+if sys.platform != "win32":
+    import resource
 
 _CONTAINER_MEMORY_PATH = Path("/sys/fs/cgroup/memory.max")
 
@@ -35,11 +38,22 @@ def measure_available_memory_bytes() -> int:
     """The memory of this process counts as available."""
     usage = psutil.Process().memory_info()
     limits = [psutil.virtual_memory().available + usage.rss]
-    if (address_bytes := resource.getrlimit(resource.RLIMIT_AS)[0]) != resource.RLIM_INFINITY:
-        limits.append(address_bytes - usage.vms + usage.rss)
+    if sys.platform != "win32":
+        address_bytes = resource.getrlimit(resource.RLIMIT_AS)[0]
+        if address_bytes != resource.RLIM_INFINITY:
+            limits.append(address_bytes - usage.vms + usage.rss)
     with contextlib.suppress(OSError, ValueError):  # Without a limit, the file contains "max".
         limits.append(int(_CONTAINER_MEMORY_PATH.read_text()))
     return int(min(limits))
+
+
+def measure_peak_memory_bytes() -> int:
+    if sys.platform == "win32":
+        peak_bytes = psutil.Process().memory_info().peak_wset
+    else:
+        unit_bytes = 1 if sys.platform == "darwin" else 1024
+        peak_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * unit_bytes
+    return int(peak_bytes)
 
 
 def measure_available_disk_bytes(directory: StateDirectory) -> int:
