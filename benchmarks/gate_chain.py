@@ -9,8 +9,9 @@ from mirelay.protocol.types import MICROS_PER_UNIT
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.simulation.strategies.strategy import LONG_VERSION_COUNT, StrategyContext
 from mirelay.validation.calibration import adapt_calibration
-from mirelay.validation.gate import check_submission, confirm_harm
+from mirelay.validation.gate import check_submission
 from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.warmup import WarmupTrainer
@@ -100,7 +101,7 @@ class Chain:
         cache, calibration = self.cache, self.calibration
         parent = HashedWeights(self.hashes[-1], self.versions[-1])
         if finding := check_submission(cache, calibration, parent, child):
-            is_forfeited = finding.is_exact or confirm_harm(cache, calibration, parent, child)
+            is_forfeited = finding.is_exact or confirm_refusal(cache, parent, child)
             return self.describe_failure("forfeited" if is_forfeited else "refused", finding)
         ancestors = map(HashedWeights, self.hashes[-STACK_LENGTH:], self.versions[-STACK_LENGTH:])
         lineage = [*ancestors, child]

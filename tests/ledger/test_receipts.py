@@ -41,7 +41,7 @@ def withdraw_turn(driver):
         (pay_turn, "paid", "The turn was accepted", (100, 400, 0)),
         (overturn_turn, "overturned", "Challenge 1 was upheld. Validator 1 confirmed", (0, 0, 400)),
         (lambda d: report_gate(d, GateDecision.REJECT), "rejected", "a norm of 9", (0, 0, 400)),
-        (refuse_turn, "abandoned", "no clear harm on other examples.", (0, 390, 10)),
+        (refuse_turn, "abandoned", "found no grounds for a forfeit.", (0, 390, 10)),
         (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
         (
             lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),

@@ -42,7 +42,7 @@ _TEMPLATES = {
     "invalid_evidence": "The evidence is invalid: {detail}",
     "no_harm": "The test found no harm on held-out examples.",
     "confirmed": "Validator {validator_index} confirmed harm on other examples.",
-    "not_confirmed": "Validator {validator_index} found no clear harm on other examples.",
+    "not_confirmed": "Validator {validator_index} found no grounds for a forfeit.",
     "no_confirmation": "No validator repeated the test within {timeout_ms} ms.",
     "challenge_upheld": "Challenge {challenge_id} was upheld.",
     "turn_overturned": "Turn {turn_id} was overturned.",

@@ -14,6 +14,8 @@ from mirelay.validation.findings import Finding, ReasonCode
 
 MIN_GROUP_EXAMPLE_COUNT = 4
 
+_SLOPE_STANDARD_ERRORS = 2
+
 
 def find_harm(comparison: Comparison, limits: HarmLimits, error_rate: float) -> Finding | None:
     """`error_rate` is the false-positive rate of all tests together (Bonferroni's correction)."""
@@ -41,6 +43,10 @@ def compute_t_quantile(tail_probability: float, degrees_of_freedom: int) -> floa
 def _iterate_tests(
     comparison: Comparison, limits: HarmLimits
 ) -> Iterator[tuple[int | None, Losses, float]]:
-    yield None, comparison.harms, limits.overall
+    # A turn on a narrow collection overshoots, but improves the exported mean of the versions.
+    # If its harm is at most its slope, half of its change does not raise a quadratic loss.
+    slopes = comparison.slopes
+    slope = float(slopes.mean()) - _SLOPE_STANDARD_ERRORS * compute_standard_error(slopes)
+    yield None, comparison.harms, limits.overall + max(0.0, slope)
     for group, harms in comparison.split_harms(MIN_GROUP_EXAMPLE_COUNT).items():
         yield group, harms, limits.group

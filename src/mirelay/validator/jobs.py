@@ -25,6 +25,7 @@ from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.evidence import evaluate_evidence
 from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
 from mirelay.validation.output_cache import HashedWeights
+from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
@@ -124,8 +125,11 @@ class JobRunner:
         if isinstance(child := await self._get_child(turn, parent), Reason):
             raise InvalidResponseError(f"The gate decoded turn {turn.turn_id}, but here: {child}")
         if job.challenge is None or not job.challenge.evidence:
-            test = confirm_harm if is_confirmation else recheck_harm
-            finding = await worker.run_function(test, worker.cache, calibration, parent, child)
+            if job.challenge is None:
+                finding = await worker.run_function(confirm_refusal, worker.cache, parent, child)
+            else:
+                test = confirm_harm if is_confirmation else recheck_harm
+                finding = await worker.run_function(test, worker.cache, calibration, parent, child)
             reason = convert_finding(worker.runner.task, finding)
             return reason is not None, reason or Reason("no_harm")
         try:
