@@ -229,6 +229,38 @@ of 100, and time is the rule's alone, in float32, as a share of the training.
 
 The final recipe gives a quarter of 512 examples less than a quarter of the steps, which flatters that column.
 Masked photos ran just before the last change to the limit against noise: none of 140 turns was refused. On text,
-honest turns of the maximum length on one or two sources do real harm, and **11 of 12 were refused**. A model of 189M
+honest turns of the maximum length on one or two sources raise the loss, and **11 of 12 were refused** until the
+[next section](#narrow-and-out-of-distribution-collections). A model of 189M
 parameters had five turns of 2 to 8 steps accepted, but the earlier limit accepted those too, so the fix is not
 confirmed at that size.
+
+## Narrow and out-of-distribution collections
+
+**Wrong guess: a turn that raises the loss harms the model.** Six turns on 16,000 sequences were forced into a text
+chain of 16 ordinary turns, whatever the gate said. Seed 0, one run per row:
+
+| The six turns | Steps | Harm, with a limit near 0.08 | The gate refused | Final loss of the export |
+|---|---|---|---|---|
+| Skipped | | | | 1.875 |
+| One or two sources | 101 | -0.01 to 0.15 | 2 | 1.818 |
+| One or two sources | 404, the maximum | -0.04 to 0.22 | 4 | 1.789 |
+| German | 101 | 0.57 to 0.91 | 6 | 2.120 |
+
+So the gate was wrong about narrow turns, and a lower step limit would not have been enough. They overshoot
+along a steep slope, and the export averages that away. Now the overall harm limit rises by the slope less two standard
+errors. For a quadratic loss, harm equal to the slope means that half of the change is harmless. This also lets real
+training hide more damage, which was not measured.
+
+Halving a long turn's delta in the client also passed, with an equal export (1.867 against 1.874 after 8 ordinary turns).
+It was not kept, because it does nothing for a narrow turn of ordinary length.
+
+German text really harms the export, so it is still refused. But **Russian text forfeited** in 3 of 3 probes, with harm of
+1.1 to 1.6 against a forfeit limit of 0.63. No warm-up on the operator's data bounds the harm of other data. So a refused
+turn, which never enters the lineage, now forfeits only for a non-finite loss. This replaces the conclusion of
+[Forfeits](#forfeits), whose limits still apply to challenges.
+
+The price: 324 of 10,074 recorded cheating turns had forfeited. Charged the fee instead, most of those strategies still lose 2
+to 10 credits a turn. Five pairs of task and strategy change from a loss to a gain, the worst being one flipped class on the MLP, from
+-17 to +15.
+
+The other languages came from Debian's `fortunes-de` and `fortunes-ru`.
