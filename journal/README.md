@@ -12,6 +12,10 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [The state machine](ledger-state-machine.md): commands, events, request ids and bonds.
 - [Ledger time](ledger-time.md): a clock that stops without a majority, and who pays for an expired lease.
 - [State snapshots](state-snapshots.md): restarts that do not replay the log.
+- [Leadership](leadership.md): when and how it moves, and why it does not flap.
+- [Blob retention](blob-retention.md): deleting blobs that an empty replica's log still names.
+- [Weight checkpoints](weight-checkpoints.md): their interval, and 500 against 50,000 versions.
+- [Mirrors](mirrors.md): untrusted mirrors, and verifying an archive.
 - [Stored formats](stored-formats.md): the archive that every later release must open.
 - [The ledger format](ledger-format.md): stored bytes, rules versions, and the frozen first format.
 - [Lost requests](lost-requests.md): verdicts and vouchers that a restore made replayable.
@@ -24,6 +28,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 - [The overlapped relay](overlapped-relay.md): due times, calls under hostile tickets, and the single fee.
 - [The contributor's core](contributor-core.md): a state machine, and the wrong charges that simulating it found.
+- [Stalling holders](stalling-holders.md): shorter deadlines, lateness fees, and why overtaking lost.
+- [The offline relay](offline-relay.md): depth, delay, bits and the gap to pooled training.
 - [Upload timing](upload-timing.md): six upload plans, and the roofline of the critical path.
 - [The queue](queue.md): seniority, the draw, and the abuses of free calls.
 - [The roofline](handoff-roofline.md): the limits of a handoff, and the instrument that measures it.
@@ -61,6 +67,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Photo ids](photo-ids.md): ids that no decoder changes, and their migration.
 - [Plain PyTorch](plain-pytorch.md): three optimizations that broke ordinary models.
 - [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
+- [The recipe](recipe.md): optimizer, schedule, skew and each change's gain.
+- [Membership inference](membership-inference.md): what a version reveals.
 - [The training session](training-session.md): rebasing, and memory at 200M parameters.
 - [Backends](step-backends.md): choosing device and precision.
 - [Kernels](step-kernels.md): the step's roofline, and each change's gain.
