@@ -1,5 +1,8 @@
 # Overload, and priority for turn traffic
 
+The fixed download rates, the single process and `benchmarks.crowd` have since been replaced: see
+[bulk-pacing.md](bulk-pacing.md) and [serving-workers.md](serving-workers.md).
+
 ## Problem
 
 With 2,000 clients polling 400 times a second, a burst of 200 connections left the network saturated

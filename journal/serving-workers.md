@@ -23,7 +23,7 @@ is saturated; workers leave it a third. nginx wins on downloads, but every front
 
 Workers won on what the table does not show:
 
-- A proxy cannot check signatures, which are a third of a write's cost ([write-throughput.md](write-throughput.md)).
+- A proxy cannot check signatures, which are at least a third of a write's cost ([write-throughput.md](write-throughput.md)).
 - Its static downloads would bypass the one rate that protects the link ([bulk-pacing.md](bulk-pacing.md)).
 - A replica must be safe without one. So the queues and limits would stay, and be repeated in a second language.
 
@@ -32,13 +32,15 @@ fair queues and eviction now run unchanged in each process.
 
 ## Design
 
-- **Workers have no state.** They relay each request, and the main process runs the same handlers and middleware as for
+- **Workers have no ledger.** They relay each request, and the main process runs the same handlers and middleware as for
   its own connections. Monotonic reads, checkpoints and quotas therefore need no new argument. A paused main process
   answers nothing, so clients fail over as before.
 - **Rejected without a trial: a ledger in each worker.** Every worker would apply every entry, which takes a follower
   half a core at 700 writes a second. It would also go on serving while the main process is paused.
-- **Rejected without a trial: a response cache.** Its key must include the client's checkpoint, and it is void after each entry.
-  It is the next step if the leader's reads matter, since the main process is now the limit.
+- **A cache that cannot be stale.** It was left out at first, and the leader then missed the read target with a p99 of 218 to 287 ms.
+  Its key is the whole request with its checkpoints, so no check is repeated in the worker. It is valid while the applied index, in shared
+  memory, is unchanged, and the main process has answered within 0.1 s. At 3,000 reads a second it lowered a follower's main process
+  from 0.67 to 0.49 cores, and the leader's p99 to 87 ms.
 - **Sockets are handed over, not shared.** With `SO_REUSEPORT`, a stopped worker keeps a share of the port, and a second
   replica could bind it unnoticed. The main process accepts, reads the claimed class from the ClientHello, and keeps turn traffic.
 - **Workers start at 32 connections.** Each costs an interpreter's start and memory, which hundreds of replicas in the test
@@ -54,6 +56,18 @@ elections in 12 s. Another job used a third of each replica's cores then, so the
 - **Registrations probed.** A write that is silent for 0.5 s makes a library client ask every other replica who leads, each on a new
   connection. The handshakes slowed the writes further. `mirelay join` now retries like a waiting contributor. Deciding
   that from the request's type was tried first, and broke failover for library clients.
-- **Shedding every late read.** In a worker, a refusal costs as much TLS and HTTP as an answer, so up to 60% of the responses were
+- **Shedding every late read.** In a worker, a refusal costs as much TLS and HTTP as an answer, so at three times that load 60% of most replicas' responses were
   refusals that freed nothing. Now one late read in 8 is refused, which is enough to make clients back off.
 - **One queue for an address.** Reads at the leader waited behind the same address's writes, and none succeeded. The queue's key now includes the method.
+
+## Against the roofline
+
+On the test machines a read costs about 0.25 ms in a worker, 0.07 ms in the main process and 0.13 ms in their virtual network. Four
+cores thus allow 8,900 a second, and five replicas 44,000. With 45,000 offered, they answer 34,900; the leader, which also has the polls, 4,500.
+
+## Open
+
+- **The chain still shares the leader's main process.** Its turns of 1 s slow by 20 to 35% under 2,000 joins or 15,000 reads a second, which is
+  about 1 s a turn. A submission also waits for the entry in flight, and under a crowd there always is one.
+- **Rebuilds starve for the GIL.** Sixteen small segments take 0.05 s alone, and up to 8 s beside a busy loop. In one run the chain waited 7 s
+  after version 32, whose snapshot was due. A shorter switch interval helped in some trials and hurt in others. Decoding needs a process.
