@@ -39,11 +39,13 @@ The roofline is the link, less the chain's 10 to 25 Mbit/s. [docs/scale.md](../d
 - **600 downloads** fill about 80% of 1 Gbit/s over 25 s. The search from 8 MB/s takes 4.5 s, which explains 12 points.
 - **At 200 Mbit/s** the read p99 is 260 to 300 ms on most replicas, and the median 9 to 16 ms. Without pacing the median is 50 ms, so that
   is probably the depth of the queue, and the p99 one retransmission timeout. The target delay and a burst of 20 ms nearly fill such a queue.
-- **In the surge**, downloads get 61%, and a leader with 2,000 joining gives them under 40%. The main process is busy then, which counts as delay.
+- **In the surge**, downloads get 61%, and a leader with 2,000 joining gives them under 50%. The main process is busy then, which counts as delay.
   Probing with the kernel's round trip would separate the two, but downloads would no longer yield the processor.
 
 ## Open
 
+- **With 600 downloads at 1 Gbit/s, the chain kept 98, 71 and 71% of its rate, and 82% without pacing.** So pacing has no established gain
+  there except in read latency. In the one slow run that was examined, the loss was in the wait for the next holder to have the head.
 - A link that drops without queueing shows only through retransmitted probes. That was not measured.
 - A single replica has no peers. Its fallback, a third of the rate during a turn's download, was not measured either.
 - A replica that repairs its disk uses the internal port, and is not paced.

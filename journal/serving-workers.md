@@ -40,7 +40,7 @@ fair queues and eviction now run unchanged in each process.
 - **A cache that cannot be stale.** It was left out at first, and the leader then missed the read target with a p99 of 218 to 287 ms.
   Its key is the whole request with its checkpoints, so no check is repeated in the worker. It is valid while the applied index, in shared
   memory, is unchanged, and the main process has answered within 0.1 s. At 3,000 reads a second it lowered a follower's main process
-  from 0.67 to 0.49 cores, and the leader's p99 to 87 ms.
+  from 0.67 to 0.49 cores, and the leader's p99 to 60 to 87 ms.
 - **Sockets are handed over, not shared.** With `SO_REUSEPORT`, a stopped worker keeps a share of the port, and a second
   replica could bind it unnoticed. The main process accepts, reads the claimed class from the ClientHello, and keeps turn traffic.
 - **Workers start at 32 connections.** Each costs an interpreter's start and memory, which hundreds of replicas in the test
@@ -67,7 +67,7 @@ cores thus allow 8,900 a second, and five replicas 44,000. With 45,000 offered, 
 
 ## Open
 
-- **The chain still shares the leader's main process.** Its turns of 1 s slow by 20 to 35% under 2,000 joins or 15,000 reads a second, which is
-  about 1 s a turn. A submission also waits for the entry in flight, and under a crowd there always is one.
+- **The chain still shares the leader's main process.** Its turns of 1 s lose 22 to 43% of their rate under 2,000 joins, and 11 to 33% under
+  15,000 reads a second. A submission also waits for the entry in flight, and under a crowd there always is one.
 - **Rebuilds starve for the GIL.** Sixteen small segments take 0.05 s alone, and up to 8 s beside a busy loop. In one run the chain waited 7 s
   after version 32, whose snapshot was due. A shorter switch interval helped in some trials and hurt in others. Decoding needs a process.

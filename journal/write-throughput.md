@@ -42,4 +42,4 @@ sites then get answers, at 305 a second. That is half the peak, and the leader's
 
 No single part is large. Of the leader's loop, encoding snapshots takes 14%, loading pages 7%, deciding and applying entries 20%, and handlers 25%. A ticket is decided
 five times: for its quota, its queueing, its batch, its entry and its application. Deciding once on a speculative state, and saving changed
-items instead of whole pages, would probably halve the cost. 40,000 accounts register in about a minute as it is.
+items instead of whole pages, would probably halve the cost. 40,000 accounts register in 55 to 80 s as it is.
