@@ -125,6 +125,8 @@ def _create_long_history():
         else:
             turn_id = driver.complete_turn(generator.choice(keys))
             driver.report_audit(turn_id, generator.randrange(2 * FULL_SCORE))
+            if (version := driver.state.unevaluated_version) is not None:
+                driver.report_evaluation(version)
             driver.advance_time(WINDOW_MS)
     driver.send(OPERATOR, ArchiveVersions(Archive("https://archive.invalid", 128), 0))
     return driver.export_lines()
