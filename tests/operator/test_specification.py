@@ -109,6 +109,15 @@ def test_dry_run_estimates_a_day_and_writes_nothing(example_path, tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["examples"]
 
 
+@pytest.mark.parametrize(
+    ("setting", "cause"),
+    [("epoch_limt = 4", "unknown field `epoch_limt`"), ("learning_rate = -1", "$.learning_rate")],
+)
+def test_dry_run_refuses_an_invalid_recipe(example_path, setting, cause):
+    example_path.write_text(f"{example_path.read_text()}[recipe]\n{setting}\n")
+    assert cause in get_error_message("network", "init", example_path, "--dry-run")
+
+
 def test_empty_file_is_refused(example_path):
     example_path.write_text("\n")
     assert "The file is empty" in get_error_message("network", "init", example_path)

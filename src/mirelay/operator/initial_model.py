@@ -10,7 +10,7 @@ import msgspec
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
-from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
+from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe, encode_recipe
 from mirelay.tasks.registry import find_task_source, load_task
 from mirelay.tasks.task import Dataset, Task, TaskError
 from mirelay.validation.calibration import (
@@ -135,8 +135,9 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
 
 
 def load_manifest(specification: NetworkSpecification) -> Manifest:
-    """Raise `TaskError` if the specification's checkpoint does not match the model."""
+    """Raise `TaskError` if the recipe is invalid, or the checkpoint does not match the model."""
     task = load_specified_task(specification)
+    create_recipe(task, specification.recipe, is_pretrained=specification.checkpoint is not None)
     from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.runner import ModelRunner
 
