@@ -3,6 +3,7 @@
 python -m benchmarks.entry_cost
 """
 
+import argparse
 import itertools
 import random
 import time
@@ -52,6 +53,7 @@ def measure_entries(batch_length: int, entry_count: int) -> str:
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with skip_signature_checks():
         click.echo(measure_entries(1, 10_000))
         click.echo(measure_entries(128, 200))

@@ -1,5 +1,6 @@
 """Measures the accuracy of the simulation's link shaper: `python -m benchmarks.link_shaping`."""
 
+import argparse
 import asyncio
 import contextlib
 import statistics
@@ -76,6 +77,7 @@ async def measure_link(downlink_mbit_s: float, uplink_mbit_s: float, round_trip_
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     print(f"| Setting | 1 connection | {CONNECTION_COUNT} connections | Round trip, ms |")
     for settings in LINKS:
         print(asyncio.run(measure_link(*settings)))

@@ -45,7 +45,7 @@ _ROW_LENGTH = 1000
 
 
 class _Calibration(msgspec.Struct):
-    reference_effect: float = 0.1
+    """No validator runs, so nothing reads the calibration."""
 
 
 def create_weights(parameter_count: int) -> Weights:

@@ -3,6 +3,7 @@
 Each run is compared with the best ideal relay of its scenario and seed.
 """
 
+import argparse
 import fileinput
 import json
 import math
@@ -46,7 +47,9 @@ def format_efficiencies(run, runs):
 
 
 def main():
-    with fileinput.input() as lines:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("paths", nargs="*", help="default: standard input")
+    with fileinput.input(parser.parse_args().paths) as lines:
         runs = [json.loads(line) for line in lines]
     for run in runs:
         run["curve"] = msgspec.convert(run["curve"], list[LossPoint])

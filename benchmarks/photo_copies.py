@@ -3,7 +3,7 @@
 python benchmarks/photo_copies.py DIRECTORY
 """
 
-import sys
+import argparse
 import tempfile
 import time
 from pathlib import Path
@@ -26,7 +26,9 @@ def load_signature(path):
     return compute_signature(decode_thumbnail(create_thumbnail(path, 32)))
 
 
-paths = sorted(Path(sys.argv[1]).rglob("*.jpg"))
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("directory", type=Path)
+paths = sorted(parser.parse_args().directory.rglob("*.jpg"))
 signatures = list(map(load_signature, paths))
 start_time = time.process_time()
 originals = find_originals(signatures)

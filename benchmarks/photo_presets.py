@@ -5,6 +5,7 @@
 Both are extrapolated from a few batches of random pixels, whose values do not affect the time.
 """
 
+import argparse
 import math
 import statistics
 import time
@@ -47,6 +48,7 @@ def measure_task(task, image_size):
 
 
 def main():
+    argparse.ArgumentParser(description=__doc__).parse_args()
     print(f"Seconds for {TURN_STEP_COUNT} steps, and for a slope on {SLOPE_EXAMPLE_COUNT} photos")
     for task_name, options in TASK_OPTIONS.items():
         for name, preset in PRESETS.items():

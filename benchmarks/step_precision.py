@@ -3,7 +3,7 @@
 python benchmarks/step_precision.py text DATA SEED
 """
 
-import sys
+import argparse
 from pathlib import Path
 
 import numpy as np
@@ -62,4 +62,9 @@ def report_errors(name, data_path, seed):
 
 
 if __name__ == "__main__":
-    report_errors(sys.argv[1], Path(sys.argv[2]), int(sys.argv[3]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload")
+    parser.add_argument("data", type=Path)
+    parser.add_argument("seed", type=int)
+    arguments = parser.parse_args()
+    report_errors(arguments.workload, arguments.data, arguments.seed)

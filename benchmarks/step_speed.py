@@ -3,6 +3,7 @@
 OMP_NUM_THREADS=1 PYTHONPATH=CHECKOUT/src python benchmarks/step_speed.py
 """
 
+import argparse
 import statistics
 import tempfile
 from pathlib import Path
@@ -12,6 +13,7 @@ import numpy as np
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 
+argparse.ArgumentParser(description=__doc__).parse_args()
 task = load_task("synthetic-images", {})
 with tempfile.TemporaryDirectory() as directory:
     path = Path(directory) / "dataset.json"
