@@ -26,7 +26,7 @@ The new leader was seen 1.0 s after the kill. One vanished holder's turn was ope
 voided instead of abandoned.
 
 `make demo` in a fresh clone of the preceding commit, pinned to 2 cores, took 3 min 23 s, including pip
-from a local package cache. `scenarios/benchmark.toml` (3 s turns, 10% cheaters, 5% vanishing), run once
+from a nearby mirror. `scenarios/benchmark.toml` (3 s turns, 10% cheaters, 5% vanishing), run once
 shortly before the tag, had a utilization of 67% and a progress efficiency of 0.69.
 
 ## The pipeline against it

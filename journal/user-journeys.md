@@ -7,7 +7,7 @@ ran on loopback, on a shared 32-core AMD EPYC at a load average of 24 to 59.
 ## Setup
 
 - The operator installed a wheel, and the contributors a local git URL, in fresh virtual environments
-  outside the checkout. Each user had a separate `HOME`. PyTorch came from a package cache, so the
+  outside the checkout. Each user had a separate `HOME`. PyTorch came from a mirror, so the
   manual's `--extra-index-url` was not tried.
 - Three replicas and one validator ran `masked-photos`, with `mini`, `image_size = 32`, `step_count = 48`,
   `turn_seconds = 20` and a challenge window of 30 s. `network init` took 76 s and 52 s.

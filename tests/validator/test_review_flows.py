@@ -58,7 +58,7 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
     def insert_backdoor(trainer):
         evidence_path.write_text(create_trigger(trainer.dataset).encode(), encoding="utf-8-sig")
         values = vars(trainer) | {"recent_versions": [trainer.base.weights], "seed": 1}
-        values |= {"public_data": trainer.dataset, "time_limit_s": TIMEOUT_S}
+        values |= {"time_limit_s": TIMEOUT_S}
         names = StrategyContext.__dataclass_fields__.keys() & values.keys()
         return train_with_backdoor(StrategyContext(**{name: values[name] for name in names}))
 

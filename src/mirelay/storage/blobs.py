@@ -7,7 +7,7 @@ import shutil
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -126,16 +126,6 @@ class BlobStore:
                 self.delete(blob_hash)
                 raise BlobCorruptError(blob_hash)
             return data
-
-    def read_range(self, blob_hash: str, partial_name: str, offset: int, max_bytes: int) -> bytes:
-        """Return unverified bytes of a blob or its partial, or none if they have not arrived."""
-        # The blob comes last too, because a commit may rename the partial between two attempts.
-        blob_path = self.get_path(blob_hash)
-        for path in (blob_path, self._get_partial_path(partial_name), blob_path):
-            with suppress(FileNotFoundError), path.open("rb") as file:
-                file.seek(offset)
-                return file.read(max_bytes)
-        return b""
 
     def verify(self, blob_hash: str) -> bool:
         """Return whether an intact copy is stored. A corrupt copy is removed."""

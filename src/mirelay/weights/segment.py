@@ -25,7 +25,6 @@ SEGMENT_MAGIC = b"MSEG"
 SEGMENT_FORMAT_VERSION = 2
 
 _HEADER = struct.Struct("<4sI32s32sQI32s")
-HEADER_BYTES = _HEADER.size
 
 
 class SegmentError(ValueError):
@@ -108,11 +107,6 @@ class SegmentEncoder:
         self._published = target
         self._header = self._header.create_next(segment)
         return segment
-
-
-def read_turn_id(header: bytes) -> int | None:
-    """Return the turn that the first `HEADER_BYTES` of a segment name, or None if truncated."""
-    return _Header(*_HEADER.unpack(header)).turn_id if len(header) == HEADER_BYTES else None
 
 
 def get_minimum_segment_size(manifest: Manifest) -> int:
