@@ -12,6 +12,8 @@ CPU_TORCH_INDEX ?= https://download.pytorch.org/whl/cpu
 
 install: $(INSTALLED)
 
+# pip compiles no editable package. With PYTHONDONTWRITEBYTECODE, as in many containers, every
+# process would compile its modules again.
 $(INSTALLED): pyproject.toml constraints.txt
 	test -x $(BIN)/python || $(PYTHON) -m venv .venv
 ifeq ($(shell uname -s) $(CUDA),Linux 0)
@@ -19,6 +21,7 @@ ifeq ($(shell uname -s) $(CUDA),Linux 0)
 		$(PIP_INSTALL) --no-deps --index-url $(CPU_TORCH_INDEX) $(CPU_TORCH)
 endif
 	$(PIP_INSTALL) --constraint constraints.txt --editable '.[dev]'
+	$(BIN)/python -m compileall -q src tests
 	touch $@
 
 demo: $(INSTALLED)
