@@ -6,6 +6,7 @@ Each imports `operator.recipes` itself, because the other commands do not need N
 from pathlib import Path
 
 import click
+from msgspec.structs import asdict
 
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.cli.network.options import (
@@ -27,7 +28,9 @@ def print_recipe(directory: Path, as_json: bool) -> None:
     """Show the current training recipe."""
     from mirelay.operator.recipes import fetch_recipe
 
-    print_result(run_command(fetch_recipe(Operator.load(directory))), as_json)
+    recipe = run_command(fetch_recipe(Operator.load(directory)))
+    lines = [f"{key}: {value}" for key, value in asdict(recipe).items()]
+    print_result(recipe, as_json, "\n".join(lines))
 
 
 @click.command("set-recipe")
