@@ -31,7 +31,7 @@ shortly before the tag, had a utilization of 67% and a progress efficiency of 0.
 
 ## The pipeline against it
 
-[docs/performance.md](../docs/performance.md#against-the-baseline) has the current comparison.
+[docs/performance.md](../docs/performance.md) has the current figures.
 The first one compared the tag with `9e5b734` plus the
 calibration of `38aad15`. Two sequences ran at once, each alternating between the commits, at load
 averages of 12 to 22. The same 25 turns took 21% less time and reached nearly the same test loss. The

@@ -73,4 +73,4 @@ best cells on home links, with Mirelay's time:
 
 Seven of the 72 cells had not finished. Several best cells are on the grid's edge, so the reported runs take the best of three
 cyclic and five averaging settings on each seed. Compression was not tried for the peers. With Mirelay's codec,
-averaging would be close to its loopback bound.
+averaging should come much closer to its loopback bound.
