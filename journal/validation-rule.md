@@ -263,4 +263,13 @@ The price: 324 of 10,074 recorded cheating turns had forfeited. Charged the fee 
 to 10 credits a turn. Five pairs of task and strategy change from a loss to a gain, the worst being one flipped class on the MLP, from
 -17 to +15.
 
+**The target of 2% is not met.** Seed 0 accepted 6 of 6 narrow turns of the maximum length, but refused 2 of the 16 ordinary
+turns between them, the first as `no_benefit`. Seed 7 accepted 8 of 8 narrow turns of ordinary length, and 6 of 8 of the maximum length.
+Its export improved from 1.838 to 1.803 with six such turns. Adding 1.5 times the slope accepted 21 of 21 on seed 8, whose turns had
+at most 160 steps. It was not kept, because wrong labels then needed twice the sample. Halving long deltas as well is the next thing to try.
+
+All 10 probes on one or two
+photo classes passed on the three photo scenarios. Fashion-MNIST on masked photos was refused twice, with 9 and 18 times the
+allowed harm. Narrow turns beyond version 48 are untested.
+
 The other languages came from Debian's `fortunes-de` and `fortunes-ru`.
