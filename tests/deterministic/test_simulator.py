@@ -58,9 +58,12 @@ FIRST_SEEDS = {
 
 def test_random_fault_schedules_keep_every_promise():
     coverage = Counter()
-    for seed in range(120):
-        result = run_seed(seed)
-        assert result.violation_kind is None, f"seed {seed} failed: {result.description}"
+    runs = [(seed, None) for seed in range(120)]
+    # Two faults occur only during a planned stop's handover, which few mixed schedules reach.
+    runs += [(seed, "planned_stop") for seed in range(8)]
+    for seed, fault_name in runs:
+        result = run_seed(seed, fault_name=fault_name)
+        assert result.violation_kind is None, f"{seed=}, {fault_name=}: {result.description}"
         coverage.update({".".join(name.split(".")[:2]) for name in result.coverage})
     faults = [name for name in vars(FaultInjector) if name.startswith("inject_")]
     expected_names = [
