@@ -58,9 +58,15 @@ def start_process(command, log_path):
             process.kill()
 
 
+def get_model_arguments(tmp_path):
+    """The first simulation of a test process trains version 0, and the others load it."""
+    return ["--initial-model", tmp_path.parent / "simulation-model"]
+
+
 def start_simulation(tmp_path, **overrides):
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SCENARIO | overrides))
     arguments = ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
+    arguments += get_model_arguments(tmp_path)
     command = [*COMMAND, "simulate", tmp_path / "scenario.toml", *arguments]
     return start_process(command, tmp_path / "output.txt")
 

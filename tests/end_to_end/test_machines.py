@@ -9,7 +9,13 @@ from contextlib import ExitStack
 import tomli_w
 
 from mirelay.simulation.cluster.processes import reserve_ports
-from tests.end_to_end.test_demo import COMMAND, SCENARIO, TIMEOUT_S, start_process
+from tests.end_to_end.test_demo import (
+    COMMAND,
+    SCENARIO,
+    TIMEOUT_S,
+    get_model_arguments,
+    start_process,
+)
 
 MACHINES = {"server": ["replica-0", "validator-0", "light"], "home": ["honest-0", "light"]}
 
@@ -32,6 +38,7 @@ async def test_machines_run_their_shares_and_the_merged_history_is_checked(tmp_p
         }
         (tmp_path / "scenario.toml").write_text(tomli_w.dumps(settings))
         command = [*COMMAND, "simulate", tmp_path / "scenario.toml", "--directory", run_directory]
+        command += get_model_arguments(tmp_path)
         processes = [stack.enter_context(start_process(command, output_path))]
         while "Copy each directory" not in output_path.read_text():
             assert processes[0].poll() is None, output_path.read_text()
