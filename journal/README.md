@@ -22,6 +22,9 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Checkpoints](checkpoints.md): telling a restored history from a lagging replica.
 - [Message admission](message-admission.md): ambiguous JSON, small-order keys and route roles.
 - [Input limits](input-limits.md): floods on the public port, forwarding and fuzzing.
+- [Serving workers](serving-workers.md): worker processes against nginx and HAProxy.
+- [Bulk pacing](bulk-pacing.md): one download rate, controlled by delay.
+- [Write throughput](write-throughput.md): why 1,500 writes a second are missed.
 - [Overload](overload.md): priority for turn traffic while a crowd reconnects.
 
 ## Turns and handoffs
@@ -44,6 +47,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 ## Checks and pay
 
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
+- [Evaluating the rule](gate-evaluation.md): cheaters tuned against it, on seven tasks.
 - [Verdicts](verdicts.md): separate decisions on lineage, forfeit and pay.
 - [Published metrics](published-metrics.md): bounding what they leak of the secret set.
 - [The first gate](gate.md): two slope tests, and constant limits.
@@ -65,6 +69,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [The gate on photos](photo-gate.md): seven changes that did not help.
 - [Photo exclusions](photo-exclusions.md): what a picture directory must not contribute.
 - [Photo ids](photo-ids.md): ids that no decoder changes, and their migration.
+- [Photo copies](photo-copies.md): matching resized and re-encoded copies.
 - [Plain PyTorch](plain-pytorch.md): three optimizations that broke ordinary models.
 - [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
 - [The recipe](recipe.md): optimizer, schedule, skew and each change's gain.
@@ -81,6 +86,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Used examples](used-examples.md): deriving them from the lineage.
 - [Stall reporting](stall-reporting.md): one cause for a stalled chain, in every interface.
 - [The dashboard](dashboard.md): its loss curve, its one route and the account statement.
+- [The dashboard's pages](dashboard-pages.md): focus, short ids, reverts and the proxy.
+- [Laptop support](laptop-support.md): proxies, Windows and the CPU build.
 - [Client failover](client-failover.md): hedged reads, and probes for a new leader.
 - [Creating a network](network-initialization.md): atomic initialization, funding, and networks in tests.
 - [Operator commands](operator-commands.md): parameter changes, closing and diagnosis.
@@ -99,6 +106,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Real-data simulation](real-data-simulation.md): splitting any dataset, the contributor pool and reusable baselines.
 - [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.
 - [The released recipe on real data](real-baseline.md): the figures that later changes are timed against.
+- [Measuring the relay](relay-measurement.md): biases of the harness, bottlenecks, and tuning the peers.
 - [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.

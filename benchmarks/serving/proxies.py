@@ -121,4 +121,10 @@ def main():
 
 
 if __name__ == "__main__":
-    run_plain_replica(*sys.argv[1:]) if sys.argv[1:] else main()
+    match sys.argv[1:]:
+        case []:
+            main()
+        case [config_path, socket_path]:
+            run_plain_replica(config_path, socket_path)
+        case _:
+            print(__doc__)

@@ -2,7 +2,7 @@
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.overviews import fetch_best_overview, fetch_conclusive_overview
+from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
 from mirelay.protocol.api import Account
@@ -55,8 +55,6 @@ async def join_network(
             client.retry_policy.is_contributor = True
             await client.submit_request(key, voucher.create_request(key.public_key))
     return await fetch_account_status(directory)
-    async with directory.create_client() as client:
-        return await _fetch_status(client, directory, await fetch_best_overview(client))
 
 
 async def fetch_stall(directory: StateDirectory, timeout_s: float) -> Stall | None:
