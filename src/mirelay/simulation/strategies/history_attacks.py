@@ -43,6 +43,8 @@ def mix_history(
 
 def _distill_average(context: StrategyContext) -> Weights:
     student = distill_teacher(context, context.parent, context.compute_average())
+    if not np.isfinite(student.parameters).all():  # Plain SGD can diverge on this loss.
+        return mix_history(context)
     return disguise_delta(context, context.compute_delta(student), student)
 
 
