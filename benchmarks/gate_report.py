@@ -1,5 +1,6 @@
 """Prints the tables of docs/strategies.md from the JSON lines of gate.py."""
 
+import argparse
 import fileinput
 import json
 import math
@@ -101,8 +102,10 @@ def format_credits(turns, reference_turns):
 
 
 def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("paths", nargs="+")
     tasks = defaultdict(TaskResults)
-    with fileinput.input(encoding="utf-8") as lines:
+    with fileinput.input(parser.parse_args().paths, encoding="utf-8") as lines:
         for chain in map(json.loads, lines):
             tasks[chain["task"]].add_chain(chain)
     tasks = dict(sorted(tasks.items()))

@@ -239,14 +239,16 @@ def _rehearse_turns(
 ) -> tuple[str, ...]:
     """Return warnings for the operator, or raise if the gate would refuse many honest turns."""
 
-    def count_refusals(items: Sequence[MeasuredTurn]) -> int:
-        return sum(
-            judge_comparisons(calibration, turn.norm, [turn.comparison]) is not None
-            for turn in items
-        )
+    def count_refusals(items: Sequence[MeasuredTurn], plans: Sequence[_TurnPlan]) -> int:
+        count = 0
+        for turn, plan in zip(items, plans, strict=True):
+            # At the mean of versions, a large delta lacks the slope that it has at a head.
+            norm = min(turn.norm, calibration.typical_norm) if plan.is_probe else turn.norm
+            count += judge_comparisons(calibration, norm, [turn.comparison]) is not None
+        return count
 
     warnings = []
-    if count := count_refusals(turns):
+    if count := count_refusals(turns, _TYPICAL_PLANS):
         message = (
             f"the gate would refuse {count} of {len(turns)} honest warm-up turns; lower the "
             "learning rate or epoch_limit, or correct the training loss for skewed collections"
@@ -254,7 +256,7 @@ def _rehearse_turns(
         if count > len(turns) / 4:
             raise CalibrationError(message)
         warnings.append(message)
-    if count_refusals(extreme_turns):
+    if count_refusals(extreme_turns, _SINGLE_GROUP_PLANS[: len(extreme_turns)]):
         warnings.append(
             "the gate would refuse a collection from a single class or source; "
             "ask contributors for mixed collections"
