@@ -1,7 +1,6 @@
 """The root command. It imports a subcommand only on use, so that start-up stays fast."""
 
 import contextlib
-import gc
 import os
 import pkgutil
 from collections.abc import Iterator
@@ -10,6 +9,7 @@ from typing import NamedTuple
 import click
 
 from mirelay.cli.common import configure_logging, report_expected_errors
+from mirelay.tasks.imports import freeze_imports
 
 
 class _Subcommand(NamedTuple):
@@ -53,20 +53,13 @@ _CERTIFICATE_VARIABLE = "SSL_CERT_FILE"
 
 
 @contextlib.contextmanager
-def _accelerate_imports() -> Iterator[None]:
-    """Skip the two largest costs of a start (journal/contributor-experience.md).
-
-    On import, aiohttp parses the system's certificate authorities, which Mirelay never trusts.
-    The garbage collector scans the modules' objects during the imports, and again at the exit.
-    """
+def _hide_system_authorities() -> Iterator[None]:
+    """On import, aiohttp parses the system's certificate authorities, at a cost of 0.1 s."""
     original_path = os.environ.get(_CERTIFICATE_VARIABLE)
     os.environ[_CERTIFICATE_VARIABLE] = os.devnull
-    gc.disable()
     try:
         yield
     finally:
-        gc.freeze()
-        gc.enable()
         if original_path is None:
             del os.environ[_CERTIFICATE_VARIABLE]
         else:
@@ -81,7 +74,8 @@ class _LazyGroup(click.Group):
         if cmd_name not in _SUBCOMMANDS:
             return None
         module = _SUBCOMMANDS[cmd_name].module
-        with _accelerate_imports() if module in _QUICK_MODULES else contextlib.nullcontext():
+        is_quick = module in _QUICK_MODULES
+        with freeze_imports(), _hide_system_authorities() if is_quick else contextlib.nullcontext():
             command: click.Command = pkgutil.resolve_name(f"mirelay.cli.{module}:{cmd_name}")
         return command
 

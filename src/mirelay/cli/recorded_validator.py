@@ -11,7 +11,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.recorder import ExchangeRecorder
-from mirelay.validator.process import run_validator
+from mirelay.tasks.imports import freeze_imports
 
 
 class _PublicExchangeRecorder(ExchangeRecorder):
@@ -30,6 +30,9 @@ def run_recorded_validator(history_directory: Path, config_path: Path) -> None:
         config = load_config(config_path, ValidatorConfig)
         name = f"validator-{config.index}"
         history = HistoryWriter(history_directory, name, is_piped=True)
+    with freeze_imports():
+        from mirelay.validator.process import run_validator
+
     # A validator does not store its ledger index, so each process is a client of its own.
     run_command(run_validator(config, _PublicExchangeRecorder(history, f"{name}.{os.getpid()}")))
 

@@ -1,6 +1,5 @@
 """The `replica` command."""
 
-import gc
 import logging
 from pathlib import Path
 
@@ -42,7 +41,6 @@ def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_for
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
     prioritize_event_loop()
-    gc.freeze()  # Scanning the imported modules would add 40 ms to each full garbage collection.
     while True:
         try:
             run_command(

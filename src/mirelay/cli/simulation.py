@@ -23,6 +23,7 @@ from mirelay.simulation.machines.runner import run_machine
 from mirelay.simulation.scenario import Scenario
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.backend_environment import CHOICES, PRECISION_VARIABLE
+from mirelay.tasks.imports import freeze_imports
 
 _DEFAULTS = Scenario()
 _MAX_PRINTED_VIOLATION_COUNT = 20
@@ -259,8 +260,9 @@ def _run_and_report(
         raise click.UsageError("A scenario with machines needs --directory, and no --report.")
     console = Console(stderr=as_json)
     with _open_run(scenario, paths, console) as directory:
-        from mirelay.simulation.engine import run_scenario
-        from mirelay.simulation.observers.narration import Narrator
+        with freeze_imports():
+            from mirelay.simulation.engine import run_scenario
+            from mirelay.simulation.observers.narration import Narrator
 
         narrator = Narrator(console, shows_losses=shows_losses)
         caches = paths.model_directory, paths.baseline_directory
@@ -279,8 +281,9 @@ def _report_on_baselines(scenario: Scenario, paths: _RunPaths, as_json: bool) ->
         raise click.UsageError("--baselines-only needs run_reference = true or a [pooled] table.")
     console = Console(stderr=as_json)
     with _open_run(scenario, paths, console) as directory:
-        from mirelay.simulation.engine import run_baselines
-        from mirelay.simulation.observers.narration import Narrator, describe_baseline
+        with freeze_imports():
+            from mirelay.simulation.engine import run_baselines
+            from mirelay.simulation.observers.narration import Narrator, describe_baseline
 
         caches = paths.model_directory, paths.baseline_directory
         summaries = run_command(run_baselines(scenario, directory, Narrator(console), *caches))
@@ -295,8 +298,9 @@ def _write_report(path: Path | None, report: object) -> None:
 
 
 def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> None:
-    from mirelay.simulation.observers.narration import print_summary
-    from mirelay.simulation.report import load_report
+    with freeze_imports():
+        from mirelay.simulation.observers.narration import print_summary
+        from mirelay.simulation.report import load_report
 
     report = load_report(directory)
     _write_report(report_path, report)

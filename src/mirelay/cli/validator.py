@@ -9,6 +9,7 @@ from mirelay.cli.device_option import device_option
 from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.tasks.imports import freeze_imports
 from mirelay.validator.metrics import serve_metrics
 
 
@@ -21,7 +22,8 @@ def validator(config: Path, log_format: str) -> None:
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ValidatorConfig)
     # Imported here, so that an invalid file is refused before torch loads.
-    from mirelay.validator.process import run_validator
+    with freeze_imports():
+        from mirelay.validator.process import run_validator
 
     with serve_metrics(settings) as observer:
         run_command(run_validator(settings, observer))

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from mirelay.contributor.host import Contributor
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.imports import freeze_imports
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
 
 class ActorContributor(Contributor):
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
-        from mirelay.simulation.actors.shared_backend import SharedBackendTrainer
+        with freeze_imports():
+            from mirelay.simulation.actors.shared_backend import SharedBackendTrainer
 
         return SharedBackendTrainer(task, task_file, self.options.data_path)
