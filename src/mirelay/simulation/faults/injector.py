@@ -51,7 +51,8 @@ class FaultInjector:
         self._announce = announce
         self._generator = random.Random(f"{scenario.seed}/targets")
         self._trigger_timeout_s = _MIN_TRIGGER_TIMEOUT_S + 10 * scenario.turn_seconds
-        self._saved_hashes: set[str] = set()
+        self._saved_hashes: Counter[str] = Counter()  # A cheater may submit a saved segment again.
+        self._unaccepted_hashes: dict[int, list[str]] = {}  # By turn id.
         self._lost_replicas: list[Node] = []
 
     async def follow_ledger(self) -> LedgerFeed:
@@ -91,7 +92,12 @@ class FaultInjector:
     def _observe_entry(self, entry: LedgerEntry) -> None:
         for event in entry.events:
             if isinstance(event, events.TurnSubmitted):
-                self._saved_hashes.update(segment.hash for segment in event.segments)
+                self._unaccepted_hashes[event.turn_id] = [blob.hash for blob in event.segments]
+                self._saved_hashes.update(self._unaccepted_hashes[event.turn_id])
+            elif isinstance(event, events.VersionAccepted) and event.turn_id is not None:
+                del self._unaccepted_hashes[event.turn_id]
+            elif isinstance(event, events.TurnClosed):
+                self._saved_hashes -= Counter(self._unaccepted_hashes.pop(event.turn_id, ()))
         self._testbed.triggers.observe_entry(entry)
 
     async def _run_scheduled_fault(self, fault: ScheduledFault) -> None:

@@ -27,7 +27,7 @@ async def corrupt_snapshots(injection: Injection) -> bool:
 
 
 async def corrupt_blobs(injection: Injection) -> bool:
-    """The fault lasts until each replica has found the damage by itself and repaired it."""
+    """The fault lasts until each replica has repaired its blob, or the ledger has released it."""
 
     def is_saved_blob(path: Path) -> bool:
         return path.parent.name == "blobs" and path.name in injection.saved_hashes
@@ -38,7 +38,7 @@ async def corrupt_blobs(injection: Injection) -> bool:
             has_effect |= bool(await _flip_file(injection, node, "*.segment", Path.is_file))
         elif path := await _flip_file(injection, node, "*", is_saved_blob):
             blob_paths.append(path)
-    await wait_until(lambda: all(map(_is_blob_intact, blob_paths)))
+    await wait_until(lambda: all(map(_is_blob_intact, filter(is_saved_blob, blob_paths))))
     return has_effect or bool(blob_paths)
 
 

@@ -16,7 +16,7 @@ class Injection:
     nodes: list[Node]  # All of them are running when the action starts.
     duration_s: float
     generator: random.Random
-    saved_hashes: Collection[str]  # The segments that committed entries name.
+    saved_hashes: Collection[str]  # The segments that replicas must keep. It is updated in place.
 
     async def hold_fault(self) -> None:
         self.testbed.track_majority()
