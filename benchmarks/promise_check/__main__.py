@@ -106,10 +106,11 @@ async def observe_network(network: Network, seconds: int) -> None:
 
 
 def report_histories(directory: Path) -> None:
-    failure_count = 0
+    failure_count, scripted_ids = 0, frozenset()
     for path in [directory / "history-1.jsonl", *directory.glob("history-2.jsonl")]:
         records = [json.loads(line) for line in path.read_text().splitlines()]
-        checker = Checker(records).check_history()
+        checker = Checker(records, scripted_ids).check_history()
+        scripted_ids = checker.scripted_ids
         undetected = list_undetected_mutations(records) if path.stem == "history-1" else []
         report = {"coverage": checker.coverage, "check_counts": checker.check_counts}
         report["violations"] = {name: items[:3] for name, items in checker.violations.items()}

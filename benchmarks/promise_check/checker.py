@@ -7,6 +7,7 @@ import bisect
 import json
 import math
 from collections import Counter, defaultdict
+from collections.abc import Set
 from itertools import accumulate
 from typing import Any
 
@@ -32,7 +33,8 @@ def encode_signed_bytes(purpose: str, network_id: str, message: Json) -> bytes:
 class Checker:
     """Replays the ledger's events, and compares each reply with the state at its index."""
 
-    def __init__(self, records: list[Json]) -> None:
+    def __init__(self, records: list[Json], earlier_ids: Set[str] = frozenset()) -> None:
+        """`earlier_ids` are the `scripted_ids` of the history before a restore."""
         self.check_counts: Counter[str] = Counter()
         self.coverage: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
@@ -48,7 +50,7 @@ class Checker:
         self._turns: dict[int, Json] = {}
         self._pending_ids: list[int] = []
         self._applied_indexes: dict[str, int] = {}
-        self._scripted_ids = {item["client"] for item in self._records["exchange"]}
+        self.scripted_ids = earlier_ids | {item["client"] for item in self._records["exchange"]}
 
     def check_history(self) -> "Checker":
         replies = defaultdict(list)
@@ -182,7 +184,7 @@ class Checker:
         self._check("4: a turn settles once", "outcome" not in turn, event)
         turn |= {"outcome": event["outcome"], "closed_index": entry["index"]}
         account_id, deposit, terms = turn["account_id"], turn["deposit"], turn["terms"]
-        is_honest = account_id not in self._scripted_ids
+        is_honest = account_id not in self.scripted_ids
         author = "honest" if is_honest else "scripted"
         self.coverage[f"{author} {event['outcome']}: {event['reason_code']}"] += 1
         reward = changes[f"reserved:{turn['turn_id']}", account_id]

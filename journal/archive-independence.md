@@ -1,0 +1,45 @@
+# What must survive the loss of the archive
+
+## Problem
+
+The manual said that unarchived versions do not depend on the archive. A reader who had written none of
+the deletion code found three exceptions, and `benchmarks/promise_check` reproduced each on five real replicas.
+
+| Finding | Reproduction |
+|---|---|
+| A version that restores an archived one has a checkpoint, but backups omitted it and replicas never verified it. One upheld challenge across a multiple of 128 is enough. | After a restore with the archive offline, version 134 could not be rebuilt. The head descended from it. |
+| An emptied replica reported `current` before it had any checkpoint. That state tells the operator to take the next one down. | 5 of 5 erased replicas |
+| Validators read up to 256 ancestors, and clients replay from one of the last 64. `--keep` could archive those. | After that restore, no validator took jobs. |
+
+The deterministic simulator could not see them, because its blobs have no content.
+
+## Options
+
+Compared by reasoning.
+
+| For | Option | Verdict |
+|---|---|---|
+| Restores | Never archive past a restored version | A later revert can still reach into the archive. |
+| | **One predicate, `is_base_checkpoint`, for the scan and for backups** | Chosen |
+| A missing checkpoint | Withhold acknowledgments, as for a blob | A replica fetches checkpoints only while it serves, so replicas that are restored from one backup would wait for each other. |
+| | **Report `repairing`, with the cause** | Chosen. Such a replica still votes, and the archive is its copy meanwhile. |
+| Ancestors | Skip those that cannot be read | Scores and the copy test would depend on the archive's uptime. |
+| | A ledger rule | It would put two constants of the validator and the client into the rules. |
+| | **`mirror archive` keeps 320 ancestors** | Chosen: 18 GB at 200M parameters. A deeper revert still needs the archive for new turns. |
+
+My first fix of the backup read the ledger only through the stored commit index. Its test failed when I
+made the revert the last entry: that index advances only with the next write. An operator who pauses,
+reverts and takes a backup would meet exactly that case.
+
+## What held
+
+I suspected the workers' read cache, because the shared index is not updated during recovery. A replica
+never returns to recovery without a restart, so that causes only misses. The checker compares every read
+of a replica with all that ended before it began, across clients and workers, and found none that was older.
+
+The [earlier checker](promise-check.md) was never committed, so this one was written again from
+`docs/protocol.md` and `docs/messages.md`.
+
+`benchmarks.rolling_upgrade` had broken in three ways, none of them in the product. It edited a text that
+no longer existed, its harness sent the new parameter to old replicas, and its reward cap of 37 was above
+all 18 rewards that had to show it.
