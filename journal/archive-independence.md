@@ -43,3 +43,18 @@ The [earlier checker](promise-check.md) was never committed, so this one was wri
 `benchmarks.rolling_upgrade` had broken in three ways, none of them in the product. It edited a text that
 no longer existed, its harness sent the new parameter to old replicas, and its reward cap of 37 was above
 all 18 rewards that had to show it.
+
+`scenarios/faults.toml` could not end either. Its 300 turns ran out before its last faults, and a `corrupt_blob` fault
+waited for the repair of a blob that the replica had rightly deleted. My own checker first reported 17 false
+violations after each restore, because it took the earlier history's scripted cheaters for honest contributors.
+
+## Lost replies
+
+That run found one real violation, which is open. Turn 104 became the holder, with 4.1 s until its deadline. The leader's
+replies were discarded for the next 2.9 s, and a partition of the clients took the last 1.1 s. Her heartbeats had
+arrived until then, so she paid for 3,051 ms as the holder: 400 credits at an interval of 250 ms.
+
+Voiding a turn whose deadline passes during any silence would cover this case, but not lost replies alone. A holder's
+own report cannot count, because a staller would send it too. A candidate is that polls acknowledge the previous
+reply, and that missing acknowledgments of most accounts are a network fault. It was not built. With the default
+turn of 180 s, the slack is 45 s.
