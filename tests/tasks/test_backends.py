@@ -93,7 +93,7 @@ def test_model_with_dropout_in_a_checkpoint_passes_the_check(monkeypatch):
 
 def test_evaluation_backend_with_the_error_of_bfloat16_is_skipped(caplog):
     runner = create_runner(lambda losses: losses.bfloat16())
-    with caplog.at_level("INFO"):
+    with caplog.at_level("INFO", backend_selection.__name__):
         select_evaluation_backend(runner, runner.create_initial_weights(0), DATASET)
     assert runner.evaluation_backend == REFERENCE_BACKEND
     assert "cpu in float32: its relative error" in caplog.text
