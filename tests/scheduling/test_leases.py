@@ -47,6 +47,20 @@ def test_heartbeats_do_not_extend_the_deadline(harness):
     assert harness.outcome == ("abandoned", 400)
 
 
+@pytest.mark.parametrize(
+    ("is_other_retrying", "expected_outcome"), [(True, VOIDED), (False, ("abandoned", 400))]
+)
+def test_lost_replies_excuse_a_holder_only_if_no_active_device_gets_one(
+    harness, is_other_retrying, expected_outcome
+):
+    harness.presence_fields[harness.holder] = {"is_retry": True}
+    harness.presence_fields[harness.other] = {"is_retry": is_other_retrying}
+    harness.run_for(1500, harness.accounts)
+    harness.presence_fields.clear()
+    harness.run_for(3600, harness.accounts)
+    assert harness.outcome == expected_outcome
+
+
 def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     harness.poll_presence(harness.holder)
     for sequence in range(1000, 1005):

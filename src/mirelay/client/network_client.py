@@ -1,10 +1,12 @@
 """The typed client of the HTTP API in docs/protocol.md."""
 
 import contextlib
+import itertools
 import re
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from mirelay.client.base_client import BaseClient
 from mirelay.client.calls import Call, Response, create_json_decoder
@@ -235,11 +237,17 @@ class NetworkClient(BaseClient):
         After `reconnect_delay_s` without a reply, the poll is also sent on new connections. A lease
         can be shorter than the silence timeout, which alone would reveal a change of address.
         """
+        attempt_indices = itertools.count()
+
+        def create_request() -> SignedMessage:
+            presence = replace(create_presence(), is_retry=next(attempt_indices) > 0)
+            return key.sign(self.network_id, Purpose.PRESENCE, presence)
+
         call = Call(
             "POST",
             "/v1/presence",
             create_json_decoder(PresenceReply),
-            create_request=lambda: key.sign(self.network_id, Purpose.PRESENCE, create_presence()),
+            create_request=create_request,
             needs_leader=True,
             hold_s=self.retry_policy.poll_hold_s,
         )

@@ -178,6 +178,7 @@ class Presence(Message, frozen=True):
     seen_revision: Identifier | None = None
     client_version: Positive = MIN_CLIENT_VERSION
     is_available: bool = True  # If false, the device counts as offline, so it misses no call.
+    is_retry: bool = False  # Whether the previous attempt of this poll got no reply.
 
 
 class QueueState(StrEnum):

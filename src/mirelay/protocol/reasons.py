@@ -56,7 +56,7 @@ _TEMPLATES = {
     "no_heartbeat": "No heartbeat arrived for {timeout_ms} ms.",
     "no_verdict": "No validator gave a verdict within {timeout_ms} ms.",
     "outage": "A leader change or an outage overlapped the turn.",
-    "no_polls": "A period without any polls overlapped the turn.",
+    "no_polls": "A period without any answered poll overlapped the turn.",
     "replica_lost": "The loss of a replica overlapped the turn.",
     "fee_minimum": "The minimum fee applies.",
     "last_heartbeat": "The last heartbeat was {silence_ms} ms earlier.",

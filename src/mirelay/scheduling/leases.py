@@ -23,6 +23,11 @@ def get_partial_name(turn_id: int, segment_hash: str) -> str:
     return f"{segment_hash[:48]}{turn_id:016x}"
 
 
+def _compute_max_silence_ms(lease_ms: int) -> int:
+    """An outage of half a lease can cost three heartbeats, and the clock advances in steps."""
+    return lease_ms // 2 - min(MAX_STEP_MS, lease_ms // 8)
+
+
 @dataclass(slots=True)
 class _Lease:
     renewed_ms: int
@@ -38,6 +43,7 @@ class LeaseTable:
         self._clock = clock
         self._leases: dict[int, _Lease] = {}
         self._last_poll_ms = clock.time_ms
+        self._last_delivery_ms = clock.time_ms  # The last evidence that a reply arrived.
         self._silence_end_ms = -1
         self._followers = FollowerContacts()
 
@@ -60,6 +66,14 @@ class LeaseTable:
         """Note that some contributor reached the leader."""
         self._detect_silence()
         self._last_poll_ms = self._clock.time_ms
+
+    def record_active_poll(self, *, is_retry: bool) -> None:
+        """If all called and assigned devices only retry, the leader's replies are being lost."""
+        time_ms = self._clock.time_ms
+        if not is_retry:
+            self._last_delivery_ms = time_ms
+        elif time_ms - self._last_delivery_ms > _compute_max_silence_ms(self._get_min_lease_ms()):
+            self._silence_end_ms = time_ms
 
     def record_follower_reply(self, replica_id: int) -> None:
         self._followers.record_reply(replica_id, self._clock.time_ms)
@@ -132,13 +146,15 @@ class LeaseTable:
         # A turn that this leader has not seen yet starts with a full lease.
         return self._leases.setdefault(turn.turn_id, _Lease(self._clock.time_ms))
 
-    def _detect_silence(self) -> None:
-        """Without any polls, the leader may be cut off from clients although its peers answer."""
+    def _get_min_lease_ms(self) -> int:
         state = self._state
         leases_ms = [state.get_terms(turn).lease_ms for turn in state.pending_turns]
-        lease_ms = min(leases_ms, default=state.parameters.lease_ms)
-        # An outage of half a lease can cost three heartbeats, and the clock advances in steps.
-        max_silence_ms = lease_ms // 2 - min(MAX_STEP_MS, lease_ms // 8)
+        return min(leases_ms, default=state.parameters.lease_ms)
+
+    def _detect_silence(self) -> None:
+        """Without any polls, the leader may be cut off from clients although its peers answer."""
+        lease_ms = self._get_min_lease_ms()
+        max_silence_ms = _compute_max_silence_ms(lease_ms)
         if self._clock.time_ms - self._last_poll_ms > max_silence_ms:
             self._silence_end_ms = self._clock.time_ms
         self._detect_partitions(lease_ms, max_silence_ms)

@@ -62,6 +62,8 @@ class Scheduler:
         self.leases.record_poll()
         if turn := self._state.find_pending_turn(account_id):
             self.leases.record_member_poll(turn, presence.turn_id)
+        if turn or account_id in self.calls:
+            self.leases.record_active_poll(is_retry=presence.is_retry)
         if presence.is_available:
             self.calls.record_poll(account_id, time_ms)
 
