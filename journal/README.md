@@ -15,6 +15,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Leadership](leadership.md): when and how it moves, and why it does not flap.
 - [Blob retention](blob-retention.md): deleting blobs that an empty replica's log still names.
 - [Weight checkpoints](weight-checkpoints.md): their interval, and 500 against 50,000 versions.
+- [Archive independence](archive-independence.md): what must survive its loss, and a fee caused by lost replies.
 - [Mirrors](mirrors.md): untrusted mirrors, and verifying an archive.
 - [Stored formats](stored-formats.md): the archive that every later release must open.
 - [The ledger format](ledger-format.md): stored bytes, rules versions, and the frozen first format.
@@ -107,6 +108,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Real workloads](real-workloads.md): sizes, tuning grids and limits of the four scenarios.
 - [The released recipe on real data](real-baseline.md): the figures that later changes are timed against.
 - [Measuring the relay](relay-measurement.md): biases of the harness, bottlenecks, and tuning the peers.
+- [Test time](test-time.md): where the suite's CPU time goes.
 - [Dependency bounds](dependency-bounds.md): testing the lowest allowed versions.
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.

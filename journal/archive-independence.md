@@ -50,11 +50,16 @@ violations after each restore, because it took the earlier history's scripted ch
 
 ## Lost replies
 
-That run found one real violation, which is open. Turn 104 became the holder, with 4.1 s until its deadline. The leader's
+That run found one real violation. Turn 104 became the holder, with 4.1 s until its deadline. The leader's
 replies were discarded for the next 2.9 s, and a partition of the clients took the last 1.1 s. Her heartbeats had
 arrived until then, so she paid for 3,051 ms as the holder: 400 credits at an interval of 250 ms.
 
 Voiding a turn whose deadline passes during any silence would cover this case, but not lost replies alone. A holder's
-own report cannot count, because a staller would send it too. A candidate is that polls acknowledge the previous
-reply, and that missing acknowledgments of most accounts are a network fault. It was not built. With the default
-turn of 180 s, the slack is 45 s.
+own report cannot count, because a staller would send it too. The reports of all called and assigned devices
+together can: each poll now says whether it is a retry, and half a lease with nothing but retries from them is a network
+fault. One honest device refutes a false report. Waiting devices do not count, because in a crowd some always send a first attempt.
+
+A scheduler test covers both cases. I could not reproduce the fee on real processes. With 4 and with 12 contributors, 20 losses
+of all replies for 5 to 6 s charged nobody before the change, because the retries left gaps that counted as silence. They
+charged nobody after it either. So the fix follows from the recorded history, and no real run has shown that it is sufficient.
+Faults that are each shorter than the threshold can still add up to a missed deadline.
