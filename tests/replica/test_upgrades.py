@@ -19,7 +19,8 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-async def network(tmp_path):
+async def network(tmp_path, monkeypatch):
+    """Stops before `monkeypatch` is undone, as a follower may have yet to apply the new rules."""
     async with start_stored_network(extract_archive(ARCHIVE_PATH, tmp_path)) as network:
         yield network
 
