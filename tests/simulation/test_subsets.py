@@ -1,11 +1,18 @@
 """A task on subset files behaves as the task does on the same examples of the source."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
 
 from mirelay.simulation.data.subset_task import create_task
-from mirelay.simulation.data.subsets import DATA_PATH_VARIABLE, SubsetLoader, SubsetWriter
+from mirelay.simulation.data.subsets import (
+    DATA_PATH_VARIABLE,
+    SubsetLoader,
+    SubsetWriter,
+    create_subset,
+)
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks import task as protocols
 from mirelay.tasks.model_state import write_weights
@@ -45,6 +52,14 @@ def test_adapted_task_keeps_the_abilities(datasets):
         assert isinstance(adapted_task, ability)
 
 
+def test_subset_has_the_sources_of_its_examples():
+    subset = create_subset(SimpleNamespace(get_sources=lambda indices: indices // 100), INDICES)
+
+    assert isinstance(subset, protocols.SourcedDataset)
+    assert not isinstance(subset, protocols.GroupedDataset)
+    assert subset.get_sources(np.array([0, 1, 299])).tolist() == [9, 8, 0]
+
+
 def test_score_has_the_loss_and_the_accuracy_of_the_model(datasets):
     task, source, adapted_task, subset = datasets
     runner, model, batch = (
@@ -71,7 +86,7 @@ def test_source_may_move_but_not_change(tmp_path, monkeypatch):
     subset = SubsetLoader(task).load_subset(path)
 
     assert subset.load_batch(np.arange(2))["rows"][:, 0].tolist() == [900, 897]
-    assert not isinstance(subset, protocols.GroupedDataset)
+    assert not isinstance(subset, protocols.GroupedDataset | protocols.SourcedDataset)
     write_table(tmp_path / "moved.npy", seed=1)
     with pytest.raises(protocols.TaskError, match="is a subset of one with fingerprint"):
         SubsetLoader(task).load_subset(path)

@@ -2,8 +2,9 @@
 
 import functools
 import os
+from collections.abc import Callable
 from pathlib import Path
-from typing import Literal, cast
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -13,7 +14,7 @@ from mirelay.protocol.types import Message
 from mirelay.simulation.json_files import load_json, save_json
 from mirelay.tasks.example_ids import list_example_ids
 from mirelay.tasks.registry import load_task
-from mirelay.tasks.task import Batch, Dataset, ExampleIds, GroupedDataset, Indices, Task, TaskError
+from mirelay.tasks.task import Batch, Dataset, ExampleIds, Indices, Task, TaskError
 
 # Overrides `SubsetFile.source_path` on a machine that has the dataset elsewhere.
 DATA_PATH_VARIABLE = "MIRELAY_SIMULATION_DATA"
@@ -60,14 +61,19 @@ class Subset:
         return list_example_ids(self.source)[self.indices]
 
 
-class _GroupedSubset(Subset):
-    def get_groups(self, indices: Indices) -> Indices:
-        return cast(GroupedDataset, self.source).get_groups(self.indices[indices])
-
-
 def create_subset(source: Dataset, indices: Indices) -> Subset:
-    """The subset has groups only if `source` has, because groups enable a check of the gate."""
-    return (_GroupedSubset if isinstance(source, GroupedDataset) else Subset)(source, indices)
+    """The subset has groups or sources only if `source` has, because they change the gate."""
+    subset = Subset(source, indices)
+    for name in ("get_groups", "get_sources"):
+        if get_values := getattr(source, name, None):
+            setattr(subset, name, functools.partial(_select_values, get_values, indices))
+    return subset
+
+
+def _select_values(
+    get_values: Callable[[Indices], Indices], source_indices: Indices, indices: Indices
+) -> Indices:
+    return get_values(source_indices[indices])
 
 
 class SubsetLoader:
