@@ -65,7 +65,7 @@ class Process:
         """Run `action` later, unless the process has ended by then. A pause defers it."""
         self.world.schedule_event(delay_ms, self._run_step, action, arguments)
 
-    def wake(self):
+    def schedule_advance(self):
         """Like the runtime, advance once for all inputs that arrive together."""
         if not self._is_advance_scheduled:
             self._is_advance_scheduled = True
@@ -76,12 +76,12 @@ class Process:
             if isinstance(message, TransferRequest):
                 self.world.notify_moment("handover", self.machine)
             self.core.receive_message(message, self.now_ms)
-            self.wake()
+            self.schedule_advance()
 
     def post_request(self, message, callback):
         self.core.get_proposer().enqueue_request(message)
         self._callbacks.setdefault(message.compute_id(), []).append(callback)
-        self.wake()
+        self.schedule_advance()
 
     def post_presence(self, account_id, presence):
         scheduler = self.core.get_proposer().scheduler
@@ -100,7 +100,7 @@ class Process:
 
     def prepare_stop(self):
         self._record_handover(self.core.prepare_stop(self.now_ms))
-        self.wake()
+        self.schedule_advance()
 
     def poll_jobs(self, validator_index, job_id):
         self.core.health.record_validator(validator_index, self.now_ms)
@@ -114,7 +114,7 @@ class Process:
             self.world.destroy_blobs(machine, [blob_hash])
         if blob_hash not in machine.blob_sizes:
             self.core.record_lost_blob(blob_hash)
-            self.wake()
+            self.schedule_advance()
         return blob_hash in machine.blob_sizes
 
     def apply_write(self):
@@ -134,7 +134,7 @@ class Process:
         if self.machine.identity.generation:
             self.world.announce_address(self.machine)
         if self.node.is_leader or self.world.now_ms - self._advanced_ms >= TICK_INTERVAL_MS:
-            self.wake()
+            self.schedule_advance()
         self.schedule_step(TICK_INTERVAL_MS, self._handle_tick)
 
     def _advance_core(self):
@@ -156,7 +156,7 @@ class Process:
             for callback in self._callbacks.pop(request_id, ()):
                 callback(outcome)
         if effects.entries and core.applied_index < self.node.commit_index:
-            self.wake()
+            self.schedule_advance()
         self._start_fetches()
 
     def _record_handover(self, handover):
@@ -172,7 +172,7 @@ class Process:
             return
         self.apply_write()
         self.node.complete_write()
-        self.wake()
+        self.schedule_advance()
 
     def _start_fetches(self):
         self._start_queue_fetches("held", self.core.held_blobs)
@@ -202,7 +202,7 @@ class Process:
         self.machine.corrupt_hashes.discard(blob.hash)
         self.core.record_stored_blob(blob, self.now_ms)
         self.world.notify_moment("blob_stored", self.machine)
-        self.wake()
+        self.schedule_advance()
 
     def _maintain_blobs(self):
         """Scrub, and delete the blobs that two successive passes found unused."""

@@ -209,7 +209,7 @@ class World:
                 core, release_index = process.core, peer.core.inventory.get_release_index(blob.hash)
                 was_needed = core.is_blob_needed(blob)
                 core.record_peer_release(peer_id, blob, release_index, process.now_ms)
-                process.wake()
+                process.schedule_advance()
                 if was_needed and not core.is_blob_needed(blob):
                     self.record_event("disk", "skipped_blob", process.machine)
                     break

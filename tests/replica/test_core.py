@@ -67,7 +67,7 @@ class Network(World):
         ledger = ledger or process.core.get_ledger().fork()
         time_ms = process.core.proposer.scheduler.clock.time_ms
         process.node.propose(ledger.apply_proposal(Proposal(time_ms, proposed)).body)
-        process.wake()
+        process.schedule_advance()
 
     def has_converged(self):
         leader = self.find_leader()

@@ -56,7 +56,7 @@ class ReplicaRuntime:
         self._inbox: deque[tuple[NodeIdentity, Message]] = deque()
         self._write: asyncio.Future[None] | None = None
         self._outcomes: dict[str, asyncio.Future[Receipt | RequestError]] = {}
-        self._wakeup = asyncio.Event()
+        self._is_advance_due = asyncio.Event()
         self._changed = asyncio.Event()
         # Set, and replaced, after an entry, a change of role, an upload or a change of the calls.
         self.next_scheduler_change = asyncio.Event()
@@ -88,7 +88,7 @@ class ReplicaRuntime:
         node = self.core.node
         _log_handover(self.core.prepare_stop(get_monotonic_ms()))
         if node.is_transferring:
-            self.wake()
+            self.schedule_advance()
             while node.is_transferring or node.leader_id is None:  # noqa: ASYNC110
                 await asyncio.sleep(_TICK_INTERVAL_S)
 
@@ -96,17 +96,19 @@ class ReplicaRuntime:
         # A thread of its own, so that blob writes and hashing never delay the log.
         with ThreadPoolExecutor(1, "log") as log_thread:
             while True:
-                self._wakeup.clear()
+                self._is_advance_due.clear()
                 self._deliver_inputs()
                 self._execute_effects(self.core.advance(get_monotonic_ms()), log_thread)
-                timer = asyncio.get_running_loop().call_later(_TICK_INTERVAL_S, self.wake)
+                timer = asyncio.get_running_loop().call_later(
+                    _TICK_INTERVAL_S, self.schedule_advance
+                )
                 await asyncio.sleep(0)  # `wait` does not yield if the event is already set.
-                await self._wakeup.wait()
+                await self._is_advance_due.wait()
                 timer.cancel()
 
-    def wake(self) -> None:
+    def schedule_advance(self) -> None:
         """Advance the core without waiting for the next tick."""
-        self._wakeup.set()
+        self._is_advance_due.set()
 
     async def wait_for_change(self) -> None:
         """Return after the next applied entry or change of role."""
@@ -120,7 +122,7 @@ class ReplicaRuntime:
     async def commit_request(self, message: SignedMessage) -> Receipt:
         """Return the receipt of a request whose signature is verified, or raise its refusal."""
         self.core.get_proposer().enqueue_request(message)
-        self.wake()
+        self.schedule_advance()
         future = self._outcomes.setdefault(message.compute_id(), asyncio.Future())
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(asyncio.shield(future), MAX_WAIT_MS / 1000)
@@ -138,15 +140,15 @@ class ReplicaRuntime:
 
     def record_stored_blob(self, blob: BlobReference) -> None:
         self.core.record_stored_blob(blob, get_monotonic_ms())
-        self.wake()
+        self.schedule_advance()
 
     def record_lost_blob(self, blob_hash: str) -> None:
         self.core.record_lost_blob(blob_hash)
-        self.wake()
+        self.schedule_advance()
 
     def _enqueue_message(self, identity: NodeIdentity, message: Message) -> None:
         self._inbox.append((identity, message))
-        self.wake()
+        self.schedule_advance()
 
     def _deliver_inputs(self) -> None:
         if self._write is not None and self._write.done():
@@ -164,7 +166,7 @@ class ReplicaRuntime:
             self._counter.record(core.node.durable_hard_state)
         if effects.write is not None:
             self._write = asyncio.wrap_future(log_thread.submit(self._log.write, effects.write))
-            self._write.add_done_callback(lambda _: self.wake())
+            self._write.add_done_callback(lambda _: self.schedule_advance())
         for message in effects.messages:
             self.transport.send_message(message)
         self.snapshots.advance(core, effects.entries)
@@ -180,7 +182,7 @@ class ReplicaRuntime:
         self._update_leadership()
         if self._update_role() or effects.entries:
             self.announce_change()
-            self.wake()  # More entries may be committed than one step applies.
+            self.schedule_advance()  # More entries may be committed than one step applies.
         fingerprint = core.proposer.scheduler.fingerprint if core.proposer else None
         if fingerprint != self._scheduler_fingerprint:
             self._scheduler_fingerprint = fingerprint

@@ -160,7 +160,7 @@ class BlobFetcher:
                 if error.code is ErrorCode.STORAGE_UNAVAILABLE and error.body.ledger_index:
                     release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
                     self._core.record_peer_release(peer_id, blob, release_index, now_ms)
-                    self._runtime.wake()
+                    self._runtime.schedule_advance()
                 if not self._core.is_blob_needed(blob):
                     break
             except _PEER_ERRORS as error:

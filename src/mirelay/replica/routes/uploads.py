@@ -72,7 +72,7 @@ class UploadApi:
         scheduler = self._core.get_proposer().scheduler
         if received_bytes == segment.size_bytes:
             scheduler.record_stored_segment()
-            self._runtime.wake()
+            self._runtime.schedule_advance()
         return create_json_response(api.UploadStatus(received_bytes))
 
     async def _receive_chunk(

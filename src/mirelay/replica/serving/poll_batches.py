@@ -59,7 +59,7 @@ def answer_poll(runtime: ReplicaRuntime, poll: VerifiedPoll) -> api.PresenceRepl
     scheduler.record_presence(poll.account_id, poll.presence)
     reply = scheduler.create_presence_reply(poll.account_id, is_overloaded=poll.is_overloaded)
     if reply.revision is not None:
-        runtime.wake()  # This device may be the one that the chain is waiting for.
+        runtime.schedule_advance()  # This device may be the one that the chain is waiting for.
     return reply
 
 
