@@ -115,14 +115,14 @@ def test_backoff_is_capped_and_jittered(state, elapsed_s, cap_s):
 
 @pytest.mark.parametrize(
     ("position", "expected"),
-    [(DRAW_SIZE - 1, TrafficClass.DRAW), (DRAW_SIZE, TrafficClass.BYSTANDER)],
+    [(DRAW_SIZE - 1, TrafficClass.DRAW), (DRAW_SIZE, TrafficClass.DEFAULT)],
 )
 def test_account_in_the_draw_claims_priority_but_does_not_hedge(position, expected):
     policy = RetryPolicy(is_internal=False)
     policy.record_poll()
     policy.record_presence_reply(replace(create_reply(QueueState.WAITING), position=position))
     assert (policy.traffic_class, policy.is_hedging_allowed) == (expected, False)
-    assert (policy.compute_backoff_s(2, 0, is_crowded=True) >= 2) == (position == DRAW_SIZE)
+    assert (policy.compute_backoff_s(2, 0, is_load_shed=True) >= 2) == (position == DRAW_SIZE)
 
 
 @pytest.mark.parametrize("reset_count", [1, 2])
@@ -134,17 +134,17 @@ async def test_resets_of_a_single_replica_are_no_sign_of_a_crowd(
         writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
         writer.transport.abort()
 
-    def record_backoff(failure_count, elapsed_s, *, is_crowded):
-        crowd_flags.append(is_crowded)
-        if len(crowd_flags) == 30:
+    def record_backoff(failure_count, elapsed_s, *, is_load_shed):
+        shed_flags.append(is_load_shed)
+        if len(shed_flags) == 30:
             mock.intercept_all(answer_slowly(create_reply(QueueState.WAITING)))
         return 0.0
 
-    crowd_flags = []
+    shed_flags = []
     monkeypatch.setattr(client.retry_policy, "compute_backoff_s", record_backoff)
     mock.intercept_all(refuse_with(ErrorCode.NOT_LEADER))
     async with await asyncio.start_server(reset_socket, "127.0.0.1", 0) as proxy:
         url = f"https://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
         client._transport.urls[:reset_count] = [url] * reset_count
         await send_poll(client)
-    assert any(crowd_flags) == (reset_count == 2)
+    assert any(shed_flags) == (reset_count == 2)

@@ -30,7 +30,7 @@ class RawReply(NamedTuple):
 
 
 class Endpoint:
-    def __init__(self, url, ca_pem, traffic_class=TrafficClass.BYSTANDER):
+    def __init__(self, url, ca_pem, traffic_class=TrafficClass.DEFAULT):
         self.address = (urlsplit(url).hostname, urlsplit(url).port)
         self._context = get_public_client_context(ca_pem, traffic_class)
 

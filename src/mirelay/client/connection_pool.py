@@ -17,7 +17,7 @@ class ConnectionPool:
         """A given `ssl_context` is used for all traffic."""
         self._ca_pem = ca_pem
         self._ssl_context = ssl_context
-        self.get_ssl_context(TrafficClass.BYSTANDER)  # An invalid `ca_pem` is refused here.
+        self.get_ssl_context(TrafficClass.DEFAULT)  # An invalid `ca_pem` is refused here.
         self._session = self._create_session()
         self._user_counts: Counter[aiohttp.ClientSession] = Counter()
 

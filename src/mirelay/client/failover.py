@@ -26,7 +26,7 @@ from mirelay.protocol.types import T
 HEDGE_DELAY_S = 0.5  # Below the shortest election, so that probes run when a leader appears.
 SILENCE_TIMEOUT_S = MAX_WAIT_MS / 1000 + 2
 MAX_SILENCE_TIMEOUT_S = 32.0
-_MAX_SHED_COUNT = 3  # Reset sockets after which a bystander asks who leads.
+_MAX_SHED_COUNT = 3  # Reset sockets after which a waiting client asks who leads.
 _FORWARDING_PROBE_COUNT = 5  # Probes that must confirm a silent leader, which takes 1.3 s.
 
 REPLICA_STATUS_CALL = Call("GET", "/v1/replica", create_json_decoder(ReplicaStatus), is_local=True)
@@ -151,7 +151,7 @@ class CallExecution(Generic[T]):
 
     def _handle_attempt(self, attempt: asyncio.Task[T]) -> bool:
         """Return whether `attempt` succeeded, and raise its refusal if that is final."""
-        outrun_ids = list(self._attempts.values())[: list(self._attempts).index(attempt)]
+        slower_ids = list(self._attempts.values())[: list(self._attempts).index(attempt)]
         replica_id = self._attempts.pop(attempt)
         if attempt.cancelled():
             return False
@@ -182,12 +182,12 @@ class CallExecution(Generic[T]):
                 self._selector.record_leader(replica_id)  # Asking the others would only add load.
             self._follow_hint(replica_id, error.body.leader_id)
             return False
-        for outrun_id in outrun_ids:
-            self._selector.record_failure(outrun_id)
+        for slower_id in slower_ids:
+            self._selector.record_failure(slower_id)
         self._selector.record_success(replica_id)
         if self._call.needs_leader:
             self._selector.record_leader(replica_id)
-        elif not (self._failures or outrun_ids or self._call.headers):
+        elif not (self._failures or slower_ids or self._call.headers):
             self._selector.record_latency(replica_id, time.monotonic() - self._start_time)
         return True
 
@@ -199,7 +199,7 @@ class CallExecution(Generic[T]):
             return
         if leader_id == selector.unreachable_id:
             selector.stop_forwarding()  # This follower cannot reach it either.
-        # The leader closes idle connections, and sheds bystanders' handshakes under overload.
+        # The leader closes idle connections, and sheds handshakes under overload.
         elif self._connection_failure_counts[leader_id] > (
             1 if self._policy.is_hedging_allowed else _MAX_SHED_COUNT
         ):
@@ -226,9 +226,9 @@ class CallExecution(Generic[T]):
         if is_shed:
             self._shedding_ids.add(replica_id)
         # A proxy in front of a dead replica resets sockets too, but a crowd affects several.
-        is_crowded = is_shed and len(self._shedding_ids) > 1
+        is_load_shed = is_shed and len(self._shedding_ids) > 1
         backoff_s = self._policy.compute_backoff_s(
-            self._failure_count, now - self._start_time, is_crowded=is_crowded
+            self._failure_count, now - self._start_time, is_load_shed=is_load_shed
         )
         self._next_attempt_time = now + backoff_s
 

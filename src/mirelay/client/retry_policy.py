@@ -28,7 +28,7 @@ class RetryPolicy:
 
     def __init__(self, is_internal: bool) -> None:
         self._is_internal = is_internal
-        # A newcomer sets it before her first poll. A crowd's probes cost a handshake each.
+        # Registration sets it before the first poll. A crowd's probes cost a handshake each.
         self.is_contributor = False
         self._reply: PresenceReply | None = None
         self._overload_end_time = 0.0
@@ -45,7 +45,11 @@ class RetryPolicy:
             return TrafficClass.TURN
         position = self._reply.position if self._reply else None
         is_in_draw = position is not None and position < DRAW_SIZE
-        return TrafficClass.DRAW if is_in_draw else TrafficClass.BYSTANDER
+        return TrafficClass.DRAW if is_in_draw else TrafficClass.DEFAULT
+
+    @property
+    def priority_token(self) -> str | None:
+        return self._reply.priority_token if self._reply else None
 
     @property
     def is_hedging_allowed(self) -> bool:
@@ -72,13 +76,13 @@ class RetryPolicy:
         return PROBE_INTERVAL_S if self.is_turn_traffic else self._compute_cap_s(elapsed_s)
 
     def compute_backoff_s(
-        self, failure_count: int, elapsed_s: float, *, is_crowded: bool = False
+        self, failure_count: int, elapsed_s: float, *, is_load_shed: bool = False
     ) -> float:
         """Return a jittered delay that grows with `failure_count`, up to a cap."""
         jitter = random.uniform(0.5, 1.0)
         if self.is_hedging_allowed:
             initial_s, cap_s = _INITIAL_BACKOFF_S, self._compute_cap_s(elapsed_s)
-        elif is_crowded and self.traffic_class is TrafficClass.BYSTANDER:
+        elif is_load_shed and self.traffic_class is TrafficClass.DEFAULT:
             step_count = max(failure_count - 1, 1)  # It takes two failures to detect a crowd.
             return min(_SHED_BACKOFF_STEP_S * step_count, _MAX_SLOW_BACKOFF_S) * jitter
         else:

@@ -18,7 +18,12 @@ from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.proxies import find_proxy
 from mirelay.client.retry_policy import RetryPolicy
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, REPLACEMENTS_HEADER
+from mirelay.protocol.api import (
+    INDEX_HEADER,
+    MIN_INDEX_HEADER,
+    PRIORITY_HEADER,
+    REPLACEMENTS_HEADER,
+)
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.types import Hash, Positive, T
@@ -127,6 +132,8 @@ class Transport:
         on_progress: Callable[[int], None],
     ) -> Response:
         headers = {**call.headers, MIN_INDEX_HEADER: str(attempt.min_index)}
+        if (token := self.policy.priority_token) and not call.needs_leader:
+            headers[PRIORITY_HEADER] = token
         data = call.data
         if attempt.request is not None:
             data = msgspec.json.encode(attempt.request)

@@ -16,6 +16,7 @@ INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer ref
 # Response: the sum of the replicas' generations. When it grows, read `/v1/network` again.
 REPLACEMENTS_HEADER = "Mirelay-Replacements"
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
+PRIORITY_HEADER = "Mirelay-Priority"  # Request: the `priority_token` of the last presence reply.
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
 UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
@@ -197,8 +198,9 @@ class PresenceReply(Message, frozen=True):
     position: int | None = None  # More senior online tickets or, with a turn, pending turns.
     turn: Turn | None = None
     head: Version | None = None  # For a called or assigned device, as is `revision`.
-    # Changes with every field but `time_ms`.
+    # Changes with every field but `time_ms` and `priority_token`.
     revision: str | None = None
+    priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
 
 
 class UploadDeclaration(Message, frozen=True):

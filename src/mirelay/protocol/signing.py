@@ -35,6 +35,7 @@ class Purpose(StrEnum):
     PRESENCE = "presence"
     UPLOAD = "upload"
     HEAD = "head"
+    PRIORITY = "priority"
 
 
 @cache_success

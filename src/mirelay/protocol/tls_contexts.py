@@ -11,9 +11,9 @@ class TrafficClass(StrEnum):
     in the first packet, before it spends any time on the handshake.
     """
 
-    TURN = "mirelay-turn/1"  # A contributor who is called or has a turn.
-    DRAW = "mirelay-draw/1"  # One who is in the draw, and must learn of a call in time.
-    BYSTANDER = "http/1.1"
+    TURN = "mirelay-turn/1"  # A device that is called or has a turn.
+    DRAW = "mirelay-draw/1"  # One that is in the draw, and must learn of a call in time.
+    DEFAULT = "http/1.1"
 
 
 def create_public_server_context(certificate_path: Path, key_path: Path) -> ssl.SSLContext:
@@ -57,7 +57,7 @@ def create_client_context(
 @functools.lru_cache(maxsize=16)
 def get_public_client_context(ca_pem: str, traffic_class: TrafficClass) -> ssl.SSLContext:
     context = create_client_context(ca_pem)
-    context.set_alpn_protocols(list(dict.fromkeys([traffic_class, TrafficClass.BYSTANDER])))
+    context.set_alpn_protocols(list(dict.fromkeys([traffic_class, TrafficClass.DEFAULT])))
     return context
 
 

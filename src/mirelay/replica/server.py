@@ -27,6 +27,7 @@ from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_counter
 from mirelay.replica.routes.applications import create_applications
+from mirelay.replica.routes.poll_batches import PollBatcher
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.delay_probes import DelayProbes
@@ -36,7 +37,6 @@ from mirelay.replica.serving.listeners import (
     serve_public_port,
 )
 from mirelay.replica.serving.pacing import BulkPacer
-from mirelay.replica.serving.poll_batches import PollBatcher
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.replica.workers.pool import WorkerPool
 from mirelay.storage.blobs import BlobStore

@@ -161,7 +161,7 @@ async def test_late_socket_is_closed_only_behind_a_backlog(server, monkeypatch):
 async def test_crowd_of_sockets_is_shed_and_turn_traffic_passes_it(server, monkeypatch):
     monkeypatch.setattr(admission, "MAX_WAITING_COUNT", 4)
     monkeypatch.setattr(server.table, "capacity", 100)
-    classes = [tls_contexts.TrafficClass.BYSTANDER] * 20 + [tls_contexts.TrafficClass.TURN]
+    classes = [tls_contexts.TrafficClass.DEFAULT] * 20 + [tls_contexts.TrafficClass.TURN]
     with contextlib.ExitStack() as stack:
         # Without an await, all are in the listen queue before the server accepts one.
         sockets = [stack.enter_context(send_hello(server, item)) for item in classes]
@@ -196,16 +196,16 @@ async def test_late_read_is_shed_unless_it_is_turn_traffic(server, monkeypatch):
     assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
 
 
-async def test_only_the_downloads_of_bystanders_are_paced(server):
+async def test_download_without_priority_is_paced_whatever_class_it_claims(server):
     read = format_request("GET", "/file", headers={"Range": "bytes=0-999999"})
-    assert (await server.endpoint.exchange(read)).outcome == "ok"
-    assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
+    endpoints = (server.endpoint, server.turn_endpoint)
+    assert [(await item.exchange(read)).outcome for item in endpoints] == ["ok", "ok"]
     server.pacer.controller.bytes_per_s = 1
-    paced = asyncio.create_task(server.endpoint.exchange(read))
-    for _ in range(3):
-        assert (await server.turn_endpoint.exchange(read)).outcome == "ok"
-    assert not paced.done()
-    paced.cancel()
+    paced = [asyncio.create_task(item.exchange(read)) for item in endpoints]
+    with await server.connect(format_request("POST", "/priority")) as holder:
+        for _ in range(3):
+            assert (await holder.exchange(read)).outcome == "ok"
+    assert [task.cancel() for task in paced] == [True, True]
 
 
 def test_process_raises_its_file_descriptor_limit_and_keeps_a_reserve():

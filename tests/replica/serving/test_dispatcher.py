@@ -24,7 +24,7 @@ async def relay_requests(requests):
     await (runner := web.AppRunner(app)).setup()
     dispatcher = Dispatcher(runner.server.request_handler, connections.ConnectionTable(1, None))
     channel = SimpleNamespace(send_message=lambda i, reply: replies.put_nowait((i, type(reply))))
-    client = ("Address", TrafficClass.BYSTANDER, False, False, False)
+    client = ("Address", TrafficClass.DEFAULT, False, False)
     for index, request in enumerate(requests):
         message = RelayedRequest(*request, b"", [], None, [], *client)
         dispatcher.start_exchange(channel, index, message)

@@ -6,13 +6,15 @@ import json
 
 import pytest
 
+from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import api, commands
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica import server
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
-from tests.replica.raw_http import format_request, format_signed
+from tests.replica.raw_http import Endpoint, format_request, format_signed
 from tests.support.waiting import wait_until
 
 
@@ -72,9 +74,23 @@ async def test_exhausted_downloads_and_long_polls_spare_the_holder(network):
     assert outcomes == ["ok", "ok", "replica_behind"]
 
 
+async def test_client_proves_its_turn_on_a_connection_that_carried_no_poll(network):
+    holder = await network.add_contributor()
+    await holder.start_turn()
+    network.quotas.downloads = ConcurrencyLimit("downloads", per_key=1, total=0)
+    request = format_request("GET", path := "/v1/versions/0/weights")
+    claimant = Endpoint(network.invite.urls[0], network.invite.ca_pem, TrafficClass.TURN)
+    assert (await claimant.exchange(request)).outcome == "overloaded"
+    attempts = []
+    async with NetworkClient(network.invite, observer=attempts.append) as client:
+        client.retry_policy.record_presence_reply(holder.reply)
+        await client.get_byte_range(path, 0, 10)
+    assert [attempt.status for attempt in attempts] == [206]
+
+
 async def test_held_presence_polls_are_limited(network):
     (endpoint,), contributor = network.endpoints, await network.add_contributor()
-    await network.operator.set_paused(True)  # She is called, but never assigned.
+    await network.operator.set_paused(True)  # The account is called, but never assigned.
     await contributor.send_request(commands.JoinQueue())
     head_hash = (await network.client.get_head()).weights_hash
     network.quotas.presence_polls = ConcurrencyLimit("presence polls", per_key=0, total=0)

@@ -14,6 +14,8 @@ from mirelay.replica.routes.internal import InternalApi
 from mirelay.replica.routes.metrics import ReplicaMetrics
 from mirelay.replica.routes.middleware import ProtocolMiddleware
 from mirelay.replica.routes.pages import PageApi
+from mirelay.replica.routes.poll_batches import PollBatcher
+from mirelay.replica.routes.presence import PresenceApi
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
 from mirelay.replica.routes.roles import create_role_middleware
@@ -21,7 +23,6 @@ from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.poll_batches import PollBatcher
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
@@ -39,9 +40,10 @@ def create_applications(
     session: aiohttp.ClientSession,
 ) -> tuple[web.Application, web.Application]:
     """Return the applications of the public port and of the internal port."""
-    forwarder = Forwarder(runtime, session)
+    forwarder = Forwarder(runtime, session, quotas)
+    key = load_key(config.signing_key_file)
     status_api = StatusApi(config, runtime, repair, keeper)
-    read_api = ReadApi(runtime, files, load_key(config.signing_key_file))
+    read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)
@@ -51,7 +53,8 @@ def create_applications(
         *read_api.routes,
         *dashboard_api.routes,
         *PageApi(runtime.core, dashboard_api, config.ca_file.read_text(encoding="ascii")).routes,
-        *WriteApi(runtime, quotas, forwarder, batcher).routes,
+        *WriteApi(runtime, quotas, forwarder).routes,
+        *PresenceApi(runtime, quotas, forwarder, batcher, key).routes,
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
         *ProbeApi(quotas).routes,
         metrics.route,

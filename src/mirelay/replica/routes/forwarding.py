@@ -9,17 +9,21 @@ from mirelay.protocol import api
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.http import CONNECTION, parse_integer, wait_until
+from mirelay.replica.serving.http import CONNECTION, grant_priority, parse_integer, wait_until
+from mirelay.replica.serving.quotas import Quotas
 
 _TIMEOUT_MS = api.MAX_WAIT_MS + 1500  # Below the client's silence timeout.
 _FORWARDED_HEADERS = (api.MIN_INDEX_HEADER, CHECKPOINT_HEADER, api.UPLOAD_HEADER)
 
 
 class Forwarder:
-    def __init__(self, runtime: ReplicaRuntime, session: aiohttp.ClientSession) -> None:
+    def __init__(
+        self, runtime: ReplicaRuntime, session: aiohttp.ClientSession, quotas: Quotas
+    ) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._session = session
+        self._limit = quotas.forwarded_requests
 
     def find_target(self, request: web.Request) -> int | None:
         """Return the leader's id if the client names it as unreachable.
@@ -31,6 +35,17 @@ class Forwarder:
         replica_id = parse_integer(api.UNREACHABLE_HEADER, request.headers[api.UNREACHABLE_HEADER])
         node = self._core.node
         return replica_id if replica_id == node.leader_id and not node.is_leader else None
+
+    async def forward_signed(
+        self, leader_id: int, request: web.Request, account_id: str, body: bytes
+    ) -> web.Response:
+        """Forward a message within the quota of `account_id`, whose signature is verified."""
+        has_turn = self._core.get_ledger().state.find_pending_turn(account_id) is not None
+        with self._limit.acquire(f"Account {account_id}", has_priority=has_turn):
+            response = await self.forward_request(leader_id, request, body)
+        if has_turn and response.status == web.HTTPOk.status_code:
+            grant_priority(request, account_id)
+        return response
 
     async def forward_request(
         self, leader_id: int, request: web.Request, body: bytes

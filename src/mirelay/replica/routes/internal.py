@@ -20,9 +20,9 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
 from mirelay.replica.blobs.upload_feed import answer_upload_poll
+from mirelay.replica.routes.poll_batches import POLLS_PATH, answer_poll_batch
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_until
-from mirelay.replica.serving.poll_batches import POLLS_PATH, answer_poll_batch
 from mirelay.scheduling.jobs import GATE_RESERVATION_MS
 
 _JOB_POLL_DECODER = LenientDecoder(JobPoll)

@@ -5,16 +5,18 @@ from contextlib import AbstractContextManager, nullcontext
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
+from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
 from mirelay.replica.serving.http import (
     CONNECTION,
     create_error_response,
+    grant_priority,
     parse_integer,
     wait_until,
 )
@@ -39,6 +41,7 @@ class ProtocolMiddleware:
         is_verified = False
         try:
             if request.path != "/v1/replica":
+                self._apply_priority_token(request)
                 await self._require_client_history(request)
                 is_verified = True
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)
@@ -47,9 +50,6 @@ class ProtocolMiddleware:
                     await _send_download(request, response)
         except RequestError as error:
             response = create_error_response(error)
-            connection = request.get(CONNECTION)
-            if error.code is ErrorCode.NOT_LEADER and connection and connection.is_expendable:
-                response.force_close()
         except UnusableSnapshotError as error:  # The runtime raises it too, at its next step.
             response = create_error_response(
                 RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error))
@@ -59,6 +59,12 @@ class ProtocolMiddleware:
             message = f"{request.method} {request.path[:200]}: {error.reason}."
             response = create_error_response(RequestError(code, message))
         return self._add_index(self._limit_invalid_requests(request, response), is_verified)
+
+    def _apply_priority_token(self, request: web.Request) -> None:
+        if PRIORITY_HEADER in request.headers and self._core.is_serving:
+            state = self._core.get_ledger().state
+            if account_id := find_token_account(state, request.headers[PRIORITY_HEADER]):
+                grant_priority(request, account_id)
 
     def _add_index(self, response: web.StreamResponse, is_verified: bool) -> web.StreamResponse:
         """A forwarded response keeps the leader's index and hash.
@@ -100,7 +106,7 @@ class ProtocolMiddleware:
         with _acquire_client_quota(request, self._quotas.long_polls):
             await wait_until(self._runtime, lambda: self._core.applied_index >= min_index)
         if connection := request.get(CONNECTION):
-            await connection.wait_for_dispatch()  # One entry wakes all long polls at once.
+            await connection.wait_for_dispatch()  # One entry ends all long polls at once.
 
     def _limit_invalid_requests(
         self, request: web.Request, response: web.StreamResponse
@@ -128,11 +134,7 @@ def _acquire_client_quota(
     """Operator processes, which use the internal port, have no quota."""
     if (connection := request.get(CONNECTION)) is None:
         return nullcontext()
-    return limit.acquire(
-        connection.quota_key,
-        has_priority=connection.has_priority,
-        claims_turn_traffic=connection.claims_turn_traffic,
-    )
+    return limit.acquire(connection.quota_key, has_priority=connection.has_priority)
 
 
 async def _send_download(request: web.Request, download: Download) -> None:

@@ -10,7 +10,7 @@ from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, UPLOADS_PATH
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.replica.routes.internal import get_caller_identity
-from mirelay.replica.serving.poll_batches import POLLS_PATH
+from mirelay.replica.routes.poll_batches import POLLS_PATH
 
 _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     CONSENSUS_PATH: {Role.REPLICA},

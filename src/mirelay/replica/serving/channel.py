@@ -37,7 +37,6 @@ class RelayedRequest(_Message):
     quota_key: str
     claimed_class: TrafficClass
     has_priority: bool
-    is_expendable: bool
     is_overloaded: bool
 
 

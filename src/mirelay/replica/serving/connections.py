@@ -20,11 +20,11 @@ from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
 IDLE_TIMEOUT_S = 30.0
-# A bystander's read that was queued for longer is late. Its client would soon hedge.
+# A read of the default class that was queued for longer is late. Its client would soon hedge.
 MAX_READ_DELAY_S = 0.25
 _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
-_MAX_IDLE_CONNECTIONS = 512
+PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
 _MAX_PRIORITY_ACCOUNTS = 16
 _PRIORITY_READ_BYTES = 128 * 1024
 _SWEEP_INTERVAL_S = 1.0
@@ -52,39 +52,28 @@ class Connection(SSLProtocol):
         self.source = ""
         self.account_id = ""  # The last account that gave this connection priority.
         self.deadline = time.monotonic() + FIRST_REQUEST_TIMEOUT_S
-        self.claimed_class = TrafficClass.BYSTANDER
+        self.claimed_class = TrafficClass.DEFAULT
         self._has_request = False
+        self._priority_end_time = 0.0
         self._queued_data = b""
         self._next_request_time = 0.0
         self._data_time = 0.0  # When the last data was read from the socket.
 
     @property
     def has_priority(self) -> bool:
-        return self._table.has_priority(self)
-
-    @property
-    def claims_turn_traffic(self) -> bool:
-        return self.claimed_class is TrafficClass.TURN
+        return time.monotonic() < self._priority_end_time and self._table.has_priority(self)
 
     @property
     def quota_key(self) -> str:
         """With priority, a flood from the same address does not use up this connection's quotas."""
         if self.has_priority:
             return f"Account {self.account_id}"
-        return f"Address {self.source}{' (turn traffic)' if self.claims_turn_traffic else ''}"
-
-    @property
-    def is_bystander(self) -> bool:
-        return not (self.claims_turn_traffic or self.has_priority)
-
-    @property
-    def is_expendable(self) -> bool:
-        """Whether to close it after a redirect, so that a crowd leaves no idle connections."""
-        return self.is_bystander and self._table.connection_count > _MAX_IDLE_CONNECTIONS
+        suffix = " (turn traffic)" if self.claimed_class is TrafficClass.TURN else ""
+        return f"Address {self.source}{suffix}"
 
     @property
     def is_overloaded(self) -> bool:
-        """Whether the request that just got its turn has waited too long behind other requests."""
+        """Whether the current request has waited too long behind other requests."""
         start_time = max(self._data_time, self._next_request_time)
         return self._table.is_overdue(self._select_queue(), start_time)
 
@@ -93,6 +82,7 @@ class Connection(SSLProtocol):
         return self.is_overloaded and next(self._table.late_read_counter) % _SHED_INTERVAL == 0
 
     def grant_priority(self, account_id: str) -> None:
+        self._priority_end_time = time.monotonic() + PRIORITY_TIMEOUT_S
         self._table.grant_priority(self, account_id)
 
     def delay_next_request(self, delay_s: float) -> None:
@@ -108,8 +98,8 @@ class Connection(SSLProtocol):
 
     async def acquire_block(self, max_bytes: int) -> int:
         """Wait until a block of a download may be encrypted and sent, and return its size."""
-        size_bytes = await self._table.acquire_bytes(max_bytes, self.is_bystander)
-        await (self.wait_for_download_dispatch() if self.is_bystander else self.wait_for_dispatch())
+        size_bytes = await self._table.acquire_bytes(max_bytes, not self.has_priority)
+        await (self.wait_for_dispatch() if self.has_priority else self.wait_for_download_dispatch())
         return size_bytes
 
     @contextmanager
@@ -153,13 +143,13 @@ class Connection(SSLProtocol):
         self._queued_data += self._table.read_buffer[:nbytes]
         is_client_hello, self._data_time = not self._data_time, time.monotonic()
         # The first message may span several packets.
-        if not self._has_request and self.claimed_class is TrafficClass.BYSTANDER:
+        if not self._has_request and self.claimed_class is TrafficClass.DEFAULT:
             self.claimed_class = find_claimed_class(self._queued_data)
         if is_queued:
             self._socket_transport.pause_reading()  # Not earlier, since it costs two system calls.
             return
         queue = self._select_queue()
-        if is_client_hello and self.claimed_class is TrafficClass.BYSTANDER:
+        if is_client_hello and self.claimed_class is TrafficClass.DEFAULT:
             queue = self._table.queues.handshakes
         queue.enqueue(self.quota_key, self._process_data)
 

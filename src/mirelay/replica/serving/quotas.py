@@ -50,24 +50,20 @@ class ConcurrencyLimit:
         self._total_count = 0
 
     @contextmanager
-    def acquire(
-        self, key: str, *, has_priority: bool = False, claims_turn_traffic: bool = False
-    ) -> Iterator[None]:
+    def acquire(self, key: str, *, has_priority: bool = False) -> Iterator[None]:
         """Raise `rate_limited` at the key's limit, and `overloaded` at the total.
 
         A client's retries can reach its key's limit on an idle replica, and `overloaded` would
         suspend its hedging and failover.
 
-        `has_priority` waives the total, but not the key's limit. Anyone can set
-        `claims_turn_traffic`, so that only doubles the total.
+        `has_priority` waives the total, but not the key's limit.
         """
         count = self._counts.get(key, 0)
         if count >= self._max_key_count:
             raise RequestError(
                 ErrorCode.RATE_LIMITED, f"{key} has {count} {self._unit} in progress."
             )
-        max_total_count = self._max_total_count * (2 if claims_turn_traffic else 1)
-        if self._total_count >= max_total_count and not has_priority:
+        if self._total_count >= self._max_total_count and not has_priority:
             raise RequestError(
                 ErrorCode.OVERLOADED,
                 f"This replica has {self._total_count} {self._unit} in progress.",

@@ -3,7 +3,6 @@
 from aiohttp import web
 
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.channel import (
     BodyQuery,
     Channel,
@@ -24,9 +23,7 @@ class RelayedConnection:
     ) -> None:
         self.quota_key = request.quota_key
         self.claimed_class = request.claimed_class
-        self.claims_turn_traffic = request.claimed_class is TrafficClass.TURN
         self.has_priority = request.has_priority
-        self.is_expendable = request.is_expendable
         self.is_overloaded = request.is_overloaded
         self.is_answered = False
         self.queue = queues.select_queue(request.claimed_class, request.has_priority)

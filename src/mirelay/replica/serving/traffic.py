@@ -6,21 +6,21 @@ from mirelay.replica.serving.fair_queue import FairQueue
 
 def find_claimed_class(client_hello: bytes) -> TrafficClass:
     claims = (item for item in TrafficClass if item.encode() in client_hello)
-    return next(claims, TrafficClass.BYSTANDER)
+    return next(claims, TrafficClass.DEFAULT)
 
 
 class TrafficQueues:
     """Each loop iteration runs one batch of every queue, and a commit takes several iterations."""
 
     def __init__(self) -> None:
-        # Connections that carried a valid poll or upload of a called account.
+        # Connections that carried a valid poll, upload or priority token of a called account.
         self.priority = FairQueue(16, 0.004)
         # Anyone can claim a class, and then competes only with its other members.
         self.claimed = {
             TrafficClass.TURN: FairQueue(8, 0.002),
             TrafficClass.DRAW: FairQueue(12, 0.002),
         }
-        self.requests = FairQueue(16, 0.002)  # This and the following are the bystanders'.
+        self.requests = FairQueue(16, 0.002)  # This and the following are for the default class.
         self.handshakes = FairQueue(2, 0.001)  # One would use up a batch of `requests`.
         self.downloads = FairQueue(1, 0.001)
 

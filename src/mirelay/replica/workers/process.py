@@ -138,7 +138,6 @@ async def _describe_request(network_id: str, request: web.BaseRequest) -> messag
         connection.quota_key,
         connection.claimed_class,
         connection.has_priority,
-        connection.is_expendable,
         connection.is_overloaded,
     )
 

@@ -8,11 +8,11 @@ from mirelay.protocol import api
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.serving.poll_batches import POLLS_PATH
+from mirelay.replica.routes.poll_batches import POLLS_PATH
 from tests.replica.raw_http import Endpoint, add_header, format_signed
 
 
-async def test_follower_batches_only_the_polls_of_bystanders(start_network):
+async def test_follower_batches_only_the_polls_of_the_default_class(start_network):
     network = await start_network(3)
     leader_id = await network.cluster.wait_until_serving()
     follower_id, invite = (leader_id + 1) % 3, network.invite
