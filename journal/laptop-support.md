@@ -24,6 +24,11 @@ photo indexing, the directory lock and a raised SIGINT. Wine needed three adjust
 Not tested: real Windows, a console, closing its window, and a model large enough to be spilled. A rename is
 not flushed there, and the photo index misses an edit that preserves both size and modification time.
 
+## Suspension
+
+wakepy inhibits the idle timer from the moment that a device reports the head until its turn's verdict, and not during
+the wait, which can last for days. It was run against a stand-in for GNOME's session manager on a real D-Bus, and on no desktop.
+
 ## The CPU build
 
 `make install` asks the configured index for torch's `+cpu` version, and only then PyTorch's own index, which

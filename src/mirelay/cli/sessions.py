@@ -21,6 +21,7 @@ from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.requirements import BYTES_PER_UNIT, Limits, Requirements
+from mirelay.contributor.sleep_inhibition import inhibit_sleep
 from mirelay.contributor.state import Device
 from mirelay.contributor.stopping import run_with_orderly_stop
 from mirelay.contributor.terms import (
@@ -109,6 +110,7 @@ class Session:
                 with convert_output_errors(), display.capture_logs():
                     work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.set_availability)]),
+                        inhibit_sleep(lambda: contributor.core.needs_heartbeats),
                         display.run(activity.get_activity),
                         activity.refresh_overview(),
                         contributor.run(turn_count, max_deposit),
