@@ -18,7 +18,14 @@ from mirelay.storage.files import FULL_DISK_ERRNOS
 _Result = TypeVar("_Result")
 
 # Every error for invalid input derives from ValueError, and every I/O failure from OSError.
-_EXPECTED_ERRORS = (RequestError, UpgradeRequiredError, ValueError, OSError)
+_EXPECTED_ERRORS = (
+    RequestError,
+    UpgradeRequiredError,
+    ValueError,
+    OSError,
+    ImportError,
+    MemoryError,
+)
 _SIGNAL_EXIT_CODE_BASE = 128
 # `timeout` signals both its child and its process group, and a held key repeats.
 _DUPLICATE_SIGNAL_S = 1.0
@@ -54,6 +61,8 @@ def _format_error(error: Exception) -> str:
             f"Cannot write {error.filename}: {error.strerror}. "
             "Free some space on that disk, and repeat this command."
         )
+    if isinstance(error, MemoryError) or "failed to map segment" in str(error):
+        return f"Not enough memory: close other programs, or raise `ulimit -v`. {error}"
     return str(error) or type(error).__name__
 
 
