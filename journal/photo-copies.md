@@ -36,7 +36,13 @@ Each of these rows has 500 copies:
 
 The index stores the signatures. The search runs at every load, and takes 2.5 CPU seconds for 50,000 photos in one class.
 
+## Originals that are gone
+
+With ids alone in the state directory, a copy counted as new once its used original had left the collection, which is
+what "optimize storage" does to a whole library. Keeping signatures in the index would not cover a new directory. So the state
+directory has them, at 208 bytes a photo. They are written when the dataset is loaded, and not with each submission: that
+keeps the write off the handoff, and covers photos that an earlier release used.
+
 ## Limits
 
-The state directory has ids and no signatures, so a copy whose used original is gone counts as new.
 Scanned documents and fixed cameras were not measured, and will have more false matches than CIFAR-10.

@@ -65,6 +65,7 @@ class StateDirectory:
         self.weights_directory = path / "weights"
         self.submission_path = path / "submission.msgpack"
         self.used_examples_path = path / "used-examples.msgpack"
+        self.signatures_path = path / "signatures-1.npy"  # The number is the format version.
         self.key_path = path / "key.json"
         self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
+from mirelay.contributor.copies import find_used_copies
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
@@ -55,9 +56,10 @@ class Trainer:
         self._step_ms = self._encode_ms = 0.0
         self._bits_per_parameter = 0.0
 
-    def pack_aliased_ids(self, used_ids: ExampleIds) -> bytes:
-        """Return the ids of the examples that `used_ids` contains only under an alias."""
-        return resolve_aliases(self.dataset, used_ids).astype("<u8").tobytes()
+    def pack_copied_ids(self, used_ids: ExampleIds, signatures_path: Path) -> bytes:
+        """Return the ids of the examples that `used_ids` contains only as an alias or a copy."""
+        ids = find_used_copies(signatures_path, self.dataset, used_ids)
+        return np.union1d(ids, resolve_aliases(self.dataset, used_ids)).astype("<u8").tobytes()
 
     def select_examples(self, *used_id_arrays: ExampleIds) -> None:
         """Raise `InsufficientDataError` if the unused ones are too few for a turn."""

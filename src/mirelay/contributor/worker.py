@@ -57,7 +57,8 @@ class Worker:
         task, task_file = (await self.client.get_genesis()).task, await self.check_options()
         self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
         # An alias can change with a library's version, so the example's own id is stored too.
-        if ids := await asyncio.to_thread(self.trainer.pack_aliased_ids, self.used_examples.ids):
+        used_ids, path = self.used_examples.ids, self.device.directory.signatures_path
+        if ids := await asyncio.to_thread(self.trainer.pack_copied_ids, used_ids, path):
             self.used_examples.add_ids(ids)
         await self._select_examples()
         terms = await fetch_terms(self.client)

@@ -4,8 +4,9 @@ from typing import Protocol, runtime_checkable
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
-from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset, TaskError
+from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset, Indices, TaskError
 
 
 @runtime_checkable
@@ -14,6 +15,17 @@ class AliasedDataset(Protocol):
 
     def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
         """Return the aliases and, at the same indices, their examples' ids."""
+
+
+@runtime_checkable
+class ComparableDataset(Protocol):
+    """A dataset that recognizes inexact copies of another dataset's examples."""
+
+    def read_signatures(self) -> NDArray[np.void]:
+        """Return one record of a fixed size for each example."""
+
+    def find_copies(self, signatures: NDArray[np.void]) -> Indices:
+        """Return the indices of the examples that match one of `signatures`."""
 
 
 def resolve_aliases(dataset: Dataset, ids: ExampleIds) -> ExampleIds:

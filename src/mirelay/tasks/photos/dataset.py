@@ -10,16 +10,19 @@ import numpy as np
 import safetensors.numpy
 import torch
 from blake3 import blake3
+from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from mirelay.tasks.photos.decoding import Pixels
 from mirelay.tasks.photos.index import PhotoIndex, compute_photo_hash, update_index
 from mirelay.tasks.photos.options import PhotoOptions
+from mirelay.tasks.photos.similarity import SIGNATURE_BYTES, compute_signature, find_originals
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 
 PACK_FORMAT_VERSION = 1
 
 _METADATA_KEY = "mirelay_photos"
+_SIGNATURE_TYPE = np.dtype([("label", "<i8"), ("cells", f"V{SIGNATURE_BYTES}")])
 
 
 class PhotoDataset:
@@ -65,6 +68,22 @@ class PhotoDataset:
     def get_example_aliases(self) -> tuple[ExampleIds, ExampleIds]:
         aliases = self._index.aliases if self._index else {}
         return _convert_hashes(aliases.keys()), _convert_hashes(aliases.values())
+
+    def read_signatures(self) -> NDArray[np.void]:
+        cached = self._index.cache.read_signatures() if self._index else {}
+        cells = (
+            cached.get(photo_hash) or compute_signature(self._read_pixels(index))
+            for index, photo_hash in enumerate(self._photo_hashes)
+        )
+        return np.array(list(zip(self.labels, cells, strict=True)), _SIGNATURE_TYPE)
+
+    def find_copies(self, signatures: NDArray[np.void]) -> Indices:
+        combined, count = np.concatenate([signatures, self.read_signatures()]), len(signatures)
+        originals = np.arange(len(combined))
+        for label in np.unique(signatures["label"]):
+            indices = np.flatnonzero(combined["label"] == label)
+            originals[indices] = indices[find_originals(combined["cells"][indices].tolist())]
+        return np.flatnonzero(originals[count:] < count)
 
     def get_sources(self, indices: Indices) -> Indices:
         """Return the rank of each example's top-level subdirectory or, in a pack, its label."""

@@ -8,7 +8,7 @@ from PIL import Image
 from mirelay.tasks.photos.decoding import Pixels
 
 _GRID_SIDE = 8
-_SIGNATURE_BYTES = 3 * _GRID_SIDE**2
+SIGNATURE_BYTES = 3 * _GRID_SIDE**2
 _MAX_RMS_DIFFERENCE = 3.0
 _MAX_CELL_DIFFERENCE = 12
 _MAX_CONTRAST_SHARE = 0.12  # Distinct photos with little contrast differ little.
@@ -27,7 +27,7 @@ def find_originals(signatures: Sequence[bytes]) -> list[int]:
     cells = np.frombuffer(b"".join(signatures), np.uint8).reshape(-1, _GRID_SIDE**2, 3)
     # The means of two signatures differ by at most their RMS difference, and so do, in RMS, the
     # means of their horizontal bands. Both bounds exclude candidates cheaply.
-    bands = cells.reshape(-1, 4, _SIGNATURE_BYTES // 4).mean(axis=2, dtype=np.float32)
+    bands = cells.reshape(-1, 4, SIGNATURE_BYTES // 4).mean(axis=2, dtype=np.float32)
     means = bands.mean(axis=1)
     order = np.argsort(means)
     sorted_bands = np.ascontiguousarray(bands[order].T)

@@ -1,0 +1,33 @@
+"""Recognizes inexact copies of used examples, also after the originals have left the dataset."""
+
+import io
+from pathlib import Path
+
+import numpy as np
+
+from mirelay.contributor.state import StateError
+from mirelay.storage.files import write_file_atomically
+from mirelay.tasks.example_ids import ComparableDataset, list_example_ids
+from mirelay.tasks.task import Dataset, ExampleIds
+
+
+def find_used_copies(path: Path, dataset: Dataset, used_ids: ExampleIds) -> ExampleIds:
+    """Return the ids of the copies in `dataset` that `used_ids` lacks.
+
+    Afterwards, `path` has the signatures of the used examples and of those in `dataset`.
+    """
+    if not isinstance(dataset, ComparableDataset):
+        return used_ids[:0]
+    ids, signatures = list_example_ids(dataset), dataset.read_signatures()
+    records = np.empty(len(ids), [("id", "<u8"), ("signature", signatures.dtype)])
+    records["id"], records["signature"] = ids, signatures
+    try:
+        stored = np.load(path) if path.exists() else records[:0]
+    except (ValueError, EOFError) as error:
+        raise StateError(
+            f"Cannot read {path}: {error} Without this file, only exact copies count as used."
+        ) from error
+    removed = stored[np.isin(stored["id"], np.setdiff1d(used_ids, ids))]
+    np.save(buffer := io.BytesIO(), np.concatenate([removed, records]))
+    write_file_atomically(path, buffer.getvalue(), mode=0o600)
+    return np.setdiff1d(ids[dataset.find_copies(removed["signature"])], used_ids)

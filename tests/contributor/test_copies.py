@@ -1,0 +1,34 @@
+import numpy as np
+import pytest
+
+from mirelay.contributor.copies import find_used_copies
+from mirelay.contributor.state import StateError
+from mirelay.tasks.photos.dataset import load_photos
+from mirelay.tasks.photos.options import PhotoOptions
+from tests.tasks.photo_files import create_image
+
+
+def create_dataset(directory, seeds, size):
+    directory.mkdir()
+    for seed in seeds:
+        create_image(seed, (400, 300)).resize(size).save(directory / f"{seed}.jpg")
+    return load_photos(directory, PhotoOptions(image_size=32))
+
+
+def test_resized_copy_stays_used_without_its_original(tmp_path):
+    path = tmp_path / "signatures.npy"
+    used_ids = create_dataset(tmp_path / "used", range(2), (400, 300)).get_example_ids()
+    originals = create_dataset(tmp_path / "originals", range(4), (400, 300))
+    assert len(find_used_copies(path, originals, used_ids[:0])) == 0
+    unrelated = create_dataset(tmp_path / "unrelated", [9], (400, 300))
+    assert len(find_used_copies(path, unrelated, used_ids)) == 0
+
+    copies = create_dataset(tmp_path / "copies", range(6), (200, 150))
+    expected_ids = create_dataset(tmp_path / "expected", range(2), (200, 150)).get_example_ids()
+    assert set(find_used_copies(path, copies, used_ids)) == set(expected_ids)
+    assert set(np.load(path)["id"]) == {*used_ids, *copies.get_example_ids()}
+    assert path.stat().st_mode & 0o777 == 0o600
+
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(StateError, match=r"signatures\.npy"):
+        find_used_copies(path, copies, used_ids)
