@@ -23,7 +23,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_invite
-from mirelay.replica.blobs import checkpoint_keeper, collector, rebuilder
+from mirelay.replica.blobs import checkpoint_keeper, collector, replay
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
@@ -103,13 +103,13 @@ async def wait_for_files(network, replica_id, versions, checkpoints):
 
 async def test_rebuild_starts_at_the_nearest_checkpoint_and_repairs_it(network, monkeypatch):
     await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
-    turn_ids, apply_segments = [], rebuilder.apply_segments
+    turn_ids, apply_segments = [], replay.apply_segments
 
     def record_turn(*arguments, turn_id, **keywords):
         turn_ids.append(turn_id)
         apply_segments(*arguments, turn_id=turn_id, **keywords)
 
-    monkeypatch.setattr(rebuilder, "apply_segments", record_turn)
+    monkeypatch.setattr(replay, "apply_segments", record_turn)
     await network.fetch_raw(0, "/v1/versions/5/weights")
     directory = network.get_data_directory(0).checkpoint_directory
     path = directory / f"{network.versions[4].weights_hash}.safetensors"

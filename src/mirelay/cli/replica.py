@@ -13,7 +13,6 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.server import run_replica
-from mirelay.weights.parallel import prioritize_event_loop
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +39,6 @@ def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_for
     """Run the replica that the file CONFIG describes, until SIGINT or SIGTERM."""
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
-    prioritize_event_loop()
     while True:
         try:
             run_command(

@@ -4,7 +4,7 @@ import asyncio
 import random
 import secrets
 from collections.abc import Coroutine, Iterator
-from contextlib import AsyncExitStack, closing, contextmanager
+from contextlib import AsyncExitStack, aclosing, closing, contextmanager
 
 import aiohttp
 
@@ -19,6 +19,7 @@ from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.rebuilder import VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
+from mirelay.replica.blobs.replay import ReplayProcess
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
@@ -78,8 +79,9 @@ async def run_replica(
         session = aiohttp.ClientSession(connector=connector)
         repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session))
         snapshots = SnapshotCache(directory.snapshot_directory, _SNAPSHOT_COUNT)
+        replay_process = await stack.enter_async_context(aclosing(ReplayProcess()))
         rebuilder = VersionRebuilder(
-            blobs, snapshots, SnapshotCache(directory.checkpoint_directory)
+            blobs, snapshots, SnapshotCache(directory.checkpoint_directory), replay_process
         )
         keeper = CheckpointKeeper(core, rebuilder, session)
         quotas = Quotas()

@@ -22,6 +22,23 @@ def get_snapshot_path(directory: Path, weights_hash: str) -> Path:
     return directory / f"{check_hash(weights_hash)}{_SUFFIX}"
 
 
+def read_snapshot(path: Path, weights_hash: str) -> Weights | None:
+    """Return None if the file is absent or malformed, or does not have `weights_hash`."""
+    try:
+        weights = load_weights(path)
+    except (SnapshotError, FileNotFoundError):
+        return None
+    return weights if weights.compute_hash() == weights_hash else None
+
+
+def write_snapshot(path: Path, weights: Weights, weights_hash: str) -> None:
+    """Write `path` atomically, unless `weights` do not have `weights_hash`."""
+    if (actual_hash := weights.compute_hash()) != weights_hash:
+        raise ValueError(f"weights have hash {actual_hash}, expected {weights_hash}")
+    with open_atomically(path) as file:
+        write_gradually(file, iterate_snapshot_parts(weights))
+
+
 class SnapshotCache:
     """Snapshots by weights hash, with least-recently-used eviction above `max_count`.
 
@@ -47,32 +64,30 @@ class SnapshotCache:
 
     def save(self, weights: Weights, weights_hash: str) -> Path:
         """Atomically store `weights` and return the path of the snapshot."""
-        path = self._build_path(weights_hash)
-        if (actual_hash := weights.compute_hash()) != weights_hash:
-            raise ValueError(f"weights have hash {actual_hash}, expected {weights_hash}")
-        # Before the write, so that the temporary file counts toward `max_count`.
+        path = self.reserve_path(weights_hash)
+        write_snapshot(path, weights, weights_hash)
+        self.record_snapshot(weights_hash)
+        return path
+
+    def reserve_path(self, weights_hash: str) -> Path:
+        """Evict before a write to the returned path, so that its temporary file counts too."""
         self._evict_excess(self._max_count - 1)
-        with open_atomically(path) as file:
-            write_gradually(file, iterate_snapshot_parts(weights))
+        return self._build_path(weights_hash)
+
+    def record_snapshot(self, weights_hash: str) -> None:
+        """Add the snapshot that was written to the path from `reserve_path`."""
         with self._lock:
             self._recency[weights_hash] = None
             self._recency.move_to_end(weights_hash)
         self._evict_excess(self._max_count)
-        return path
 
     def load(self, weights_hash: str) -> Weights | None:
         """Return verified weights, or None if the snapshot is absent or was corrupt."""
-        path = self.get_path(weights_hash)
-        if path is None:
+        if (path := self.get_path(weights_hash)) is None:
             return None
-        try:
-            weights = load_weights(path)
-        except (SnapshotError, FileNotFoundError):
-            weights = None
-        if weights is not None and weights.compute_hash() == weights_hash:
-            return weights
-        self.delete(weights_hash)
-        return None
+        if (weights := read_snapshot(path, weights_hash)) is None:
+            self.delete(weights_hash)
+        return weights
 
     def delete(self, weights_hash: str) -> None:
         with self._lock:

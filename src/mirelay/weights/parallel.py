@@ -14,16 +14,12 @@ from numpy.typing import NDArray
 MAX_THREAD_COUNT = 4
 # Below this size a pass takes a few milliseconds, and threads only add contention.
 MIN_THREADED_ELEMENT_COUNT = 1 << 23
-# A thread of normal priority then gets 90% of a core that it shares with a worker. A worker of even
-# lower priority could be descheduled for most of a second while it holds the GIL.
-_BACKGROUND_NICENESS_INCREMENT = 10
 
 # `cpu_count` ignores the affinity that taskset, a cpuset or a container assigns.
 if sys.platform == "linux":
     _core_count = len(os.sched_getaffinity(0))
 else:
     _core_count = os.cpu_count() or 1
-_worker_initializer: Callable[[], None] | None = None
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -54,24 +50,6 @@ def limit_core_count(core_count: int) -> None:
     _core_count = min(_core_count, core_count)
 
 
-def prioritize_event_loop() -> None:
-    """Leave one core to a server's event loop, and lower the priority of all later workers.
-
-    With equal priority, the loop gets half of a core that it shares with a worker. Without the
-    spare core, it still waits for workers that hold the GIL (journal/blob-storage.md).
-    """
-    global _worker_initializer
-    limit_core_count(max(_core_count - 1, 1))
-    _worker_initializer = lower_thread_priority
-
-
-def lower_thread_priority() -> None:
-    """Apply to the calling thread, and to the threads that it starts."""
-    # On other systems, the priority belongs to the whole process and to its later children.
-    if sys.platform == "linux":
-        os.nice(_BACKGROUND_NICENESS_INCREMENT)
-
-
 def get_thread_count(element_count: int) -> int:
     if element_count < MIN_THREADED_ELEMENT_COUNT:
         return 1
@@ -85,5 +63,5 @@ def map_in_threads(
     thread_count = get_thread_count(element_count)
     if thread_count == 1:
         return [function(item) for item in items]
-    with ThreadPoolExecutor(thread_count, "weights", _worker_initializer) as executor:
+    with ThreadPoolExecutor(thread_count, "weights") as executor:
         return list(executor.map(function, items))

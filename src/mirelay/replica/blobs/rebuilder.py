@@ -2,40 +2,43 @@
 
 import asyncio
 import tempfile
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import partial
 from pathlib import Path
 
 import aiohttp
 
 from mirelay.client import mirrors
-from mirelay.client.transfers import read_verified_blob, read_verified_weights
+from mirelay.client.transfers import read_verified_blob
 from mirelay.ledger.lineage import get_base_version, is_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Version
-from mirelay.protocol.types import BlobReference, T
-from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
+from mirelay.protocol.types import BlobReference
+from mirelay.replica.blobs.replay import ReplayProcess, TurnFiles, replay_turns, verify_snapshot
+from mirelay.storage.blobs import BlobCorruptError, BlobStore
 from mirelay.storage.files import TEMPORARY_SUFFIX
 from mirelay.storage.snapshots import SnapshotCache
-from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import apply_segments
-from mirelay.weights.snapshot import load_weights
 
 _DOWNLOAD_TIMEOUT_S = 10.0
+_SCAN_BATCH_LENGTH = 64
 
 
 class VersionRebuilder:
-    """Its thread reads only those parts of a `LedgerState` whose existing items never change."""
+    """Selects and downloads the files that `process` decodes. It never loads weights itself."""
 
     def __init__(
-        self, blobs: BlobStore, snapshots: SnapshotCache, checkpoints: SnapshotCache
+        self,
+        blobs: BlobStore,
+        snapshots: SnapshotCache,
+        checkpoints: SnapshotCache,
+        process: ReplayProcess,
     ) -> None:
         self.checkpoints = checkpoints
         self._blobs = blobs
         self._snapshots = snapshots
-        # Every thread that decodes keeps scratch arrays and a malloc arena with its peak usage.
-        self._thread = ThreadPoolExecutor(1, "rebuild")
+        self._process = process
+        self._lock = asyncio.Lock()  # For `process`, and against the eviction of a base.
 
     def find_path(self, version: Version) -> Path | None:
         """Return the path of stored weights, without verifying them."""
@@ -44,93 +47,123 @@ class VersionRebuilder:
 
     async def write_version(self, state: LedgerState, version: int) -> Path:
         """Return the path of verified weights, or raise `BlobUnavailableError` or `OSError`."""
-        return await self._run_in_thread(lambda: self._write_version(state, version))
+        async with self._lock, AsyncExitStack() as downloads:
+            base, later_versions = state.versions[version], []
+            while (path := await self._find_weights(state, base, downloads)) is None:
+                later_versions.append(base)
+                base = state.versions[get_base_version(base) or 0]
+                if len(later_versions) % _SCAN_BATCH_LENGTH == 0:
+                    await asyncio.sleep(0)  # A ledger from an earlier release has no checkpoints.
+            turns: list[TurnFiles] = []
+            for item in (base, *reversed(later_versions)):
+                if item is not base and item.turn_id is not None:
+                    segments = [
+                        (blob.hash, await self._find_segment(state, item, blob.hash, downloads))
+                        for blob in item.segments
+                    ]
+                    turns.append(TurnFiles(item.turn_id, base.weights_hash, segments))
+                is_stored = self.checkpoints.get_path(item.weights_hash) is not None
+                if is_kept_checkpoint(state, item) and not is_stored:
+                    path = await self._save_weights(state, item, self.checkpoints, path, turns)
+                    turns = []
+                base = item
+            return self.find_path(base) or (
+                await self._save_weights(state, base, self._snapshots, path, turns)
+            )
 
     async def fetch_archived_blob(self, state: LedgerState, blob_hash: str) -> BlobReference:
-        def store_blob() -> BlobReference:
-            data = self._read_archived_blob(state, blob_hash)
-            return BlobReference(self._blobs.put(data), len(data))
-
-        return await self._run_in_thread(store_blob)
+        async with self._download_archived_blob(state, blob_hash) as path:
+            await asyncio.to_thread(self._blobs.put_file, path)
+            return BlobReference(blob_hash, path.stat().st_size)
 
     async def fetch_checkpoint(
         self, state: LedgerState, version: Version, session: aiohttp.ClientSession, peer_url: str
     ) -> None:
-        def save_weights(path: Path) -> None:
-            self.checkpoints.save(load_weights(path), version.weights_hash)
+        async with self._lock, self._download_weights(state, version, session, peer_url) as path:
+            await self._save_weights(state, version, self.checkpoints, path, ())
 
-        url = f"{peer_url}/{mirrors.get_weights_key(version)}"
-        await self._download_file(session, url, state.genesis.weights.size_bytes, save_weights)
-
-    async def _run_in_thread(self, function: Callable[[], T]) -> T:
-        return await asyncio.wrap_future(self._thread.submit(function))
-
-    def _write_version(self, state: LedgerState, version: int) -> Path:
-        base, later_versions = state.versions[version], []
-        while (weights := self._load_weights(state, base)) is None:
-            later_versions.append(base)
-            base = state.versions[get_base_version(base) or 0]
-        self._save_checkpoint(state, base, weights)
-        for item in reversed(later_versions):
-            if item.turn_id is not None:
-                segments = (self._read_segment(state, item, blob) for blob in item.segments)
-                apply_segments(
-                    weights, segments, parent_hash=base.weights_hash, turn_id=item.turn_id
-                )
-            self._save_checkpoint(state, item, weights)
-            base = item
-        return self.find_path(base) or self._snapshots.save(weights, base.weights_hash)
-
-    def _load_weights(self, state: LedgerState, version: Version) -> Weights | None:
-        weights_hash = version.weights_hash
-        if weights := self.checkpoints.load(weights_hash) or self._snapshots.load(weights_hash):
-            return weights
-        genesis_blob = state.genesis.weights
+    async def _find_weights(
+        self, state: LedgerState, version: Version, downloads: AsyncExitStack
+    ) -> Path | None:
+        """Return the path of verified weights. A download exists until `downloads` closes."""
+        for cache in (self.checkpoints, self._snapshots):
+            if path := cache.get_path(version.weights_hash):
+                if await self._verify_weights(state, version, path):
+                    return path
+                await asyncio.to_thread(cache.delete, version.weights_hash)
         if version.version == 0:
-            if not self._blobs.verify(genesis_blob.hash):
-                raise BlobCorruptError(genesis_blob.hash)
-            return load_weights(self._blobs.get_path(genesis_blob.hash))
-        if version.version > state.archived_count or not is_checkpoint(version):
+            genesis_hash = state.genesis.weights.hash
+            if not await asyncio.to_thread(self._blobs.verify, genesis_hash):
+                raise BlobCorruptError(genesis_hash)
+            return self._blobs.get_path(genesis_hash)
+        if not (
+            state.archive and version.version <= state.archived_count and is_checkpoint(version)
+        ):
             return None
-        key, read = mirrors.get_weights_key(version), partial(read_verified_weights, weights_hash)
-        return self._read_archive(state, key, genesis_blob.size_bytes, read)
+        async with mirrors.create_mirror_session() as session:
+            download = self._download_weights(state, version, session, state.archive.url)
+            return await downloads.enter_async_context(download)
 
-    def _save_checkpoint(self, state: LedgerState, version: Version, weights: Weights) -> None:
-        weights_hash = version.weights_hash
-        if is_kept_checkpoint(state, version) and not self.checkpoints.get_path(weights_hash):
-            self.checkpoints.save(weights, weights_hash)
+    async def _find_segment(
+        self, state: LedgerState, version: Version, blob_hash: str, downloads: AsyncExitStack
+    ) -> Path:
+        is_archived = version.version < state.archived_count
+        if is_archived and not await asyncio.to_thread(self._blobs.verify, blob_hash):
+            download = self._download_archived_blob(state, blob_hash)
+            return await downloads.enter_async_context(download)
+        return self._blobs.get_path(blob_hash)
 
-    def _read_segment(self, state: LedgerState, version: Version, blob: BlobReference) -> bytes:
-        try:
-            return self._blobs.read(blob.hash)
-        except BlobUnavailableError:
-            if version.version >= state.archived_count:
-                raise
-        return self._read_archived_blob(state, blob.hash)
+    async def _verify_weights(self, state: LedgerState, version: Version, path: Path) -> bool:
+        call = partial(verify_snapshot, path, version.weights_hash)
+        return await self._process.run_call(call, state.genesis.weights.size_bytes)
 
-    def _read_archived_blob(self, state: LedgerState, blob_hash: str) -> bytes:
-        max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
-        key, read = mirrors.get_blob_key(blob_hash), partial(read_verified_blob, blob_hash)
-        return self._read_archive(state, key, max_bytes, read)
+    async def _save_weights(
+        self,
+        state: LedgerState,
+        version: Version,
+        cache: SnapshotCache,
+        base_path: Path,
+        turns: Sequence[TurnFiles],
+    ) -> Path:
+        path = await asyncio.to_thread(cache.reserve_path, version.weights_hash)
+        call = partial(replay_turns, base_path, turns, path, version.weights_hash)
+        await self._process.run_call(call, state.genesis.weights.size_bytes)
+        await asyncio.to_thread(cache.record_snapshot, version.weights_hash)
+        return path
 
-    def _read_archive(
-        self, state: LedgerState, key: str, max_bytes: int, read_verified: Callable[[Path], T]
-    ) -> T:
-        async def download_file(url: str) -> T:
-            async with mirrors.create_mirror_session() as session:
-                return await self._download_file(session, url, max_bytes, read_verified)
+    @asynccontextmanager
+    async def _download_weights(
+        self, state: LedgerState, version: Version, session: aiohttp.ClientSession, base_url: str
+    ) -> AsyncIterator[Path]:
+        url = f"{base_url}/{mirrors.get_weights_key(version)}"
+        async with self._download_file(session, url, state.genesis.weights.size_bytes) as path:
+            if not await self._verify_weights(state, version, path):
+                raise mirrors.MirrorError(f"{url} is corrupt: its weights do not have that hash")
+            yield path
 
+    @asynccontextmanager
+    async def _download_archived_blob(
+        self, state: LedgerState, blob_hash: str
+    ) -> AsyncIterator[Path]:
+        key = mirrors.get_blob_key(blob_hash)
         if state.archive is None:
             raise mirrors.MirrorMissError(f"This replica knows no archive that has {key}.")
-        return asyncio.run(download_file(f"{state.archive.url}/{key}"))
+        url = f"{state.archive.url}/{key}"
+        max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
+        async with (
+            mirrors.create_mirror_session() as session,
+            self._download_file(session, url, max_bytes) as path,
+        ):
+            try:
+                await asyncio.to_thread(read_verified_blob, blob_hash, path)
+            except ValueError as error:
+                raise mirrors.MirrorError(f"{url} is corrupt: {error}") from error
+            yield path
 
+    @asynccontextmanager
     async def _download_file(
-        self,
-        session: aiohttp.ClientSession,
-        url: str,
-        max_bytes: int,
-        read_verified: Callable[[Path], T],
-    ) -> T:
+        self, session: aiohttp.ClientSession, url: str, max_bytes: int
+    ) -> AsyncIterator[Path]:
         with tempfile.NamedTemporaryFile(
             suffix=TEMPORARY_SUFFIX, prefix=".", dir=self._snapshots.directory
         ) as file:
@@ -138,10 +171,8 @@ class VersionRebuilder:
             await mirrors.append_from_url(
                 session, url, path, max_bytes, timeout_s=_DOWNLOAD_TIMEOUT_S
             )
-            try:
-                return await asyncio.to_thread(read_verified, path)
-            except ValueError as error:
-                raise mirrors.MirrorError(f"{url} is corrupt: {error}") from error
+            yield path
+            await asyncio.to_thread(file.close)  # Deleting a large file blocks.
 
 
 def is_kept_checkpoint(state: LedgerState, version: Version) -> bool:
