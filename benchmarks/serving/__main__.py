@@ -13,17 +13,12 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.serving import crowds, preparation
-from benchmarks.serving.chain import run_chain
+from benchmarks.serving import chain, crowds, preparation
 from benchmarks.serving.monitor import monitor_replica
+from benchmarks.serving.promises import check_promises
 from benchmarks.serving.schedule import Schedule, start_process
-from mirelay.client.exports import export_ledger
-from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import NetworkLayout
-from mirelay.simulation.checker.promises import find_violations, load_run
 from mirelay.simulation.cluster.local import LocalCluster
-from mirelay.simulation.history import LEDGER_FILE_NAME
-from mirelay.simulation.observers import replicas
 
 CROWD_PROCESS_COUNT = 4
 PROBE_READER_COUNT = 100  # Of each machine, in the other phases. Each reads once a second.
@@ -68,14 +63,22 @@ def run_replica(schedule, replica_id, interface):
     """Run a replica until SIGINT or SIGTERM."""
     with LocalCluster(NetworkLayout(schedule.directory)) as cluster:
         asyncio.run(monitor_replica(cluster, schedule, replica_id, interface))
+        check_promises(schedule.directory, replica_id)
         signal.pause()
 
 
 @add_scheduled_command
 @click.option("--turn-seconds", default=1.0)
 def run_holders(schedule, turn_seconds):
-    """Run the chain, on a machine of its own."""
-    run_chain(schedule, turn_seconds)
+    """Run the front of the queue, on a machine of its own."""
+    chain.report_stages(schedule, turn_seconds)
+    check_promises(schedule.directory)
+
+
+@add_scheduled_command
+def run_validator(schedule):
+    """Accept every turn, and pause the network after the last phase."""
+    chain.report_version_rates(schedule)
 
 
 @add_scheduled_command
@@ -100,6 +103,7 @@ def run_crowd(schedule, replica_id, online_count):
                 results[outcome] += latencies_s
         summaries = [describe_latencies(phase, *item) for item in sorted(results.items())]
         click.echo(f"{phase.name}: {'; '.join(summaries)}")
+    check_promises(schedule.directory)
 
 
 def list_loads(phase, replica_id, machine_count):
@@ -122,36 +126,6 @@ def describe_latencies(phase, outcome, latencies_s):
     rate = len(latencies_s) / (phase.end_time - phase.start_time)
     median_ms, tail_ms = 1000 * np.percentile(latencies_s, [50, 99])
     return f"{outcome} {len(latencies_s)} ({rate:.0f}/s) p50 {median_ms:.0f} p99 {tail_ms:.0f} ms"
-
-
-@main.command()
-@directory_argument
-@click.option("--weights", "checks_weights", is_flag=True, help="Needed on one machine only.")
-def check_promises(directory, checks_weights):
-    """Check this machine's recorded requests against the ledger."""
-    invite = NetworkLayout(directory).load_invite()
-    replicas._MAX_REBUILT_BYTES = 0  # Older versions are replayed from each replica's blobs.
-
-    async def load_observations():
-        async with NetworkClient(invite) as client:
-            while not (status := await client.get_status()).is_paused or status.open_turns:  # noqa: ASYNC110
-                await asyncio.sleep(1)
-            await export_ledger(client, directory / LEDGER_FILE_NAME)
-        ledger, history = load_run(directory)
-        replica_ids = range(len(invite.urls) if checks_weights else 0)
-        observations = (
-            replicas.observe_replica(invite, i, ledger.last_index, directory) for i in replica_ids
-        )
-        history.records += filter(None, await asyncio.gather(*observations))
-        return ledger, history
-
-    ledger, history = asyncio.run(load_observations())
-    violations = [
-        violation
-        for violation in find_violations(ledger, history)
-        if checks_weights or violation.check != "check_stored_weights"
-    ]
-    click.echo(f"{len(history.records)} records, {len(violations)} violations: {violations[:3]}")
 
 
 if __name__ == "__main__":

@@ -1,9 +1,11 @@
 """The front of the queue, and a validator that accepts every turn. Each holder is a newcomer."""
 
 import asyncio
+import itertools
 import multiprocessing
 import shutil
 import time
+from collections import defaultdict
 
 import click
 import numpy as np
@@ -26,12 +28,12 @@ DRAIN_S = 12  # From the pause until the last turn is audited. The checker needs
 
 
 class Holder(ScriptedContributor):
-    """A called account. She takes one turn, and then goes offline."""
+    """A called account, which takes one turn and then goes offline."""
 
-    def __init__(self, client, key, cache_directory, turn_s):
+    def __init__(self, client, key, cache_directory, turn_s, stage_ends):
         super().__init__(client, cache_directory)
         self.key, self._weights_hash, self._has_turn = key, None, asyncio.Event()
-        self._turn_s = turn_s
+        self._turn_s, self._stage_ends = turn_s, stage_ends
 
     async def take_turn(self):
         await run_until_first_exit(self._poll_continuously(), self._follow_head(), self._train())
@@ -59,13 +61,24 @@ class Holder(ScriptedContributor):
                 await send_poll(self.client, self.key, self._create_presence)
             await asyncio.sleep(0.01)
 
+    async def encode_delta(self, turn):
+        return await self._record_stage("training", super().encode_delta(turn))
+
+    async def upload_turn(self, turn):
+        return await self._record_stage("upload", super().upload_turn(turn))
+
+    async def _record_stage(self, name, awaitable):
+        result = await awaitable
+        self._stage_ends.append((time.monotonic(), name))
+        return result
+
     async def _train(self):
-        await self._has_turn.wait()
+        await self._record_stage("gate and handoff", self._has_turn.wait())
         turn = self.reply.turn
         await asyncio.sleep(self._turn_s)
         while True:
             try:
-                return await self.submit_turn(turn)
+                return await self._record_stage("submission", self.submit_turn(turn))
             except RequestError as error:
                 if error.code is not ErrorCode.SEGMENT_MISSING:
                     return None
@@ -76,7 +89,7 @@ async def run_holders(clients, directory, calls, turn_s, end_time):
         async with clients.create_client(f"holder-{index}") as client:
             client.retry_policy.record_presence_reply(reply)
             key = derive_key(clients.operator, index)
-            await Holder(client, key, directory / str(index), turn_s).take_turn()
+            await Holder(client, key, directory / str(index), turn_s, stage_ends).take_turn()
         shutil.rmtree(directory / str(index))
 
     async def receive_calls():
@@ -86,10 +99,12 @@ async def run_holders(clients, directory, calls, turn_s, end_time):
                     tasks.create_task(take_turn(*calls.get()))
                 await asyncio.sleep(0.02)
 
+    stage_ends = []
     await run_until(end_time, [receive_calls()])
+    return stage_ends
 
 
-async def run_validator(clients, directory, end_time):
+async def accept_turns(clients, directory, end_time):
     """Return the times at which versions were accepted."""
 
     async def answer_jobs(kind, request_type, findings):
@@ -123,8 +138,13 @@ async def run_validator(clients, directory, end_time):
     return times[JobKind.GATE]
 
 
-def run_chain(schedule, turn_s):
-    directory, end_time = schedule.directory, schedule.phases[-1].end_time + GAP_S / 2 + DRAIN_S
+def get_end_time(schedule):
+    return schedule.phases[-1].end_time + GAP_S / 2 + DRAIN_S
+
+
+def report_stages(schedule, turn_s):
+    """Run the holders, and print the mean duration of each stage of a turn."""
+    directory, end_time = schedule.directory / "holders", get_end_time(schedule)
     queues = [multiprocessing.SimpleQueue() for _ in range(HOLDER_PROCESS_COUNT)]
 
     def pass_call(index, reply):
@@ -132,9 +152,23 @@ def run_chain(schedule, turn_s):
         queues[0].put((index, reply))
 
     start_process(poll_accounts, schedule, range(FRONT_COUNT), end_time, pass_call)
-    for calls in queues:
-        start_process(run_holders, schedule, directory / "holders", calls, turn_s, end_time)
-    times = [*start_process(run_validator, schedule, directory, end_time)(), end_time]
+    result_getters = [
+        start_process(run_holders, schedule, directory, calls, turn_s, end_time) for calls in queues
+    ]
+    stage_ends = sorted(item for get_result in result_getters for item in get_result())
+    for phase in schedule.phases:
+        durations_ms = defaultdict(list)
+        for (start_time, _), (stop_time, name) in itertools.pairwise(stage_ends):
+            if phase.start_time < stop_time and start_time < phase.end_time:
+                durations_ms[name].append(1000 * (stop_time - start_time))
+        means = (f"{name} {np.mean(values):.0f}" for name, values in sorted(durations_ms.items()))
+        click.echo(f"{phase.name}: {', '.join(means)} ms")
+
+
+def report_version_rates(schedule):
+    """Run the validator, and print the rate of its acceptances."""
+    end_time = get_end_time(schedule)
+    times = [*start_process(accept_turns, schedule, schedule.directory, end_time)(), end_time]
     for phase in schedule.phases:
         interval = (phase.start_time, phase.end_time)
         first, last = np.interp(interval, times, range(len(times)))

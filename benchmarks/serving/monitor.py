@@ -3,6 +3,7 @@
 import time
 
 import click
+import numpy as np
 import psutil
 
 from benchmarks.serving.schedule import sleep_until
@@ -11,6 +12,7 @@ from mirelay.protocol.network import Role
 from mirelay.simulation.recorder import get_observer_context
 
 KILL_DELAY_S = 5
+SAMPLE_INTERVAL_S = 5
 
 
 def read_counters(process, interface):
@@ -28,23 +30,32 @@ async def monitor_replica(cluster, schedule, replica_id, interface):
     process = psutil.Process(cluster.start_node(Role.REPLICA, replica_id).pid)
     context = get_observer_context(cluster.invite)
     for phase in schedule.phases:
-        await sleep_until(phase.start_time)
+        await sleep_until(phase.start_time - 1)
         async with NetworkClient(cluster.invite, ssl_context=context) as client:
-            first_term = (await client.get_replica_status(replica_id)).term
-            first = read_counters(process, interface)
-            if phase.kind == "surge":
-                await sleep_until(phase.start_time + KILL_DELAY_S)
-                if (await client.get_replica_status(replica_id)).is_leader:
-                    cluster.kill_node(Role.REPLICA, replica_id)
-                    click.echo(f"{phase.name}: killed")
-                    return
+            summary = await measure_phase(client, phase, replica_id, process, interface)
+        if summary is None:
+            cluster.kill_node(Role.REPLICA, replica_id)
             await sleep_until(phase.end_time)
-            last = read_counters(process, interface)
-            status = await client.get_replica_status(replica_id)
-        duration_s, *totals = (end - start for start, end in zip(first, last, strict=True))
-        main, workers, machine, mbit = (total / duration_s for total in totals)
-        click.echo(
-            f"{phase.name}: {'leader, ' if status.is_leader else ''}"
-            f"{status.term - first_term} new terms, cores {main:.2f} main {workers:.2f} workers "
-            f"{machine:.2f} all, {mbit:.0f} Mbit/s"
-        )
+            process = psutil.Process(cluster.start_node(Role.REPLICA, replica_id).pid)
+        click.echo(f"{phase.name}: {summary or 'killed'}")
+
+
+async def measure_phase(client, phase, replica_id, process, interface):
+    """Return a summary at the end of `phase`, or None as soon as the replica is to be killed."""
+    first_status, samples = await client.get_replica_status(replica_id), []
+    if phase.kind == "surge" and first_status.is_leader:
+        await sleep_until(phase.start_time + KILL_DELAY_S)
+        return None
+    duration_s = phase.end_time - phase.start_time
+    interval_count = max(round(duration_s / SAMPLE_INTERVAL_S), 1)
+    for sample_time in np.linspace(phase.start_time, phase.end_time, interval_count + 1):
+        await sleep_until(sample_time)
+        samples.append(np.array(read_counters(process, interface)))
+    status, totals = await client.get_replica_status(replica_id), samples[-1] - samples[0]
+    _, main, children, machine, mbit = totals / totals[0]
+    link_rates = " ".join(f"{item[-1] / item[0]:.0f}" for item in np.diff(samples, axis=0))
+    return (
+        f"{'leader, ' if status.is_leader else ''}{status.term - first_status.term} new terms, "
+        f"cores {main:.2f} main {children:.2f} children {machine:.2f} all, "
+        f"{mbit:.0f} Mbit/s ({link_rates})"
+    )
