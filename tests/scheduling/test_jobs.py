@@ -83,6 +83,16 @@ def test_gate_is_reserved_only_briefly():
     assert [poll_for_job(table, 2, time_ms) for time_ms in (0, 249, 250)] == [None, None, "gate-4"]
 
 
+@pytest.mark.parametrize(("backlog", "expected_index"), [(2, 1), (3, 0)])
+def test_gate_goes_to_the_auditing_validator_while_it_keeps_up(backlog, expected_index):
+    harness, table = create_established_table()
+    if backlog == 3:
+        harness.accept_turn(harness.assign_turn(harness.accounts[0]))
+    harness.submit_turn(harness.assign_turn(harness.accounts[1]))
+    indexes = [index for index in (2, 0, 1) if table.take_job(index, 0, [JobKind.GATE])]
+    assert (len(harness.state.unaudited_turns), indexes) == (backlog, [expected_index])
+
+
 def test_confirmation_goes_to_the_idle_validator():
     harness, table = create_established_table()
     harness.submit_turn(turn := harness.assign_turn(harness.accounts[1]))

@@ -64,7 +64,11 @@ def compute_expected_arrays(weights):
 def test_logits_are_found(call_model):
     runner = create_runner(call_model)
     weights = runner.create_initial_weights(0)
-    [outputs] = OutputRecorder(runner, np.random.default_rng(0)).record_outputs(weights, {0: BATCH})
+    [outputs] = (
+        OutputRecorder(runner, np.random.default_rng(0))
+        .record_outputs(weights, [(0, BATCH)])
+        .values()
+    )
     expected = compute_expected_arrays(weights)
     np.testing.assert_allclose((outputs.values, outputs.gradients), expected, atol=1e-5)
 
@@ -73,7 +77,7 @@ def test_loss_without_a_gradient_is_refused():
     runner = create_runner(lambda model, vectors, loss: model(vectors).argmax(dim=1).float())
     recorder = OutputRecorder(runner, np.random.default_rng(0))
     with pytest.raises(TaskError, match="not differentiable"):
-        recorder.record_outputs(runner.create_initial_weights(0), {0: BATCH})
+        recorder.record_outputs(runner.create_initial_weights(0), [(0, BATCH)])
 
 
 def test_sample_of_many_outputs_preserves_the_slope():
@@ -82,7 +86,9 @@ def test_sample_of_many_outputs_preserves_the_slope():
     child = parent.copy()
     child.get_tensors()["head.bias"][CLASS_COUNT:] -= 1
     recorder = OutputRecorder(runner, np.random.default_rng(0))
-    [before], [after] = (recorder.record_outputs(item, {0: BATCH}) for item in (parent, child))
+    [before], [after] = (
+        recorder.record_outputs(item, [(0, BATCH)]).values() for item in (parent, child)
+    )
     assert after.values.shape == (64, 512)
     expected = -compute_expected_arrays(parent)[1][:, CLASS_COUNT:].sum()
     slope = ((after.values - before.values) * before.gradients).sum()

@@ -162,6 +162,7 @@ async def test_restarted_validator_rebuilds_its_stack_and_detects_copies(
             turn = await network.wait_for_turn(4)
         hashes = [version.weights_hash for version in await network.client.get_versions(0)]
     assert jobs.score_turn.call_args.args[2] == hashes
+    assert jobs.score_turn.call_args.args[0] is rebuilt.call_args.args[0].cache
     assert turn.refusal.finding.code == "copied_delta"
     usage = load_usage(network.validator_config.data_directory)
     assert min(usage.cpu_s, usage.peak_rss_bytes, usage.forward_count) > 0

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from mirelay.validation.output_cache import HashedWeights
+from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validator.worker import PausableRunner, Worker
 from tests.contributor.network import write_dataset
 
@@ -14,6 +14,18 @@ def test_runner_waits_for_permission_before_every_batch():
     runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), calls)
     runner.map_batches(runner.create_initial_weights(0), [{}, {}], calls.evaluate)
     assert [name for name, *_ in calls.method_calls] == ["wait", "evaluate"] * 2
+
+
+def test_audit_yields_after_any_batch_and_reuses_the_outputs_of_the_gate(tmp_path):
+    runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), Mock())
+    dataset = runner.task.load_dataset(write_dataset(tmp_path / "secret.json", 0, 1024))
+    cache, calibration = OutputCache(runner, dataset), Mock(score_example_count=256)
+    version = HashedWeights("0", runner.create_initial_weights(0))
+    cache.compute_outputs(version, range(64))
+    cache.add_version(calibration, version, Mock(side_effect=[True, False, False]))
+    assert (cache.forward_count, cache.find_missing_hash(calibration, ["0"])) == (128, "0")
+    cache.add_version(calibration, version)
+    assert (cache.forward_count, cache.find_missing_hash(calibration, ["0"])) == (256, None)
 
 
 async def test_outputs_of_two_backends_are_never_compared(tmp_path, monkeypatch):

@@ -1,7 +1,7 @@
 """Distribution of jobs over the validators (journal/verdicts.md).
 
-A validator caches the outputs of recent versions, so all audits go to one validator and all gates
-to one. They are different ones where possible, so that a gate has all cores.
+A validator caches the outputs of recent versions, so all audits go to one validator. An audit
+reuses the outputs of the gate, so gates go to the same one while it keeps up.
 """
 
 import math
@@ -19,6 +19,7 @@ from mirelay.protocol.records import Challenge, Suspicion
 GATE_RESERVATION_MS = 250
 
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
+_MAX_SHARED_BACKLOG = 2  # With more unaudited turns, gates leave the auditing validator.
 _SEARCHED_VERSION_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
 
@@ -108,7 +109,8 @@ class JobTable:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
         if job.kind is JobKind.GATE:
-            indexes = indexes - audit_indexes or indexes
+            is_shared = len(state.unaudited_turns) <= _MAX_SHARED_BACKLOG
+            indexes = (indexes & audit_indexes if is_shared else indexes - audit_indexes) or indexes
             return validator_index in (indexes & gate_indexes or indexes)
         if job.kind is JobKind.AUDIT:
             indexes = indexes & audit_indexes or indexes

@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -60,9 +60,18 @@ class OutputCache:
         """Make an accepted version known to the copy detector. Call it in version order."""
         self.copy_detector.record_version(*version)
 
-    def add_version(self, calibration: Calibration, version: HashedWeights) -> None:
-        """Evaluate `version` on the examples that scores use."""
-        self.compute_outputs(version, range(calibration.score_example_count))
+    def add_version(
+        self,
+        calibration: Calibration,
+        version: HashedWeights,
+        may_run: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """Evaluate `version` on the examples that scores use. Skip a batch unless `may_run()`."""
+        self._evaluate_batches(version, range(calibration.score_example_count), may_run)
+
+    def find_missing_hash(self, calibration: Calibration, hashes: Iterable[str]) -> str | None:
+        """Return the first of `hashes` that needs `add_version`."""
+        return next((item for item in hashes if not self.has_version(calibration, item)), None)
 
     def has_version(self, calibration: Calibration, weights_hash: str) -> bool:
         keys = self._list_keys(range(calibration.score_example_count))
@@ -78,15 +87,7 @@ class OutputCache:
 
     def compute_outputs(self, version: HashedWeights, offsets: range) -> Sequence[Outputs]:
         """Return the outputs for each batch in `offsets`, evaluating those that are not cached."""
-        entry = self._get_entry(version.weights_hash)
-        if batches := {
-            key: self._dataset.load_batch(self._batch_indices[key])
-            for key in self._list_keys(offsets)
-            if key not in entry
-        }:
-            outputs = self._recorder.record_outputs(version.weights, batches)
-            entry.update(zip(batches, outputs, strict=True))
-            self.forward_count += len(batches) * self._batch_size
+        self._evaluate_batches(version, offsets, lambda: True)
         return self.get_outputs(version.weights_hash, offsets)
 
     def get_outputs(self, weights_hash: str, offsets: range) -> Sequence[Outputs]:
@@ -96,6 +97,19 @@ class OutputCache:
         if not isinstance(self._dataset, GroupedDataset):
             return None
         return self._dataset.get_groups(self._batch_indices[self._list_keys(offsets)].ravel())
+
+    def _evaluate_batches(
+        self, version: HashedWeights, offsets: range, may_run: Callable[[], bool]
+    ) -> None:
+        entry = self._get_entry(version.weights_hash)
+        if not (keys := [key for key in self._list_keys(offsets) if key not in entry]):
+            return
+        batches = (
+            (key, self._dataset.load_batch(self._batch_indices[key])) for key in keys if may_run()
+        )
+        outputs = self._recorder.record_outputs(version.weights, batches)
+        entry.update(outputs)
+        self.forward_count += len(outputs) * self._batch_size
 
     def _list_keys(self, offsets: range) -> range:
         size = self._batch_size

@@ -4,7 +4,9 @@ The two arrays give the slope and the curvature of the loss between any two vers
 outputs are logits or not. The backward pass covers only the loss function.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import tee
 from typing import Any
 
 import numpy as np
@@ -40,12 +42,15 @@ class OutputRecorder:
         self._module_name: str | None = None
         self._column_samples: dict[int, tuple[Tensor, Tensor]] = {}
 
-    def record_outputs(self, weights: Weights, batches: dict[int, Batch]) -> list[Outputs]:
+    def record_outputs(
+        self, weights: Weights, keyed_batches: Iterable[tuple[int, Batch]]
+    ) -> dict[int, Outputs]:
         """The key of a batch determines its random masks and its sample of the outputs."""
-        keys = iter(batches)
+        key_items, batch_items = tee(keyed_batches)
+        keys: list[int] = []
 
         def record_batch(model: nn.Module, batch: Batch) -> tuple[Tensor, Tensor, Tensor]:
-            key = next(keys)
+            keys.append(key := next(key_items)[0])
             if self._module_name is None:
                 self._module_name = self._find_output_module(model, batch)
             losses, outputs = self._run_model(model, self._module_name, batch, key)
@@ -54,8 +59,10 @@ class OutputRecorder:
             values, slopes = (_join_rows(items, len(losses)) for items in zip(*pairs, strict=True))
             return losses.detach(), *self._sample_columns(key, values, slopes)
 
-        results = self._runner.map_batches(weights, batches.values(), record_batch)
-        return [_create_outputs(*result) for result in results]
+        results = self._runner.map_batches(
+            weights, (batch for _, batch in batch_items), record_batch
+        )
+        return {key: _create_outputs(*result) for key, result in zip(keys, results, strict=True)}
 
     def _find_output_module(self, model: nn.Module, batch: Batch) -> str:
         """Return the last module in whose output the loss is nonlinear, usually the whole model."""

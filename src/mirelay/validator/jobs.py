@@ -45,10 +45,12 @@ class JobRunner:
         self,
         client: NetworkClient,
         worker: Worker,
+        gate_worker: Worker,
         reader: VersionReader,
         segments: SegmentPrefetcher,
     ) -> None:
         self.worker = worker
+        self._gate_worker = gate_worker
         self._client = client
         self._reader = reader
         self._segments = segments
@@ -62,9 +64,10 @@ class JobRunner:
     async def run_job(self, job: Job) -> commands.ValidatorRequest:
         turn, subject_hash = job.turn, compute_subject_hash(job.turn, job.challenge)
         recipe, calibration = await self._fetch_settings(turn.recipe_revision, turn.parent_version)
-        if not self.worker.has_backend_for(norm := calibration.typical_norm):
+        worker = self._gate_worker if job.kind is JobKind.AUDIT else self.worker
+        if not worker.has_backend_for(norm := calibration.typical_norm):
             parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
-            await self.worker.run_function(self.worker.select_backend, parent.weights, norm)
+            await worker.run_function(worker.select_backend, parent.weights, norm)
         match job.kind:
             case JobKind.GATE:
                 finding = await self._run_gate(turn, calibration)
@@ -108,15 +111,22 @@ class JobRunner:
         return convert_finding(worker.runner.task, finding)
 
     async def _score_turn(self, turn: Turn, calibration: Calibration) -> float:
-        """After a start, a revert or a rotation, this also evaluates the missing ancestors."""
-        worker, version = self.worker, _require_field(turn.version, "version")
+        """Run in the gate's thread to reuse its outputs, and yield to a gate after any batch.
+
+        After a start, a revert or a rotation, this also evaluates the missing ancestors.
+        """
+        worker, may_run = self._gate_worker, self.worker.may_run
+        version = _require_field(turn.version, "version")
         lineage = await self._reader.list_lineage(version, STACK_LENGTH + 1)
-        for record in lineage:
-            if not worker.cache.has_version(calibration, record.weights_hash):
-                weights = await self._reader.get_weights(record.version, record.weights_hash)
-                await worker.run_function(worker.cache.add_version, calibration, weights)
-        hashes = [record.weights_hash for record in lineage]
-        return await worker.run_function(score_turn, worker.cache, calibration, hashes)
+        versions = {record.weights_hash: record.version for record in lineage}
+        while True:
+            cache = worker.cache  # A gate may replace it.
+            missing_hash = await worker.run_function(cache.find_missing_hash, calibration, versions)
+            if missing_hash is None:
+                return await worker.run_function(score_turn, cache, calibration, list(versions))
+            weights = await self._reader.get_weights(versions[missing_hash], missing_hash)
+            await self.worker.run_function(may_run.wait)
+            await worker.run_function(cache.add_version, calibration, weights, may_run.is_set)
 
     async def _test_harm(self, job: Job, calibration: Calibration) -> tuple[bool, Reason]:
         """A confirmation reads examples that neither a gate nor a challenge reads."""

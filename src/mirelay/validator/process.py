@@ -8,13 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, nullcontext
 from typing import NoReturn
 
-import numpy as np
-
 from mirelay.client.calls import Observer
-from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.concurrency import run_concurrently, run_until_first_exit
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.protocol.api import Head, Job, JobKind
+from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis
@@ -24,16 +22,16 @@ from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
-from mirelay.validation import copies
-from mirelay.validation.output_cache import HashedWeights
 from mirelay.validator.connection import create_validator_client
 from mirelay.validator.findings import describe_verdict
+from mirelay.validator.following import ChainFollower
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
 from mirelay.validator.worker import Worker
 
+_HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
@@ -62,6 +60,8 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
 
 
 class _Validator:
+    _follower: ChainFollower  # `_prepare_gates` sets it.
+
     def __init__(
         self,
         config: ValidatorConfig,
@@ -75,20 +75,20 @@ class _Validator:
         self._client = client
         self._gate_worker, self._review_worker = workers
         self._recent = RecentWeights(genesis.weights.size_bytes)
-        self._head_reader = self._create_reader("weights")
+        self._head_reader = VersionReader(
+            client, self._directory / "weights", self._recent, updates_recent=True
+        )
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
-        self._head_version = -1
-        self._head_changed = asyncio.Event()
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
 
     async def serve_network(self) -> None:
         gate_worker, review_worker = self._gate_worker, self._review_worker
-        for worker in (gate_worker, review_worker):
-            await self._wait_for_secret(worker)
+        await self._wait_for_secret(review_worker)
         client, segments = self._client, self._segments
-        gates = JobRunner(client, gate_worker, self._head_reader, segments)
-        reviews = JobRunner(client, review_worker, self._create_reader("review-weights"), segments)
+        review_reader = self._create_reader("review-weights")
+        gates = JobRunner(client, gate_worker, gate_worker, self._head_reader, segments)
+        reviews = JobRunner(client, review_worker, gate_worker, review_reader, segments)
         # The leader assigns turns once a validator polls, so the first poll waits for the head.
         await self._prepare_gates(gates)
         review_worker.copy_backend(gate_worker)
@@ -96,8 +96,7 @@ class _Validator:
         usage = UsageRecorder(self._directory)
         try:
             await run_until_first_exit(
-                self._follow_head(),
-                self._record_versions(),
+                run_concurrently([self._follow_head(), self._replay_history()]),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
@@ -109,12 +108,13 @@ class _Validator:
         return VersionReader(self._client, self._directory / directory_name, self._recent)
 
     async def _wait_for_secret(self, worker: Worker) -> None:
-        """Load the secret dataset that the ledger commits to."""
+        """Load the dataset that the ledger commits to, also where `worker` runs its audits."""
         client, logged_message = self._client, ""
         while True:
             async with _suppress_transient_error("Loading the secret dataset"):
                 secret_data_hash = (await client.get_status()).secret_data_hash
                 try:
+                    await self._gate_worker.load_secret(secret_data_hash)
                     return await worker.load_secret(secret_data_hash)
                 except (ConfigError, TaskError) as error:
                     await client.report_problem(str(error))
@@ -129,57 +129,32 @@ class _Validator:
         while True:
             async with _suppress_transient_error("Downloading the head"):
                 head = await self._client.get_head()
-                return await runner.prepare_worker(head.version, await self._load_head(head))
+                weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+                await runner.prepare_worker(head.version, weights)
+                follower = ChainFollower(self._head_reader, self._gate_worker, head.version)
+                return await self._use_follower(follower)
 
-    async def _load_head(self, head: Head) -> HashedWeights:
-        weights = await self._head_reader.get_weights(head.version, head.weights_hash)
-        self._recent.add_weights(weights)
-        self._head_version = head.version
-        self._head_changed.set()
-        if head.version > self._gated_version:
-            self._is_gating.clear()
-        return weights
+    async def _use_follower(self, follower: ChainFollower) -> None:
+        self._follower, follower.reader = follower, self._head_reader
+        await self._gate_worker.run_function(self._gate_worker.set_copy_detector, follower.detector)
 
     async def _follow_head(self) -> NoReturn:
-        """Hold each new head, so that this validator can start the next gate at once."""
-        min_index = 0
+        """Stay near the head, so that this validator can take over the gates at once."""
         while True:
             async with _suppress_transient_error("Following the head"):
-                next_index, min_index = min_index, 0
-                try:
-                    head = await self._client.get_head(min_index=next_index)
-                except NetworkUnavailableError:
-                    if next_index:
-                        continue  # An idle ledger has no next entry. A plain read tells it apart.
-                    raise
-                if head.version != self._head_version:
-                    await self._load_head(head)
-                min_index = head.ledger_index + 1
+                version = (await self._client.get_head()).version
+                await self._follower.advance_to(version)
+                if version > self._gated_version:
+                    self._is_gating.clear()
+                await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
-    async def _record_versions(self) -> NoReturn:
-        """Feed the copy detector. After a start, gates use it once it has reached the head."""
-        worker, reader = self._gate_worker, self._create_reader("history-weights")
-        parameter_count = worker.runner.manifest.parameter_count
-        detector = copies.CopyDetector(parameter_count, np.random.default_rng())
-        recorded_version = -1
-        while True:
-            async with _suppress_transient_error("Recording versions"):
-                self._head_changed.clear()
-                count = min(self._head_version - recorded_version, copies.VERSION_COUNT)
-                lineage = await reader.list_lineage(self._head_version, count + 1)
-                known = [record for record in lineage if record.version <= recorded_version]
-                if known and known[-1].version < recorded_version:
-                    await worker.run_function(
-                        detector.discard_versions_after, known[-1].weights_hash
-                    )
-                    recorded_version = known[-1].version
-                for record in lineage[len(known) :]:
-                    weights = await reader.get_weights(record.version, record.weights_hash)
-                    await worker.run_function(detector.record_version, *weights)
-                    recorded_version = record.version
-                if not self._head_changed.is_set():
-                    await worker.run_function(worker.set_copy_detector, detector)
-                await self._head_changed.wait()
+    async def _replay_history(self) -> None:
+        """Give the copy detector the versions before the start. Gates do not wait for that."""
+        follower = ChainFollower(self._create_reader("history-weights"), self._gate_worker, 0)
+        while follower.version < self._follower.version:
+            async with _suppress_transient_error("Replaying earlier versions"):
+                await follower.advance_to(self._follower.version)
+        await self._use_follower(follower)
 
     async def _prefetch_segments(self) -> NoReturn:
         while True:
@@ -206,11 +181,11 @@ class _Validator:
                     _logger.info("Switched to the secret dataset %s.", worker.secret_data_hash)
                     continue
                 if job is not None:
-                    forward_count = worker.cache.forward_count
                     await run_until_first_exit(
                         self._complete_job(runner, job), self._renew_lease(job, kinds)
                     )
-                    usage.record_job(worker.cache.forward_count - forward_count)
+                    workers = self._gate_worker, self._review_worker
+                    usage.record_job(sum(item.cache.forward_count for item in workers))
 
     async def _renew_lease(self, job: Job, kinds: tuple[JobKind, ...]) -> NoReturn:
         """Continue after the lease is lost too: the verdict counts if it is the first."""
@@ -225,6 +200,9 @@ class _Validator:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
         with self._review_worker.pause_evaluation() if is_gate else nullcontext():
+            # `_replay_history` may replace the follower meanwhile.
+            while is_gate and self._follower.version < job.turn.parent_version:
+                await self._follower.advance_to(job.turn.parent_version)
             verdict = await runner.run_job(job)
         _logger.info(
             "Job %s took %.3f s and %.3f CPU s: %s",

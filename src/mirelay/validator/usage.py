@@ -23,11 +23,11 @@ class UsageRecorder:
         self._start_cpu_s = time.process_time()
         self._usage = Usage()
 
-    def record_job(self, forward_count: int) -> None:
+    def record_job(self, total_forward_count: int) -> None:
         usage = self._usage
         usage.cpu_s = time.process_time() - self._start_cpu_s
         usage.peak_rss_bytes = _measure_peak_rss_bytes()
-        usage.forward_count += forward_count
+        usage.forward_count = total_forward_count
         # Without an fsync, which could delay a gate.
         temporary_path = self._path.with_suffix(".tmp")
         temporary_path.write_bytes(msgspec.json.encode(usage))

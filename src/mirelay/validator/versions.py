@@ -10,7 +10,7 @@ from mirelay.validation.output_cache import HashedWeights
 from mirelay.weights.model_weights import Weights
 
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
-_MAX_RECENT_COUNT = 10  # Audits and evaluations then replay nothing.
+_MAX_RECENT_COUNT = 34  # Audits and evaluations then replay nothing.
 _MAX_RECENT_BYTES = 1 << 30
 
 
@@ -36,7 +36,15 @@ class RecentWeights:
 class VersionReader:
     """Keeps the last version that it returned, so ascending reads replay each version once."""
 
-    def __init__(self, client: NetworkClient, directory: Path, recent: RecentWeights) -> None:
+    def __init__(
+        self,
+        client: NetworkClient,
+        directory: Path,
+        recent: RecentWeights,
+        *,
+        updates_recent: bool = False,
+    ) -> None:
+        self._updates_recent = updates_recent
         self.synchronizer = WeightsSynchronizer(
             client, directory, max_disk_bytes=MIN_DISK_SNAPSHOT_COUNT * recent.size_bytes
         )
@@ -49,6 +57,8 @@ class VersionReader:
     async def get_weights(self, version: int, weights_hash: str) -> HashedWeights:
         if (weights := self.recent.find_weights(weights_hash)) is None:
             weights = await self.synchronizer.get_weights(version)
+            if self._updates_recent:
+                self.recent.add_weights(HashedWeights(weights_hash, weights))
         else:
             self.synchronizer.add_weights(weights_hash, weights)
         return HashedWeights(weights_hash, weights)

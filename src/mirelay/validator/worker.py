@@ -1,4 +1,4 @@
-"""A thread that evaluates the model. A validator has one for gates, and one for other jobs."""
+"""A thread that evaluates the model. A validator has one for gates and audits, and one more."""
 
 import asyncio
 import threading
@@ -59,8 +59,8 @@ class Worker:
         self._config = config
         self._task = task
         self._executor = executor
-        self._may_run = threading.Event()
-        self._may_run.set()
+        self.may_run = threading.Event()
+        self.may_run.set()
 
     async def run_function(
         self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
@@ -69,11 +69,11 @@ class Worker:
 
     @contextmanager
     def pause_evaluation(self) -> Iterator[None]:
-        self._may_run.clear()
+        self.may_run.clear()
         try:
             yield
         finally:
-            self._may_run.set()
+            self.may_run.set()
 
     def has_backend_for(self, delta_norm: float) -> bool:
         low, high = sorted((delta_norm, self._delta_norm))
@@ -98,6 +98,8 @@ class Worker:
         await self.run_function(self._load_secret, secret_data_hash)
 
     def _load_secret(self, secret_data_hash: str) -> None:
+        if secret_data_hash == self.secret_data_hash:
+            return
         config = self._config
         limit_default_threads()
         if config.thread_count:
@@ -106,7 +108,7 @@ class Worker:
         task = load_pinned_task(self._task, config.task_file) if is_first else self.runner.task
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if is_first:
-            self.runner = PausableRunner(task, self._may_run)
+            self.runner = PausableRunner(task, self.may_run)
             self.cache = OutputCache(self.runner, self.secret_data)
         else:
             self._clear_outputs()
