@@ -46,6 +46,7 @@ def create_specification(directory, replicas):
         secret_data=write_dataset(directory / "secret.json", 2, 16_384),
         turn_seconds=60,  # `step_count` ends each turn, so load does not shorten it.
         step_count=STEP_COUNT,
+        initial_training_seconds=0,
         replicas=replicas,
         pool_funding=10_000,
         parameters={"lease_ms": 4000, "turn_timeout_ms": 120_000, "window_ms": 500},

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.operator.initialization import initialize_network, plan_network
+from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
@@ -56,7 +57,8 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     pretrained = ModelRunner(task).create_initial_weights(7)
     save_weights(pretrained, tmp_path / "checkpoint")
     specification = replace(specification, checkpoint=tmp_path / "checkpoint", uplink_mbit_s=1e3)
-    layout = initialize_network(specification, tmp_path / "network")
+    layout = NetworkLayout(tmp_path / "network")
+    initialize_network(specification, layout.directory)
 
     genesis = published["genesis"]
     assert genesis.weights_hash == pretrained.compute_hash()

@@ -52,6 +52,7 @@ def create_specification(directory, replicas, parameters=None, **fields):
         "name": "test",
         "task": "handmade",
         "turn_seconds": 1.0,
+        "initial_training_seconds": 0,
         "validator_count": 1,
         "pool_funding": POOL_FUNDING,
     }

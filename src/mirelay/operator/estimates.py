@@ -1,10 +1,27 @@
-"""What a set of parameters costs per day (journal/operator-commands.md)."""
+"""The figures that `network init` reports. Importing this module does not import torch."""
 
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.types import Message
 
 _DAY_MS = 86_400_000
+
+
+class Quality(Message, frozen=True):
+    """Measured on `secret_data`."""
+
+    loss: float
+    accuracy: float | None  # None if the task defines no accuracy.
+
+
+class TrainingSummary(Message, frozen=True):
+    """Training on the operator's own examples."""
+
+    quality: Quality
+    example_count: int
+    epoch_count: float
+    elapsed_s: float
+    is_converged: bool  # False if the loss was still falling at `initial_training_seconds`.
 
 
 class DailyEstimate(Message, frozen=True):

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
+from mirelay.operator.estimates import TrainingSummary
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
@@ -39,14 +41,16 @@ class InitialModel:
     calibration: Calibration
     secret_data_hash: str
     source_hash: str | None = None
+    training: TrainingSummary | None = None
 
 
 def calibrate_model(
-    specification: NetworkSpecification, on_progress: Callable[[float], None] | None = None
+    specification: NetworkSpecification, on_progress: Callable[[float], None] = lambda share: None
 ) -> InitialModel:
-    """Train and measure the warm-up turns. `on_progress` receives the finished share."""
+    """Calibrate the gate, then train version 0. `on_progress` receives the finished share."""
     task = load_specified_task(specification)
     # Imported here, so that invalid settings are refused before torch loads.
+    from mirelay.operator.initial_training import InitialTrainer
     from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
@@ -71,8 +75,20 @@ def calibrate_model(
         pipeline_depth=parameters.pipeline_depth,
         step_count=specification.step_count,
         initial_weights=pretrained,
-        on_progress=on_progress,
+        on_progress=lambda share: on_progress(share / 2),
     )
+    training = None
+    if max_step_count := specification.count_initial_steps(calibration.step_count):
+        # The warm-up's weights have overfitted its skewed collections, so training starts again.
+        del weights
+        weights, training = InitialTrainer(
+            runner, recipe, training_data, secret_data
+        ).train_weights(
+            pretrained or runner.create_initial_weights(seed),
+            np.random.default_rng(seed).permutation(len(training_data)),
+            max_step_count,
+            lambda share: on_progress((1 + share) / 2),
+        )
     if specification.public_data is not None:
         warnings += ("public_data is neither used nor published; move it into training_data",)
     for warning in warnings:
@@ -83,6 +99,7 @@ def calibrate_model(
         calibration,
         secret_data.compute_fingerprint(),
         _compute_source_hash(specification),
+        training,
     )
 
 

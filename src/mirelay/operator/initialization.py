@@ -53,8 +53,8 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
 def initialize_network(
     specification: NetworkSpecification,
     output_directory: Path,
-    on_progress: Callable[[float], None] | None = None,
-) -> NetworkLayout:
+    on_progress: Callable[[float], None] = lambda share: None,
+) -> InitialModel:
     """Run `calibrate_model`, then `write_network`, after checking that both can start."""
     specification.check_data_paths()
     with (
@@ -64,7 +64,7 @@ def initialize_network(
         specification = stage_inputs(specification, Path(input_directory))
         model = calibrate_model(specification, on_progress)
         _write_directories(specification, model, NetworkLayout(staging_directory))
-    return NetworkLayout(output_directory.absolute())
+    return model
 
 
 def write_network(

@@ -17,8 +17,11 @@ from mirelay.protocol.types import Message, Natural, Positive
 LOOPBACK_HOST = "127.0.0.1"
 MAX_VALIDATOR_COUNT = 64
 MAX_CERTIFICATE_DAYS = 36_500
+_INITIAL_TRAINING_TURN_COUNT = 20
+_MAX_DEFAULT_INITIAL_TRAINING_S = 1800
 
 CertificateDays = Annotated[int, Meta(ge=1, le=MAX_CERTIFICATE_DAYS)]
+TrainingSeconds = Annotated[float, Meta(ge=0, le=30 * 86_400)]
 _Port = Annotated[int, Meta(ge=1, le=65535)]
 _HOST_NAME_PATTERN = re.compile(r"[a-z0-9-]{1,63}(\.[a-z0-9-]{1,63})*", re.IGNORECASE | re.ASCII)
 
@@ -64,6 +67,7 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     public_data: Path | None = None  # Ignored with a warning: a network publishes no examples.
     turn_seconds: Annotated[float, Meta(ge=0.01, le=86_400)]
     step_count: Positive | None = None  # Of a calibration turn. Default: fill `turn_seconds`.
+    initial_training_seconds: TrainingSeconds | None = None
     seed: Natural = 0
     replicas: tuple[ReplicaSpecification, ...]
     validator_count: Annotated[int, Meta(ge=1, le=MAX_VALIDATOR_COUNT)] | None = None
@@ -91,6 +95,14 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
 
     def get_validator_count(self) -> int:
         return self.validator_count or len(self.replicas)
+
+    def count_initial_steps(self, turn_step_count: int) -> int:
+        """Convert `initial_training_seconds` to steps, so that load cannot change version 0."""
+        if (seconds := self.initial_training_seconds) is None:
+            seconds = min(
+                _INITIAL_TRAINING_TURN_COUNT * self.turn_seconds, _MAX_DEFAULT_INITIAL_TRAINING_S
+            )
+        return round(turn_step_count * seconds / self.turn_seconds)
 
     def check_data_paths(self) -> None:
         """Refuse missing data, and secret data that is also used for another purpose."""

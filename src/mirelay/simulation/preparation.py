@@ -116,7 +116,7 @@ def prepare_inputs(
     scenario: Scenario,
     directory: Path,
     model_directory: Path | None = None,
-    on_progress: Callable[[float], None] | None = None,
+    on_progress: Callable[[float], None] = lambda share: None,
 ) -> PreparedInputs:
     """Write the datasets, and train or load version 0."""
     strategy_names = sorted({*scenario.population.list_behaviors()}.difference(PROTOCOL_BEHAVIORS))
@@ -131,6 +131,7 @@ def prepare_inputs(
         else SyntheticWriter(runner.task, scenario, data_directory)
     )
     task, checkpoint = scenario.get_network_task(), scenario.task.checkpoint
+    dataset = scenario.dataset
     specification = NetworkSpecification(
         name="simulation",
         task=task.name,
@@ -141,6 +142,8 @@ def prepare_inputs(
         recipe=scenario.recipe,
         turn_seconds=scenario.turn_seconds,
         step_count=scenario.step_count,
+        # Synthetic training data is unlimited, so training on it would replace the contributors.
+        initial_training_seconds=dataset.initial_training_seconds if dataset else 0,
         seed=scenario.seed,
         replicas=scenario.remote_replicas or _UNASSIGNED_REPLICAS,
         validator_count=scenario.validator_count,

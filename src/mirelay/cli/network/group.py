@@ -10,8 +10,8 @@ from msgspec.structs import asdict
 
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.cli.network import control, credits, members, recipes
-from mirelay.cli.network.options import directory_option
-from mirelay.cli.network.text import format_estimate, format_health
+from mirelay.cli.network.options import create_progress_reporter, directory_option
+from mirelay.cli.network.text import format_estimate, format_health, format_training
 from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
 from mirelay.operator.layout import NetworkLayout
@@ -38,9 +38,6 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
     from mirelay.operator.initialization import initialize_network, plan_network
     from mirelay.operator.node_files import require_empty_directory
 
-    def report_progress(share: float) -> None:
-        click.echo(f"Calibrating: {share:.0%}", err=True)
-
     settings = load_config(specification, NetworkSpecification)
     estimate = plan_network(settings)
     estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
@@ -50,8 +47,9 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
     require_empty_directory(directory)  # Before the indexing, which can take minutes.
     for path in (settings.training_data, settings.secret_data):
         index_with_progress(settings.task, settings.task_options, path)
-    invite = initialize_network(settings, directory, report_progress).load_invite()
+    model = initialize_network(settings, directory, create_progress_reporter("Training"))
     layout = NetworkLayout(directory)
+    invite = layout.load_invite()
     commands = [
         ["mirelay", role.value, str(layout.get_config_path(role, index))]
         for role in Role
@@ -60,6 +58,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
     funding_command = ["mirelay", "network", "fund", "--directory", str(directory)]
     lines = [
         f"Created network {invite.network_id} in {directory}.",
+        *(format_training(model.training) if model.training else ()),
         estimate_text,
         "Start each process, or install the systemd unit in its directory:",
         *(f"  {shlex.join(command)}" for command in commands),
@@ -73,6 +72,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         "invite": encode_invite(invite),
         "commands": commands,
         "estimate": estimate,
+        "initial_training": model.training,
     }
     print_result(result, as_json, "\n".join(lines))
 

@@ -1,5 +1,6 @@
 """Options and output that the `network` commands share."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -25,6 +26,19 @@ directory_option = click.option(
 explanation_option = click.option(
     "--explanation", required=True, help="Public. Recorded in the ledger."
 )
+
+
+def create_progress_reporter(label: str) -> Callable[[float], None]:
+    """Return a callback that prints the finished share to standard error, in steps of 5%."""
+    printed_share = -1.0
+
+    def report_progress(share: float) -> None:
+        nonlocal printed_share
+        if share >= printed_share + 0.05:
+            click.echo(f"{label}: {share:.0%}", err=True)
+            printed_share = share
+
+    return report_progress
 
 
 def print_receipt(action: str, receipt: Receipt, as_json: bool, *lines: str) -> None:

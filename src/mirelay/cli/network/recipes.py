@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
+    create_progress_reporter,
     directory_option,
     explanation_option,
     format_change,
@@ -78,7 +79,7 @@ def recalibrate_gate(
             training_data=training_data,
             secret_data=secret_data,
             step_count=step_count,
-            on_progress=lambda share: click.echo(f"Calibrating: {share:.0%}", err=True),
+            on_progress=create_progress_reporter("Calibrating"),
         )
     )
     lines = format_change(change.previous, change.current, change.revision, change.receipt)

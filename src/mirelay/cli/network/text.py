@@ -6,9 +6,24 @@ import msgspec
 from rich.filesize import decimal as format_size
 
 from mirelay.operator.diagnosis import Finding
-from mirelay.operator.estimates import DailyEstimate
+from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
 from mirelay.operator.health import NetworkHealth, ReplicaHealth
 from mirelay.protocol.evaluations import describe_evaluation
+
+
+def format_training(summary: TrainingSummary) -> Iterator[str]:
+    yield (
+        f"Version 0 has {_format_quality(summary.quality)} on secret_data. Training took "
+        f"{summary.elapsed_s:,.0f} s for {summary.epoch_count:.3g} epochs of "
+        f"{summary.example_count:,} examples."
+    )
+    if not summary.is_converged:
+        yield "The loss was still falling. A higher initial_training_seconds gives a better model."
+
+
+def _format_quality(quality: Quality) -> str:
+    accuracy = "" if quality.accuracy is None else f" and accuracy {quality.accuracy:.1%}"
+    return f"loss {quality.loss:.4g}{accuracy}"
 
 
 def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]:

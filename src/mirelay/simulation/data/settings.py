@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from mirelay.operator.specification import TrainingSeconds
 from mirelay.protocol.types import Message, Positive
 
 
@@ -12,6 +13,7 @@ class DatasetSettings(Message, frozen=True, kw_only=True):
 
     path: str | None = None  # Relative to the scenario file. `--data` overrides it.
     training_example_count: Positive = 2048
+    initial_training_seconds: TrainingSeconds | None = None  # As in a network's specification.
     secret_example_count: Positive = 1024
     test_example_count: Positive = 4096
     cheater_example_count: Positive = 1024  # One skewed collection, which all cheaters share.
