@@ -1,17 +1,20 @@
 """The background load must not share the event loop that forwards consensus messages."""
 
 import asyncio
+import shutil
 import time
 
 import pytest
 
+from mirelay.client.concurrency import run_until_first_exit
+from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, Exchange, History
-from mirelay.simulation.load.background_process import LoadConfig, run_load_process
-from mirelay.simulation.scenario import LoadSettings
+from mirelay.simulation.load.background_process import run_load_process
+from mirelay.simulation.scenario import LoadSettings, Scenario
 from tests.support.networks import run_replicas
-from tests.support.waiting import TIMEOUT_S
+from tests.support.waiting import TIMEOUT_S, wait_until
 
-SETTINGS = LoadSettings(writes_per_second=50, reads_per_second=50)
+SCENARIO = Scenario(load=LoadSettings(writes_per_second=50, reads_per_second=50))
 
 
 def count_exchanges(directory):
@@ -27,9 +30,8 @@ def block_until_exchange_count(directory, expected_count):
 
 async def test_load_runs_outside_the_callers_event_loop_and_reports_receipts(tmp_path):
     has_receipt = asyncio.Event()
-    with run_replicas(tmp_path, 1) as cluster:
-        config = LoadConfig(SETTINGS, 0, cluster.invite, str(cluster.layout.directory))
-        task = asyncio.create_task(run_load_process(config, cluster, tmp_path, has_receipt.set))
+    with run_replicas(tmp_path, 1), RecordedCluster(SCENARIO, tmp_path) as cluster:
+        task = asyncio.create_task(run_load_process(cluster, cluster.invite, has_receipt.set))
         await asyncio.wait_for(has_receipt.wait(), TIMEOUT_S)
 
         block_until_exchange_count(tmp_path, count_exchanges(tmp_path) + 10)
@@ -41,7 +43,10 @@ async def test_load_runs_outside_the_callers_event_loop_and_reports_receipts(tmp
 
 
 async def test_crash_of_the_load_process_is_raised(tmp_path):
-    with run_replicas(tmp_path, 1) as cluster:
-        config = LoadConfig(SETTINGS, 0, cluster.invite, str(tmp_path / "absent"))
+    with run_replicas(tmp_path, 1), RecordedCluster(SCENARIO, tmp_path) as cluster:
+        shutil.rmtree(cluster.layout.operator_directory)
         with pytest.raises(ChildProcessError, match="load exited with code 1"):
-            await asyncio.wait_for(run_load_process(config, cluster, tmp_path, print), TIMEOUT_S)
+            await run_until_first_exit(
+                run_load_process(cluster, cluster.invite, print),
+                wait_until(lambda: asyncio.to_thread(cluster.check_clients)),
+            )

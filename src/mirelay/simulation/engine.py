@@ -45,8 +45,8 @@ from mirelay.simulation.light_clients.prefill import (
     sign_registrations,
     sign_tickets,
 )
-from mirelay.simulation.light_clients.processes import LightProcesses
-from mirelay.simulation.load.background_process import LoadConfig, run_load_process
+from mirelay.simulation.light_clients.processes import start_light_clients, wait_for_light_clients
+from mirelay.simulation.load.background_process import run_load_process
 from mirelay.simulation.machines.directories import write_machine_directories
 from mirelay.simulation.machines.plan import MACHINES_DIRECTORY_NAME
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
@@ -54,8 +54,7 @@ from mirelay.simulation.observers.narration import Narrator
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
-from mirelay.simulation.performance.resources import NamedProcesses, ResourceMonitor
-from mirelay.simulation.performance.shaping import ContributorLinks
+from mirelay.simulation.performance.resources import ResourceMonitor
 from mirelay.simulation.preparation import (
     PreparedNetwork,
     prepare_inputs,
@@ -98,9 +97,10 @@ async def run_scenario(
         )
         description.save(directory)
         with RecordedCluster(scenario, directory) as cluster:
-            async with _create_testbed(scenario, cluster, directory, history) as testbed:
-                run = _Run(description, network, cluster, testbed, directory, history, narrator)
-                await run.execute()
+            # Without faults, processes run without a launcher and connect without proxies.
+            testbed = Testbed(cluster, history) if scenario.faults.is_enabled else None
+            async with testbed or contextlib.nullcontext():
+                await _Run(description, network, cluster, testbed, history, narrator).execute()
         cache = BaselineCache(scenario, network.baseline_inputs, baseline_directory or directory)
         has_reference = scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None
         for record in await _obtain_baselines(scenario, cache, narrator, has_reference):
@@ -142,15 +142,6 @@ async def _obtain_baselines(
     return records
 
 
-def _create_testbed(
-    scenario: Scenario, cluster: RecordedCluster, directory: Path, history: HistoryWriter
-) -> contextlib.AbstractAsyncContextManager[Testbed | None]:
-    """Without faults, processes run without a launcher and connect without proxies."""
-    if not scenario.faults.is_enabled:
-        return contextlib.nullcontext()
-    return Testbed(cluster, scenario.population.honest_count, directory, history)
-
-
 class _Run:
     """The part of a run during which the network's processes exist."""
 
@@ -160,7 +151,6 @@ class _Run:
         network: PreparedNetwork,
         cluster: RecordedCluster,
         testbed: Testbed | None,
-        directory: Path,
         history: HistoryWriter,
         narrator: Narrator,
     ) -> None:
@@ -169,15 +159,12 @@ class _Run:
         self._network = network
         self._cluster = cluster
         self._testbed = testbed
-        self._directory = directory
+        self._directory = cluster.directory
         self._history = history
         self._narrator = narrator
         self._operator = Operator.load(network.layout.directory)
-        self._links = ContributorLinks(scenario, description.parameter_count)
-        self._accounts = Accounts(scenario, network, directory, history)
-        self._population = Population(scenario, cluster, directory, testbed, self._links)
-        self._light = LightProcesses(cluster, directory, scenario)
-        self._resources = ResourceMonitor(HARNESS_NAME, self._list_processes, history)
+        self._accounts = Accounts(scenario, network, cluster.directory, history)
+        self._population = Population(cluster, description.parameter_count, testbed)
         self._progress = RunProgress(self._accounts.behaviors)
         self._injector: FaultInjector | None = None
         if testbed is not None:
@@ -196,8 +183,8 @@ class _Run:
         await (
             self._wait_for_remote_cluster() if scenario.remote_replicas else self._start_cluster()
         )
-        self._light.start_processes(derive_key_seed(self._operator))
-        await self._light.wait_until_ready()
+        ready_paths = start_light_clients(self._cluster, derive_key_seed(self._operator))
+        await wait_for_light_clients(self._cluster, ready_paths)
         invite, recorder = self._cluster.invite, ExchangeRecorder(self._history, HARNESS_NAME)
         async with NetworkClient(
             invite, ssl_context=get_observer_context(invite), timeout_s=math.inf, observer=recorder
@@ -215,13 +202,10 @@ class _Run:
         thread_count = 1 if narrator.shows_losses else os.cpu_count() or 1
         directory = self._directory / "scorer"
         scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
-        async with contextlib.aclosing(self._links):
+        async with contextlib.aclosing(self._population):
             await self._population.start_actors(plans)
             await self._relay_model(client, scorer if is_live else None)
-            self._population.stop_actors()
-        # No client may see an entry that follows the export.
-        self._light.stop_processes()
-        self._cluster.kill_validators()
+            self._cluster.kill_clients()  # No client may see an entry that follows the export.
         narrator.print_line("Every turn is settled.")
         if not is_live:
             narrator.print_line("Scoring each version on the test set.")
@@ -295,19 +279,12 @@ class _Run:
 
     def _create_background_work(self) -> Iterator[Coroutine[Any, Any, None]]:
         testbed = self._testbed
-        yield self._resources.run()
+        yield ResourceMonitor(HARNESS_NAME, self._cluster.named_processes, self._history).run()
         yield testbed.supervise_nodes() if testbed else self._monitor_replicas()
         if self._scenario.load.is_enabled:
-            config = LoadConfig(
-                self._scenario.load,
-                self._scenario.seed,
-                testbed.create_invite(SHARED_SOURCE) if testbed else self._cluster.invite,
-                str(self._cluster.layout.directory),
-            )
             yield run_load_process(
-                config,
                 self._cluster,
-                self._directory,
+                testbed.create_invite(SHARED_SOURCE) if testbed else self._cluster.invite,
                 lambda: testbed and testbed.triggers.fire_trigger(Trigger.ACKNOWLEDGMENT),
             )
 
@@ -322,18 +299,13 @@ class _Run:
 
     def _check_processes(self) -> None:
         """Raise if an actor or a validator crashed. The network must survive any replica's exit."""
-        self._population.check_processes()
-        self._light.check_processes()
+        self._cluster.check_clients()
         if self._testbed is not None:
             return  # It records the exits of its nodes, and restarts them.
         for (role, index), process in self._cluster.processes.items():
             # Polling also reaps a killed replica, so that its process id does not look alive.
             if process.poll() is not None and role is Role.VALIDATOR:
-                self._cluster.raise_if_crashed(f"{role}-{index}", process)
-
-    def _list_processes(self) -> NamedProcesses:
-        processes = self._population.latest_processes | self._light.processes
-        return (self._cluster.get_named_processes() | processes).items()
+                self._cluster.raise_if_crashed(f"{role}-{index}")
 
     async def _collect_evidence(self) -> None:
         """Export the ledger, and observe each live replica that no machine observes."""

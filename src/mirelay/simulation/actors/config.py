@@ -1,7 +1,5 @@
 """What the harness tells one actor process to do."""
 
-from typing import Literal
-
 from mirelay.protocol.types import Message
 from mirelay.protocol.vouchers import VoucherToken
 from mirelay.simulation.scenario import TaskSettings
@@ -25,9 +23,7 @@ class AccountPlan(Message, frozen=True):
 
 
 class ActorConfig(Message, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
     name: str
     task: TaskSettings
-    history_directory: str
     is_pool_member: bool  # Its accounts run one after another, and each leaves after one turn.
     accounts: tuple[AccountPlan, ...]  # In the order of `release_version`.

@@ -1,8 +1,6 @@
 """Starts and stops the processes of the accounts that take turns on this machine."""
 
 import functools
-import subprocess
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,14 +9,15 @@ from msgspec.structs import replace
 from mirelay.contributor.state import StateDirectory
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
 from mirelay.simulation.actors.pool import group_honest_plans
-from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.faults.settings import NodeRole
 from mirelay.simulation.faults.testbed import Testbed
-from mirelay.simulation.history import HISTORY_DIRECTORY_NAME
-from mirelay.simulation.json_files import save_json
 from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
-from mirelay.simulation.performance.shaping import ContributorLinks
-from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, SLOW_LINK, VANISH, Scenario
+from mirelay.simulation.performance.hardware import draw_link
+from mirelay.simulation.performance.shaping import AccessLink
+from mirelay.simulation.scenario import CHALLENGER_BEHAVIORS, HONEST, SLOW_LINK, VANISH
+
+_ACTOR_MODULE = f"{__package__}.process"
 
 
 class Population:
@@ -29,22 +28,19 @@ class Population:
     """
 
     def __init__(
-        self,
-        scenario: Scenario,
-        cluster: LocalCluster,
-        directory: Path,
-        testbed: Testbed | None,
-        links: ContributorLinks,
+        self, cluster: RecordedCluster, parameter_count: int, testbed: Testbed | None = None
     ) -> None:
-        self.latest_processes: dict[str, subprocess.Popen[bytes]] = {}  # The testbed's too.
-        self._scenario = scenario
+        self._scenario = cluster.scenario
         self._cluster = cluster
-        self._directory = directory
+        self._parameter_count = parameter_count
         self._testbed = testbed
-        self._links = links
+        self._links: list[AccessLink] = []
         self._vanishing_plans: list[AccountPlan] = []
         self._plans: dict[str, list[AccountPlan]] = {}  # By process name.
-        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    async def aclose(self) -> None:
+        for link in self._links:
+            await link.close()
 
     async def start_actors(self, relative_plans: Sequence[AccountPlan]) -> None:
         prepare_for_many_connections()  # Each contributor's link has its own listeners.
@@ -63,67 +59,51 @@ class Population:
             plan = self._vanishing_plans.pop(0)
             self._start_actor(Path(plan.state_directory).name, [plan])
 
-    def check_processes(self) -> None:
-        for name, process in self._processes.items():
-            self._cluster.raise_if_crashed(name, process)
-
     def list_running_accounts(self) -> set[str]:
         """Return the ids of the scripted, turn-taking accounts whose process is running."""
         return {
             plan.account_id
-            for name, process in self._processes.items()
-            if process.poll() is None
-            for plan in self._plans[name]
+            for name, plans in self._plans.items()
+            if self._cluster.named_processes[name].poll() is None
+            for plan in plans
             if plan.behavior not in (HONEST, *CHALLENGER_BEHAVIORS)
         }
 
-    def stop_actors(self) -> None:
-        for process in self._processes.values():
-            process.kill()
-            process.wait()
-        for node in self._testbed.list_nodes(NodeRole.HONEST) if self._testbed else ():
-            node.kill_process()
-
     async def _attach_account(self, plan: AccountPlan) -> AccountPlan:
         """Route the account through its proxies, and return its plan with absolute paths."""
-        state, testbed = StateDirectory(self._directory / plan.state_directory), self._testbed
+        directory, testbed = self._cluster.directory, self._testbed
         invite = testbed.create_invite(plan.share) if testbed else self._cluster.invite
         is_slow = plan.behavior == SLOW_LINK
-        state.initialize(await self._links.route_invite(invite, plan.seed, is_slow=is_slow))
+        if profile := draw_link(self._scenario, self._parameter_count, plan.seed, is_slow=is_slow):
+            self._links.append(link := AccessLink(profile))
+            invite = replace(invite, urls=await link.start_proxies(invite.urls))
+        state = StateDirectory(directory / plan.state_directory)
+        state.initialize(invite)
         return replace(
             plan,
             state_directory=str(state.path),
-            data_path=str(self._directory / plan.data_path),
+            data_path=str(directory / plan.data_path),
             accomplice=plan.accomplice and await self._attach_account(plan.accomplice),
         )
 
     def _start_honest_node(self, testbed: Testbed, plan: AccountPlan) -> None:
         """With faults, the testbed owns the process, and restarts it."""
-        directory = Path(plan.state_directory)
-        command = self._prepare_command(directory.name, [plan])
-        spawn = functools.partial(self._spawn_process, directory.name)
+        name, cluster, directory = plan.share, self._cluster, Path(plan.state_directory)
+        command = cluster.prepare_client(name, _ACTOR_MODULE, self._create_config(name, [plan]))
+        environment = self._scenario.create_training_environment()
+        spawn = functools.partial(cluster.start_process, name, environment=environment)
         node = testbed.add_node(NodeRole.HONEST, plan.seed, command, spawn, directory)
         node.account_id = plan.account_id
         node.start_if_due()
 
     def _start_actor(self, name: str, plans: list[AccountPlan]) -> None:
         self._plans[name] = plans
-        self._processes[name] = self._spawn_process(name, self._prepare_command(name, plans))
+        self._cluster.start_client(name, _ACTOR_MODULE, self._create_config(name, plans))
 
-    def _spawn_process(self, name: str, command: Sequence[str]) -> subprocess.Popen[bytes]:
-        environment = self._scenario.create_training_environment()
-        process = self._cluster.start_process(name, command, environment)
-        self.latest_processes[name] = process
-        return process
-
-    def _prepare_command(self, name: str, plans: list[AccountPlan]) -> list[str]:
-        config = ActorConfig(
+    def _create_config(self, name: str, plans: list[AccountPlan]) -> ActorConfig:
+        return ActorConfig(
             name=name,
             task=self._scenario.get_network_task(),
-            history_directory=str(self._directory / HISTORY_DIRECTORY_NAME),
             is_pool_member=self._scenario.dataset is not None and plans[0].behavior == HONEST,
             accounts=tuple(plans),
         )
-        config_path = self._directory / "actors" / f"{name}.json"
-        save_json(config_path, config)
-        return [sys.executable, "-m", f"{__package__}.process", str(config_path)]

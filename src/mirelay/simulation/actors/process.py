@@ -1,4 +1,4 @@
-"""The entry point of an actor process: `python -m mirelay.simulation.actors.process CONFIG`."""
+"""The entry point of an actor process."""
 
 import asyncio
 import gc
@@ -13,8 +13,8 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError
 from mirelay.simulation.actors.behaviors import run_behavior
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
+from mirelay.simulation.cluster.client_process import run_client
 from mirelay.simulation.history import CollectionServed, HistoryWriter
-from mirelay.simulation.json_files import load_json
 from mirelay.simulation.machines.stages import Stage, StageBarrier
 from mirelay.simulation.progress import wait_for_version
 from mirelay.simulation.recorder import ExchangeRecorder
@@ -22,8 +22,7 @@ from mirelay.simulation.scenario import HONEST, VANISH
 from mirelay.tasks.registry import load_task
 
 
-async def run_actor(config: ActorConfig) -> None:
-    history = HistoryWriter(Path(config.history_directory), config.name)
+async def run_actor(config: ActorConfig, history: HistoryWriter) -> None:
     invite = StateDirectory(Path(config.accounts[0].state_directory)).load_invite()
     if config.accounts[0].behavior not in (HONEST, VANISH):
         # Opening a large dataset at the first cheater's release would delay her by many turns.
@@ -71,8 +70,7 @@ async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryW
 
 if __name__ == "__main__":
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    actor_config = load_json(Path(sys.argv[1]), ActorConfig)
     try:
-        asyncio.run(run_actor(actor_config))
+        run_client(run_actor, ActorConfig)
     except* OSError as group:
         sys.exit(f"Error: {group.exceptions[0]}")  # As `mirelay contribute` reports it.

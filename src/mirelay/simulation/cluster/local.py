@@ -54,6 +54,7 @@ class LocalCluster:
         self.log_directory = log_directory or layout.directory / "logs"
         # The newest process of each node that was started and not ended with `kill_node`.
         self.processes: dict[tuple[Role, int], subprocess.Popen[bytes]] = {}
+        self.named_processes: dict[str, subprocess.Popen[bytes]] = {}  # The newest of each name.
         self.process_group = ProcessGroup()
 
     def __enter__(self) -> Self:
@@ -74,10 +75,14 @@ class LocalCluster:
     ) -> subprocess.Popen[bytes]:
         """Start a child that ends with the cluster, and whose log is named `name`."""
         log_path = self._get_process_log_path(name)
-        return self.process_group.start_process(command, log_path, environment)
+        self.named_processes[name] = self.process_group.start_process(
+            command, log_path, environment
+        )
+        return self.named_processes[name]
 
-    def raise_if_crashed(self, name: str, process: subprocess.Popen[bytes]) -> None:
+    def raise_if_crashed(self, name: str) -> None:
         """An exit by signal is a fault that the run must tolerate, so it does not raise."""
+        process = self.named_processes[name]
         if 0 < (process.poll() or 0) < _SIGNAL_EXIT_CODE_BASE:
             raise _create_exit_error(name, process, self._get_process_log_path(name))
 

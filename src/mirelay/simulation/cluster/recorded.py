@@ -1,15 +1,19 @@
-"""The replicas and validators of a run that this machine starts."""
+"""The processes of a run that this machine starts."""
 
 import subprocess
+import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+
+import msgspec
 
 from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol.network import Role
 from mirelay.simulation.cluster.local import LocalCluster
 from mirelay.simulation.description import NETWORK_DIRECTORY_NAME
 from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LOG_DIRECTORY_NAME
-from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.json_files import save_json
+from mirelay.simulation.scenario import REFERENCE_SHARE, Scenario
 from mirelay.tasks.thread_environment import create_thread_environment
 
 
@@ -22,7 +26,10 @@ class RecordedCluster(LocalCluster):
             directory / LOG_DIRECTORY_NAME,
             ("mirelay.cli.recorded_validator", str(directory / HISTORY_DIRECTORY_NAME)),
         )
-        self._validator_environment = create_thread_environment(scenario.validator_thread_count)
+        self.scenario = scenario
+        self.directory = directory
+        self.config_directory = directory / "configs"
+        self.client_names: list[str] = []  # Of the processes that no testbed restarts.
 
     def start_command(
         self,
@@ -32,13 +39,29 @@ class RecordedCluster(LocalCluster):
         environment: Mapping[str, str] | None = None,
     ) -> subprocess.Popen[bytes]:
         if role is Role.VALIDATOR:
-            environment = {**self._validator_environment, **(environment or {})}
+            threads = create_thread_environment(self.scenario.validator_thread_count)
+            environment = {**threads, **(environment or {})}
         return super().start_command(role, index, command, environment)
 
-    def get_named_processes(self) -> dict[str, subprocess.Popen[bytes]]:
-        return {f"{role}-{index}": process for (role, index), process in self.processes.items()}
+    def prepare_client(self, name: str, module: str, config: msgspec.Struct) -> list[str]:
+        """Save `config`, and return the command that passes it to `client_process.run_client`."""
+        config_path = self.config_directory / f"{name}.json"
+        config_path.parent.mkdir(exist_ok=True)
+        save_json(config_path, config)
+        return [sys.executable, "-m", module, str(self.directory), str(config_path)]
 
-    def kill_validators(self) -> None:
-        for role, index in list(self.processes):
-            if role is Role.VALIDATOR:
-                self.kill_node(role, index)
+    def start_client(self, name: str, module: str, config: msgspec.Struct) -> None:
+        command = self.prepare_client(name, module, config)
+        self.start_process(name, command, self.scenario.create_training_environment())
+        self.client_names.append(name)
+
+    def check_clients(self) -> None:
+        for name in self.client_names:
+            self.raise_if_crashed(name)
+
+    def kill_clients(self) -> None:
+        """End every process that records exchanges, which includes the validators."""
+        for name, process in self.named_processes.items():
+            if not name.startswith((Role.REPLICA, REFERENCE_SHARE)):
+                process.kill()
+                process.wait()

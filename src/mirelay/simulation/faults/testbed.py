@@ -21,7 +21,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import Invite
-from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.nodes import Node, Process
 from mirelay.simulation.faults.settings import NodeRole
@@ -39,9 +39,7 @@ _ERROR_EXIT_CODE = 1
 class Testbed:
     """Routes every process through proxies. Only the harness's own clients connect directly."""
 
-    def __init__(
-        self, cluster: LocalCluster, honest_count: int, directory: Path, history: HistoryWriter
-    ) -> None:
+    def __init__(self, cluster: RecordedCluster, history: HistoryWriter) -> None:
         if sys.platform != "linux":
             raise ConfigError(f"A scenario with faults needs Linux, and this is {sys.platform}.")
         self.nodes: list[Node] = []
@@ -49,8 +47,7 @@ class Testbed:
         self.triggers = TriggerDetector()
         self.direct_invite = cluster.invite
         self._cluster = cluster
-        self._honest_count = honest_count
-        self._control_root = directory / "faults"
+        self._control_root = cluster.directory / "faults"
         self._history = history
         self._outage_start_s: float | None = None
 
@@ -66,7 +63,8 @@ class Testbed:
                     layout.get_data_directory(role, index),
                 )
                 await self._route_member(node, layout.get_config_path(role, index))
-        for source in (SHARED_SOURCE, *(f"honest-{i}" for i in range(self._honest_count))):
+        honest_count = self._cluster.scenario.population.honest_count
+        for source in (SHARED_SOURCE, *(f"honest-{i}" for i in range(honest_count))):
             await self._create_links(source, self.direct_invite.urls)
         return self
 

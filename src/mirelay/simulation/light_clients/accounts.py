@@ -3,26 +3,22 @@
 import functools
 import math
 from pathlib import Path
-from typing import Literal
 
 import msgspec
-from blake3 import blake3
 
 from mirelay.client.calls import Observer
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import NetworkLayout
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
 from mirelay.simulation.history import HistoryWriter
-from mirelay.simulation.json_files import load_json
 from mirelay.simulation.performance.settings import LightClientSettings
 
 RECORD_INTERVAL_S = 0.5
 
 
 class LightProcessConfig(Message, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
     name: str
     index: int  # Among the processes of its kind, on all machines.
     seed: int
@@ -31,22 +27,17 @@ class LightProcessConfig(Message, frozen=True, kw_only=True):
     key_seed: bytes
     waiting_process_count: int
     reader_process_count: int
-    network_directory: str
-    history_directory: str
+    invite: Invite
     ready_path: str  # The process creates this file when its load has started.
 
 
 def derive_key_seed(operator: Operator) -> bytes:
     """It yields the light accounts' keys, so a further machine needs no key of the operator."""
-    return blake3(operator.key.seed, derive_key_context="mirelay light clients").digest()
+    return operator.key.derive_key("light clients").seed
 
 
 def derive_key(operator: Operator, account_index: int) -> SigningKey:
-    return _expand_key_seed(derive_key_seed(operator), account_index)
-
-
-def _expand_key_seed(key_seed: bytes, account_index: int) -> SigningKey:
-    return SigningKey(blake3(account_index.to_bytes(8), key=key_seed).digest())
+    return SigningKey(derive_key_seed(operator)).derive_key(str(account_index))
 
 
 def create_registration(operator: Operator, account_index: int, deposit: int) -> SignedMessage:
@@ -57,18 +48,15 @@ def create_registration(operator: Operator, account_index: int, deposit: int) ->
 
 
 class LightAccounts:
-    def __init__(self, config: LightProcessConfig) -> None:
+    def __init__(self, config: LightProcessConfig, history: HistoryWriter) -> None:
         self.config = config
-        self.history = HistoryWriter(Path(config.history_directory), config.name)
-        self.invite = NetworkLayout(Path(config.network_directory)).load_invite()
+        self.history = history
+        self.invite = config.invite
+        self._root_key = SigningKey(config.key_seed)
         self.get_account_id = functools.cache(lambda index: self.derive_key(index).public_key)
 
-    @classmethod
-    def load(cls, config_path: Path) -> "LightAccounts":
-        return cls(load_json(config_path, LightProcessConfig))
-
     def derive_key(self, account_index: int) -> SigningKey:
-        return _expand_key_seed(self.config.key_seed, account_index)
+        return self._root_key.derive_key(str(account_index))
 
     def report_ready(self) -> None:
         Path(self.config.ready_path).touch()

@@ -1,15 +1,10 @@
-"""Sends reads at Poisson times, with accounts and versions chosen by Zipf's law.
-
-Usage: `python -m mirelay.simulation.light_clients.readers CONFIG`.
-"""
+"""Sends reads at Poisson times, with accounts and versions chosen by Zipf's law."""
 
 import asyncio
 import contextlib
 import gc
 import random
-import sys
 import time
-from pathlib import Path
 from typing import NoReturn
 
 import msgspec
@@ -17,8 +12,13 @@ import msgspec
 from mirelay.client.calls import Attempt, Observer
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.network_client import NetworkClient
-from mirelay.simulation.history import ReadsTimed
-from mirelay.simulation.light_clients.accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.cluster.client_process import run_client
+from mirelay.simulation.history import HistoryWriter, ReadsTimed
+from mirelay.simulation.light_clients.accounts import (
+    RECORD_INTERVAL_S,
+    LightAccounts,
+    LightProcessConfig,
+)
 from mirelay.simulation.load.zipf import draw_zipf_index
 from mirelay.simulation.recorder import ExchangeRecorder
 
@@ -57,9 +57,9 @@ class DuplicateFilter:
 class ReadLoad:
     """Latency counts from the scheduled time, so it includes the wait behind a slow response."""
 
-    def __init__(self, accounts: LightAccounts) -> None:
-        self._accounts = accounts
-        self._config = accounts.config
+    def __init__(self, config: LightProcessConfig, history: HistoryWriter) -> None:
+        self._accounts = LightAccounts(config, history)
+        self._config = config
         self._generator = random.Random(f"{self._config.seed}/{self._config.name}")
         self._filter = DuplicateFilter()
         self._latencies_us: list[int] = []
@@ -126,4 +126,4 @@ class ReadLoad:
 
 
 if __name__ == "__main__":
-    asyncio.run(ReadLoad(LightAccounts.load(Path(sys.argv[1]))).run())
+    run_client(lambda config, history: ReadLoad(config, history).run(), LightProcessConfig)

@@ -1,7 +1,5 @@
 """Keeps the online light accounts polling on their own connections.
 
-Usage: `python -m mirelay.simulation.light_clients.waiting CONFIG`.
-
 Each holds a ticket, and polls at the interval that the leader sets for its position. It cannot
 train, so it declines calls, as a laptop on battery does. `population.hostile_tickets` adds tickets
 that accept calls and waste them.
@@ -11,9 +9,7 @@ import asyncio
 import contextlib
 import gc
 import random
-import sys
 import time
-from pathlib import Path
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -23,8 +19,13 @@ from mirelay.protocol.api import Presence
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import CLIENT_VERSION, Parameters
 from mirelay.scheduling.scheduler import compute_waiting_interval_ms
-from mirelay.simulation.history import PollsCounted
-from mirelay.simulation.light_clients.accounts import RECORD_INTERVAL_S, LightAccounts
+from mirelay.simulation.cluster.client_process import run_client
+from mirelay.simulation.history import HistoryWriter, PollsCounted
+from mirelay.simulation.light_clients.accounts import (
+    RECORD_INTERVAL_S,
+    LightAccounts,
+    LightProcessConfig,
+)
 from mirelay.simulation.light_clients.process_limits import prepare_for_many_connections
 from mirelay.simulation.light_clients.surge import Surge
 from mirelay.simulation.performance.hardware import TARGET_TURN_S, LinkProfile
@@ -78,9 +79,9 @@ class _WaitingClient:
         )
 
 
-async def run_waiting_clients(accounts: LightAccounts) -> None:
+async def run_waiting_clients(config: LightProcessConfig, history: HistoryWriter) -> None:
     """Each process has the accounts whose index is its own modulo the number of processes."""
-    config = accounts.config
+    accounts = LightAccounts(config, history)
     indices = range(config.index, config.settings.online_count, config.waiting_process_count)
     prepare_for_many_connections()
     async with accounts.create_client(None) as client:
@@ -148,4 +149,4 @@ async def _record_polls(
 
 
 if __name__ == "__main__":
-    asyncio.run(run_waiting_clients(LightAccounts.load(Path(sys.argv[1]))))
+    run_client(run_waiting_clients, LightProcessConfig)

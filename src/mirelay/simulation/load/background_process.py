@@ -7,29 +7,26 @@ in an outage can saturate a loop for minutes, and no leader is elected through a
 
 import asyncio
 import contextlib
+import io
 import os
 import signal
-import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import NoReturn
 
 import msgspec
 
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.administration import Operator
 from mirelay.protocol.tokens import Invite
-from mirelay.simulation.cluster.local import LocalCluster
-from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, HistoryWriter
-from mirelay.simulation.json_files import load_json, save_json
+from mirelay.simulation.cluster.client_process import run_client
+from mirelay.simulation.cluster.recorded import RecordedCluster
+from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.load.background import BackgroundLoad
 from mirelay.simulation.scenario import LoadSettings
 
 _PROCESS_NAME = "load"
-_CONFIG_FILE_NAME = "load.json"
 _RECEIPT_PIPE_NAME = "load-receipts"
 _READ_BYTES = 64 * 1024
-_POLL_INTERVAL_S = 0.25
 
 
 class LoadConfig(msgspec.Struct, frozen=True):
@@ -37,20 +34,22 @@ class LoadConfig(msgspec.Struct, frozen=True):
     seed: int
     invite: Invite
     network_directory: str
+    receipt_pipe_path: str
 
 
 async def run_load_process(
-    config: LoadConfig, cluster: LocalCluster, directory: Path, on_receipt: Callable[[], object]
-) -> NoReturn:
+    cluster: RecordedCluster, invite: Invite, on_receipt: Callable[[], object]
+) -> None:
     """Run until cancelled. Receipts that arrive together cause one call of `on_receipt`."""
-    save_json(directory / _CONFIG_FILE_NAME, config)
-    with _watch_pipe(directory / _RECEIPT_PIPE_NAME, on_receipt):
-        command = [sys.executable, "-m", __name__, str(directory)]
-        process = cluster.start_process(_PROCESS_NAME, command)
+    scenario, pipe_path = cluster.scenario, cluster.directory / _RECEIPT_PIPE_NAME
+    config = LoadConfig(
+        scenario.load, scenario.seed, invite, str(cluster.layout.directory), str(pipe_path)
+    )
+    with _watch_pipe(pipe_path, on_receipt):
+        cluster.start_client(_PROCESS_NAME, __name__, config)
+        process = cluster.named_processes[_PROCESS_NAME]
         try:
-            while True:
-                cluster.raise_if_crashed(_PROCESS_NAME, process)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.Event().wait()
         finally:
             # Unlike SIGKILL, this records the attempts in flight, which the checker needs.
             process.terminate()
@@ -77,13 +76,11 @@ def _watch_pipe(path: Path, on_data: Callable[[], object]) -> Iterator[None]:
         path.unlink()
 
 
-async def _generate_load(directory: Path) -> None:
-    config = load_json(directory / _CONFIG_FILE_NAME, LoadConfig)
+async def _generate_load(config: LoadConfig, history: HistoryWriter) -> None:
     operator = Operator.load(Path(config.network_directory))
     is_terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
-    history = HistoryWriter(directory / HISTORY_DIRECTORY_NAME, _PROCESS_NAME)
-    with contextlib.closing(history), (directory / _RECEIPT_PIPE_NAME).open("wb", 0) as pipe:
+    with io.FileIO(config.receipt_pipe_path, "w") as pipe:
         load = BackgroundLoad(
             config.settings, config.seed, config.invite, operator, history, lambda: pipe.write(b".")
         )
@@ -91,4 +88,4 @@ async def _generate_load(directory: Path) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(_generate_load(Path(sys.argv[1])))
+    run_client(_generate_load, LoadConfig)

@@ -26,12 +26,11 @@ from mirelay.simulation.history import (
     HistoryWriter,
     ProcessExit,
 )
-from mirelay.simulation.light_clients.processes import LightProcesses
+from mirelay.simulation.light_clients.processes import start_light_clients
 from mirelay.simulation.machines.plan import RESULTS_DIRECTORY_NAME, MachinePlan, save_clock_offset
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.performance.resources import ResourceMonitor
-from mirelay.simulation.performance.shaping import ContributorLinks
 from mirelay.simulation.scenario import LIGHT_SHARE, REFERENCE_SHARE, VANISH
 from mirelay.tasks.thread_environment import create_thread_environment
 
@@ -88,31 +87,28 @@ class _Machine:
         print_line: Callable[[str], None],
     ) -> None:
         self._plan = plan
-        self._scenario = scenario = plan.description.scenario
+        self._scenario = plan.description.scenario
         self._directory = directory
         self._cluster = cluster
         self._history = history
         self._print_line = print_line
-        self._links = ContributorLinks(scenario, plan.description.parameter_count)
-        self._population = Population(scenario, cluster, directory, None, self._links)
-        self._light = LightProcesses(cluster, directory, scenario)
-        self._reference_processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._population = Population(cluster, plan.description.parameter_count)
         self._exited_names: set[str] = set()
 
     async def run(self) -> None:
         await self._follow_stages()
         # The progress targets are shares of the ideal relay's whole run.
-        for process in self._reference_processes.values():
+        if process := self._cluster.named_processes.get(REFERENCE_SHARE):
             while process.poll() is None:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
             self._record_exit(REFERENCE_SHARE, process)
 
     async def _follow_stages(self) -> None:
         plan, invite = self._plan, self._cluster.invite
-        monitor = ResourceMonitor(plan.name, lambda: self._get_processes().items(), self._history)
+        monitor = ResourceMonitor(plan.name, self._cluster.named_processes, self._history)
         async with (
             NetworkClient(invite, timeout_s=math.inf) as client,
-            contextlib.aclosing(self._links),
+            contextlib.aclosing(self._population),
         ):
             barrier = StageBarrier(client, plan.name, plan.stage_vouchers.__getitem__)
             await self._start_processes()
@@ -122,7 +118,7 @@ class _Machine:
                 self._record_exits(),
                 self._release_vanishing_holders(client),
             )
-            self._stop_clients()
+            self._cluster.kill_clients()
             await barrier.announce_stage(Stage.CLIENTS_STOPPED)
             if not (replica_ids := plan.list_node_indices(Role.REPLICA)):
                 return
@@ -137,28 +133,19 @@ class _Machine:
             for index in self._plan.list_node_indices(role):
                 self._cluster.start_node(role, index)
         if self._plan.light_key_seed is not None:
-            self._light.start_processes(self._plan.light_key_seed, self._plan.name)
+            start_light_clients(self._cluster, self._plan.light_key_seed, self._plan.name)
         await self._population.start_actors(self._plan.accounts)
         if REFERENCE_SHARE in self._plan.shares:
-            self._reference_processes[REFERENCE_SHARE] = self._cluster.start_process(
+            self._cluster.start_process(
                 REFERENCE_SHARE,
                 [sys.executable, "-m", f"{__package__}.reference_process", str(self._directory)],
                 create_thread_environment(self._scenario.thread_count),
             )
 
-    def _stop_clients(self) -> None:
-        self._population.stop_actors()
-        self._light.stop_processes()
-        self._cluster.kill_validators()
-
-    def _get_processes(self) -> dict[str, subprocess.Popen[bytes]]:
-        actors = self._population.latest_processes | self._light.processes
-        return self._cluster.get_named_processes() | actors | self._reference_processes
-
     async def _record_exits(self) -> NoReturn:
         """A crash fails the report, but the other processes and machines finish the run."""
         while True:
-            for name, process in self._get_processes().items():
+            for name, process in self._cluster.named_processes.items():
                 self._record_exit(name, process)
             await asyncio.sleep(_POLL_INTERVAL_S)
 

@@ -6,7 +6,7 @@ import os
 import subprocess
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Collection, Mapping
 from typing import NoReturn
 
 import msgspec
@@ -17,8 +17,6 @@ from mirelay.simulation.history import History, HistoryWriter, ResourcesSampled
 
 _SAMPLE_INTERVAL_S = 0.25
 _SAMPLES_PER_RECORD = 4
-
-NamedProcesses = Iterable[tuple[str, subprocess.Popen[bytes]]]
 
 
 class ResourceSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,11 +62,11 @@ class ResourceMonitor:
     def __init__(
         self,
         machine_name: str,
-        list_processes: Callable[[], NamedProcesses],
+        processes: Mapping[str, subprocess.Popen[bytes]],
         history: HistoryWriter,
     ) -> None:
         self._machine_name = machine_name
-        self._list_processes = list_processes
+        self._processes = processes  # By name. Its owner adds processes during the run.
         self._history = history
         self._memory_bytes: dict[str, int] = {}  # By process name.
         self._peak_memory_bytes: dict[str, int] = {}
@@ -88,7 +86,7 @@ class ResourceMonitor:
     def _sample_processes(self) -> None:
         self._load_averages.append(psutil.getloadavg()[0])
         self._memory_bytes.clear()
-        for name, child in self._list_processes():
+        for name, child in self._processes.items():
             # The id of a process that has been reaped may belong to another one.
             if child.returncode is None:
                 # On macOS, a process that is exiting can give AccessDenied.

@@ -5,12 +5,8 @@ import contextlib
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 
-import msgspec
-
-from mirelay.protocol.tokens import Invite
 from mirelay.simulation.faults.links import Chunk, Link
-from mirelay.simulation.performance.hardware import LinkProfile, draw_link
-from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.performance.hardware import LinkProfile
 
 _PACKET_BYTES = 1460
 _SLICE_S = 0.002  # Connections alternate in slices of this transmission time.
@@ -77,27 +73,6 @@ class AccessLink:
     def _count_chunk(self, chunk: Chunk) -> bool:
         self.byte_count += chunk.size_bytes
         return False
-
-
-class ContributorLinks:
-    """The access links of all accounts that take turns."""
-
-    def __init__(self, scenario: Scenario, parameter_count: int) -> None:
-        self._scenario = scenario
-        self._parameter_count = parameter_count
-        self._links: list[AccessLink] = []
-
-    async def route_invite(self, invite: Invite, account_index: int, *, is_slow: bool) -> Invite:
-        """Return an invite whose URLs lead through the account's link, if the scenario has one."""
-        profile = draw_link(self._scenario, self._parameter_count, account_index, is_slow=is_slow)
-        if profile is None:
-            return invite
-        self._links.append(link := AccessLink(profile))
-        return msgspec.structs.replace(invite, urls=await link.start_proxies(invite.urls))
-
-    async def aclose(self) -> None:
-        for link in self._links:
-            await link.close()
 
 
 class _ShapedLink(Link):
