@@ -50,7 +50,6 @@ def test_each_large_collection_gives_one_turn_and_the_others_are_refused(tmp_pat
     assert report["reference"]["consumed_example_count"] == reference_count
     # A larger collection gives a longer turn.
     assert reference_count < report["consumed_example_count"] <= sum(sizes) - sum(small_sizes)
-    assert sum(item["turn_count"] for item in report["pay_by_collection_size"]) == turn_count
     assert (report["interval_s"], report["scenario"]["precision"]) == (2.5, "float32")
     assert report["surviving_step_share"] == 1
     assert report["progress_efficiency"] > 0

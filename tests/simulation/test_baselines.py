@@ -117,13 +117,10 @@ def test_ideal_relay_ignores_the_recipe_of_the_network_and_keeps_its_cpus(create
     assert [turn.duration_s for turn in turns] == pytest.approx([3 / speed for speed in speeds])
 
 
-@pytest.mark.parametrize("examples", ["all", "reference"])
-def test_pooled_training_reads_only_the_selected_examples(create_scenario, inputs, examples):
-    scenario = create_scenario(pooled={"step_count": 300, "examples": examples})
+def test_pooled_training_reads_the_training_set_and_every_collection(create_scenario, inputs):
+    scenario = create_scenario(pooled={"step_count": 300})
     paths = [inputs.training_data_path, *inputs.collection_paths]
     training_rows, *collections = list_row_indices(scenario, paths)
-    if examples == "reference":
-        collections = [run_and_list_rows(run_reference, scenario, inputs)[1]]
 
     intervals, row_indices = run_and_list_rows(run_pooled, scenario, inputs)
 

@@ -53,7 +53,6 @@ def test_direct_handoff_is_divided_into_phases_that_sum_to_its_gap(start_s, gate
         "follow": follow_s,
     }
     assert (summary.max_upload_bytes, summary.honest_step_count) == (500, 37)
-    assert summary.step_counts_by_lag == [30, 7]
 
 
 def test_slowest_quarter_is_compared_with_its_fair_share():

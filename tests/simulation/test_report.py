@@ -7,7 +7,7 @@ from mirelay.protocol.api import Books
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Suspicion, TurnRole
 from mirelay.simulation.baselines.summary import ProgressTarget
-from mirelay.simulation.contributions import PayBucket, PenalizedTurn, QualityGap
+from mirelay.simulation.contributions import PenalizedTurn, QualityGap
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.history import (
     CollectionServed,
@@ -127,9 +127,7 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
         PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, False, False),
         PenalizedTurn(3, "honest", True, "paid", "code", 0, False, True),
     ]
-    assert report.honest_reward_counts == {0: 1, 40: 1, 90: 1}
     assert report.validator_cpu_share == 2 / 8
-    assert report.pay_by_collection_size == [PayBucket(400, 3, 500, 20 / 3, 40)]
     assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)
     # Pooled training has all collections, so a run that ended earlier is not comparable with it.
     assert (

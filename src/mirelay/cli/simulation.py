@@ -1,13 +1,11 @@
 """`mirelay demo` and `mirelay simulate`."""
 
-import contextlib
 import logging
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any
 
 import click
 import msgspec
@@ -42,13 +40,6 @@ _report_option = click.option(
 )
 
 
-class _RunPaths(NamedTuple):
-    directory: Path | None
-    report_path: Path | None
-    model_directory: Path | None = None
-    baseline_directory: Path | None = None
-
-
 @click.command(context_settings={"show_default": True})
 @_directory_option
 @click.option("--replica-count", default=_DEFAULTS.replica_count, help="1, 3 or 5.")
@@ -81,7 +72,7 @@ def demo(
         scenario = msgspec.convert({**settings, "population": population}, Scenario)
     except msgspec.ValidationError as error:
         raise click.UsageError(f"An option is invalid: {error}") from error
-    _run_and_report(scenario, _RunPaths(directory, report_path), as_json, shows_losses=True)
+    _run_and_report(scenario, directory, report_path, as_json, shows_losses=True)
 
 
 @click.command()
@@ -120,12 +111,6 @@ def demo(
     help="Store the ideal relay and pooled training in this directory, and reuse them from it.",
 )
 @click.option(
-    "--baselines-only",
-    "is_baselines_only",
-    is_flag=True,
-    help="Run only the ideal relay and pooled training, without a network.",
-)
-@click.option(
     "--initial-model",
     "model_directory",
     type=click.Path(file_okay=False, path_type=Path),
@@ -155,41 +140,26 @@ def simulate(
     directory: Path | None,
     report_path: Path | None,
     data_path: Path | None,
-    checkpoint_path: Path | None,
-    seed: int | None,
-    pipeline_depth: int | None,
-    precision: str | None,
     baseline_directory: Path | None,
-    is_baselines_only: bool,
     model_directory: Path | None,
     checked_directory: Path | None,
     machine_directory: Path | None,
     merged_directory: Path | None,
     as_json: bool,
+    **overrides: Any,
 ) -> None:
     """Run the TOML file SCENARIO, and check its history against the promises."""
     modes = (scenario_path, checked_directory, machine_directory, merged_directory)
     if sum(mode is not None for mode in modes) != 1:
         raise click.UsageError("Give one of SCENARIO, --check, --machine and --merge.")
+    caches = model_directory, baseline_directory
     if scenario_path is not None:
-        scenario = _load_scenario(
-            scenario_path, data_path, checkpoint_path, seed, pipeline_depth, precision
-        )
-        run = _report_on_baselines if is_baselines_only else _run_and_report
-        run(
-            scenario,
-            _RunPaths(directory, report_path, model_directory, baseline_directory),
-            as_json,
-        )
-    elif (
-        seed is not None
-        or pipeline_depth
-        or precision
-        or any((directory, model_directory, checkpoint_path, baseline_directory, is_baselines_only))
-    ):
+        scenario = _load_scenario(scenario_path, data_path, **overrides)
+        _run_and_report(scenario, directory, report_path, as_json, *caches)
+    elif any(value is not None for value in (directory, *caches, *overrides.values())):
         raise click.UsageError(
-            "--directory, --initial-model, --checkpoint, --seed, --pipeline-depth, --precision, "
-            "--baselines and --baselines-only need SCENARIO."
+            "--directory, --initial-model, --checkpoint, --seed, --pipeline-depth, --precision "
+            "and --baselines need SCENARIO."
         )
     elif (report_path and not merged_directory) or (data_path and not machine_directory):
         raise click.UsageError(
@@ -237,64 +207,44 @@ def _load_scenario(
         raise ConfigError(f"Cannot run {path} with --data: {error}") from error
 
 
-@contextlib.contextmanager
-def _open_run(scenario: Scenario, paths: _RunPaths, console: Console) -> Iterator[Path]:
-    """Yield the run's directory. A temporary one is kept only after an error."""
-    run_directory = _create_run_directory(paths.directory)
-    if paths.report_path is not None:
-        paths.report_path.parent.mkdir(parents=True, exist_ok=True)
+def _run_and_report(
+    scenario: Scenario,
+    directory: Path | None,
+    report_path: Path | None,
+    as_json: bool,
+    model_directory: Path | None = None,
+    baseline_directory: Path | None = None,
+    *,
+    shows_losses: bool = False,
+) -> None:
+    """Without `directory`, the run's files are temporary, and are kept only after an error."""
+    if scenario.machines and (directory is None or report_path is not None):
+        raise click.UsageError("A scenario with machines needs --directory, and no --report.")
+    run_directory, console = _create_run_directory(directory), Console(stderr=as_json)
+    if report_path is not None:
+        report_path.parent.mkdir(parents=True, exist_ok=True)
     # Calibration and the ideal relay must run at the speed of a contributor.
     os.environ.update(scenario.create_training_environment())
     logging.getLogger("mirelay.tasks.backend_selection").setLevel(logging.WARNING)
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
-    yield run_directory
-    if paths.directory is None:
+    with freeze_imports():
+        from mirelay.simulation.engine import run_scenario
+        from mirelay.simulation.observers.narration import Narrator
+
+    narrator = Narrator(console, shows_losses=shows_losses)
+    run_command(
+        run_scenario(scenario, run_directory, narrator, model_directory, baseline_directory)
+    )
+    if scenario.machines:
+        narrator.print_line(
+            "When every machine has finished, copy its `results` into its directory here, and "
+            f"run `mirelay simulate --merge {run_directory}`."
+        )
+    else:
+        _report_on_run(run_directory, report_path, as_json)
+    if directory is None:
         shutil.rmtree(run_directory)
         console.print("The temporary files are deleted. Use --directory to keep them.")
-
-
-def _run_and_report(
-    scenario: Scenario, paths: _RunPaths, as_json: bool, *, shows_losses: bool = False
-) -> None:
-    if scenario.machines and (paths.directory is None or paths.report_path is not None):
-        raise click.UsageError("A scenario with machines needs --directory, and no --report.")
-    console = Console(stderr=as_json)
-    with _open_run(scenario, paths, console) as directory:
-        with freeze_imports():
-            from mirelay.simulation.engine import run_scenario
-            from mirelay.simulation.observers.narration import Narrator
-
-        narrator = Narrator(console, shows_losses=shows_losses)
-        caches = paths.model_directory, paths.baseline_directory
-        run_command(run_scenario(scenario, directory, narrator, *caches))
-        if scenario.machines:
-            narrator.print_line(
-                "When every machine has finished, copy its `results` into its directory here, and "
-                f"run `mirelay simulate --merge {directory}`."
-            )
-        else:
-            _report_on_run(directory, paths.report_path, as_json)
-
-
-def _report_on_baselines(scenario: Scenario, paths: _RunPaths, as_json: bool) -> None:
-    if not (scenario.run_reference or scenario.pooled):
-        raise click.UsageError("--baselines-only needs run_reference = true or a [pooled] table.")
-    console = Console(stderr=as_json)
-    with _open_run(scenario, paths, console) as directory:
-        with freeze_imports():
-            from mirelay.simulation.engine import run_baselines
-            from mirelay.simulation.observers.narration import Narrator, describe_baseline
-
-        caches = paths.model_directory, paths.baseline_directory
-        summaries = run_command(run_baselines(scenario, directory, Narrator(console), *caches))
-        _write_report(paths.report_path, summaries)
-        lines = (f"{name}: {describe_baseline(item)}" for name, item in summaries.items() if item)
-        print_result(summaries, as_json, "\n".join(lines))
-
-
-def _write_report(path: Path | None, report: object) -> None:
-    if path is not None:
-        write_file_atomically(path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
 
 
 def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> None:
@@ -303,7 +253,8 @@ def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> 
         from mirelay.simulation.report import load_report
 
     report = load_report(directory)
-    _write_report(report_path, report)
+    if report_path is not None:
+        write_file_atomically(report_path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     if as_json:
         print_result(report, as_json)
     else:

@@ -1,16 +1,11 @@
-"""The part of the report on the honest contributors: their data, pay and fees."""
+"""The part of the report on the honest contributors: their data and fees."""
 
-import math
-import statistics
-from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
 
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.history import CollectionServed, DeltaScaled, History, VersionScored
-from mirelay.simulation.performance.steps import KeptTurn
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import HONEST
 
@@ -40,16 +35,6 @@ class PenalizedTurn(msgspec.Struct, frozen=True):
     fee: int
     is_refused: bool
     is_scaled: bool
-
-
-class PayBucket(msgspec.Struct, frozen=True):
-    """Means over the turns whose collection has from `min_size` to twice that many examples."""
-
-    min_size: int
-    turn_count: int
-    collection_size: float
-    step_count: float  # That reached the lineage.
-    net_credits: float
 
 
 def summarize_collections(
@@ -95,22 +80,4 @@ def list_penalized_turns(progress: RunProgress, history: History) -> list[Penali
         if turn.behavior == HONEST
         and turn.settlement
         and (turn.settlement.forfeited or turn.is_refused or turn_id in scaled_ids)
-    ]
-
-
-def summarize_pay(
-    sizes: Sequence[int], progress: RunProgress, kept_turns: Sequence[KeptTurn]
-) -> list[PayBucket]:
-    account_sizes = dict(zip(progress.behaviors, sizes, strict=False))  # Honest accounts are first.
-    step_counts = {turn.progress.assignment.turn_id: turn.step_count for turn in kept_turns}
-    buckets = defaultdict(list)
-    for turn_id, turn in progress.turns.items():
-        if turn.behavior == HONEST and turn.settlement and sizes:
-            size = account_sizes[turn.assignment.account_id]
-            min_size = MIN_EXAMPLE_COUNT << int(math.log2(size / MIN_EXAMPLE_COUNT))
-            net_credits = turn.settlement.reward - turn.settlement.forfeited
-            buckets[min_size].append((size, step_counts.get(turn_id, 0), net_credits))
-    return [
-        PayBucket(min_size, len(rows), *map(statistics.fmean, zip(*rows, strict=True)))
-        for min_size, rows in sorted(buckets.items())
     ]

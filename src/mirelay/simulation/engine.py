@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import math
 import os
@@ -23,22 +22,13 @@ from mirelay.simulation.actors.pool import PoolObserver
 from mirelay.simulation.actors.population import Population
 from mirelay.simulation.baselines.cache import BaselineCache
 from mirelay.simulation.baselines.runs import load_test_set
-from mirelay.simulation.baselines.summary import BaselineSummary, LossPoint, summarize_baseline
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.faults.settings import Trigger
 from mirelay.simulation.faults.testbed import SHARED_SOURCE, Testbed
-from mirelay.simulation.history import (
-    HISTORY_DIRECTORY_NAME,
-    LEDGER_FILE_NAME,
-    History,
-    HistoryWriter,
-    PooledInterval,
-    Record,
-    ReferenceTurn,
-)
+from mirelay.simulation.history import HISTORY_DIRECTORY_NAME, LEDGER_FILE_NAME, HistoryWriter
 from mirelay.simulation.light_clients.accounts import derive_key_seed
 from mirelay.simulation.light_clients.prefill import (
     prefill_ledger,
@@ -55,12 +45,7 @@ from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
 from mirelay.simulation.performance.resources import ResourceMonitor
-from mirelay.simulation.preparation import (
-    PreparedNetwork,
-    prepare_inputs,
-    prepare_network,
-    run_cancellable,
-)
+from mirelay.simulation.preparation import PreparedNetwork, prepare_network, run_cancellable
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.recorder import ExchangeRecorder, get_observer_context
 from mirelay.simulation.relay import Relay
@@ -102,44 +87,14 @@ async def run_scenario(
             async with testbed or contextlib.nullcontext():
                 await _Run(description, network, cluster, testbed, history, narrator).execute()
         cache = BaselineCache(scenario, network.baseline_inputs, baseline_directory or directory)
-        has_reference = scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None
-        for record in await _obtain_baselines(scenario, cache, narrator, has_reference):
-            history.write_record(record)
-
-
-async def run_baselines(
-    scenario: Scenario,
-    directory: Path,
-    narrator: Narrator,
-    model_directory: Path | None = None,
-    baseline_directory: Path | None = None,
-) -> dict[str, BaselineSummary | None]:
-    """Run the ideal relay and pooled training without a network."""
-    narrator.print_line("Preparing version 0.")
-    inputs = await run_cancellable(
-        functools.partial(prepare_inputs, scenario, directory, model_directory)
-    )
-    cache = BaselineCache(scenario, inputs.baseline_inputs, baseline_directory or directory)
-    history = History(await _obtain_baselines(scenario, cache, narrator, scenario.run_reference))
-    test_set = load_test_set(scenario, inputs.baseline_inputs)
-    start = LossPoint(0, 0.0, *test_set.score_weights(inputs.model.weights))
-    return {
-        "reference": summarize_baseline(history.select_records(ReferenceTurn), start),
-        "pooled": summarize_baseline(history.select_records(PooledInterval), start),
-    }
-
-
-async def _obtain_baselines(
-    scenario: Scenario, cache: BaselineCache, narrator: Narrator, has_reference: bool
-) -> list[Record]:
-    records: list[Record] = []
-    if has_reference:
-        narrator.print_line("Running or loading the ideal relay.")
-        records += await run_cancellable(cache.obtain_reference)
-    if scenario.pooled is not None:
-        narrator.print_line("Running or loading pooled training.")
-        records += await run_cancellable(cache.obtain_pooled)
-    return records
+        if scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None:
+            narrator.print_line("Running or loading the ideal relay.")
+            for record in await run_cancellable(cache.obtain_reference):
+                history.write_record(record)
+        if scenario.pooled is not None:
+            narrator.print_line("Running or loading pooled training.")
+            for record in await run_cancellable(cache.obtain_pooled):
+                history.write_record(record)
 
 
 class _Run:

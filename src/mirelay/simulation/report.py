@@ -23,13 +23,11 @@ from mirelay.simulation.baselines.summary import (
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
 from mirelay.simulation.contributions import (
     CollectionSummary,
-    PayBucket,
     PenalizedTurn,
     QualityGap,
     compute_quality_gap,
     list_penalized_turns,
     summarize_collections,
-    summarize_pay,
 )
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.faults.summary import FaultSummary, find_process_failures, summarize_faults
@@ -95,11 +93,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     progress_targets: list[ProgressTarget]
     quality_gap: QualityGap | None
     paid_contributors_per_hour: float
-    honest_reward_counts: dict[int, int]
     surviving_step_share: float | None
     consumed_example_count: int
     collections: CollectionSummary | None
-    pay_by_collection_size: list[PayBucket]
     interval_s: float
     version_gap_mean_intervals: float | None
     version_gap_p95_intervals: float | None
@@ -210,13 +206,11 @@ def create_report(
         progress_targets=targets,
         quality_gap=compute_quality_gap(pooled, final_score) if pooled and is_exhausted else None,
         paid_contributors_per_hour=sum(map(bool, rewards)) / elapsed_s * SECONDS_PER_HOUR,
-        honest_reward_counts=dict(Counter(sorted(rewards))),
         surviving_step_share=performance.surviving_step_count / performance.honest_step_count
         if records
         else None,
         consumed_example_count=sum(turn.example_count for turn in kept_turns),
         collections=collections,
-        pay_by_collection_size=summarize_pay(description.collection_sizes, progress, kept_turns),
         interval_s=description.interval_s,
         version_gap_mean_intervals=float(np.mean(version_gaps)) if version_gaps else None,
         version_gap_p95_intervals=_compute_percentile(version_gaps, 95),

@@ -42,23 +42,17 @@ class BaselineCache:
         """Load the ideal relay, or run it. `on_record` may raise to cancel the run."""
         scenario, account_count = self._scenario, len(self._inputs.collection_paths)
         speeds = [draw_cpu_speed(scenario, index) for index in range(account_count)]
-        path = self._get_path(
-            "reference", [self._describe_reference(), speeds, AVERAGED_VERSION_COUNT]
-        )
+        options = scenario.task.options | scenario.reference.task_options
+        limits = resolve_reference_limits(scenario, self._inputs)
+        path = self._get_path("reference", [[options, limits], speeds, AVERAGED_VERSION_COUNT])
         return _obtain_records(path, run_reference(scenario, self._inputs), on_record)
 
     def obtain_pooled(self, on_record: Callable[[], None]) -> list[BaselineRecord]:
         if (settings := self._scenario.pooled) is None:
             return []
-        reference = self._describe_reference() if settings.examples == "reference" else None
         options = self._scenario.task.options | settings.task_options
-        path = self._get_path("pooled", [options, settings.step_count, reference])
+        path = self._get_path("pooled", [options, settings.step_count])
         return _obtain_records(path, run_pooled(self._scenario, self._inputs), on_record)
-
-    def _describe_reference(self) -> object:
-        scenario = self._scenario
-        options = scenario.task.options | scenario.reference.task_options
-        return [options, resolve_reference_limits(scenario, self._inputs)]
 
     def _get_path(self, name: str, settings: object) -> Path:
         scenario, inputs = self._scenario, self._inputs

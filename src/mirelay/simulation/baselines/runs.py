@@ -100,9 +100,11 @@ def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInt
     if (settings := scenario.pooled) is None:
         return
     test_set = load_test_set(scenario, inputs)
-    source_indices = _list_pooled_indices(scenario, inputs, settings.examples == "reference")
     task = load_scenario_task(scenario, settings.task_options)
-    dataset = create_subset(_load_subset(task, inputs.collection_paths[0]).source, source_indices)
+    # Version 0 was trained on the operator's training set, so pooled training reads it too.
+    paths = filter(None, [*inputs.collection_paths, inputs.training_data_path])
+    subsets = [cast(Subset, task.load_dataset(path)) for path in paths]
+    dataset = create_subset(subsets[0].source, np.concatenate([item.indices for item in subsets]))
     batch_size, generator = task.recipe.batch_size, np.random.default_rng(scenario.seed)
     epoch_count = math.ceil(settings.step_count * batch_size / len(dataset))
     indices = np.concatenate([generator.permutation(len(dataset)) for _ in range(epoch_count)])
@@ -136,10 +138,6 @@ def load_test_set(scenario: Scenario, inputs: BaselineInputs) -> ScoringSet:
     return ScoringSet(task, task.load_dataset(inputs.test_data_path))
 
 
-def _load_subset(task: Task, path: Path) -> Subset:
-    return cast(Subset, task.load_dataset(path))
-
-
 def _iterate_holders(scenario: Scenario, inputs: BaselineInputs, task: Task) -> Iterator[_Holder]:
     """Each real collection that covers a turn gives one. Synthetic shards are used in rotation."""
     limits = resolve_reference_limits(scenario, inputs)
@@ -161,18 +159,3 @@ def _iterate_holders(scenario: Scenario, inputs: BaselineInputs, task: Task) -> 
         speed, seed = draw_cpu_speed(scenario, index), int(generator.integers(1 << 62))
         yield _Holder(collections[index], orders[index][:example_count], speed, seed)
         orders[index] = np.roll(orders[index], -example_count)
-
-
-def _list_pooled_indices(
-    scenario: Scenario, inputs: BaselineInputs, is_limited_to_reference: bool
-) -> Indices:
-    """Return indices into the real dataset. Version 0 was trained on the training set too."""
-    task = load_scenario_task(scenario, scenario.reference.task_options)
-    if is_limited_to_reference:
-        holders = _iterate_holders(scenario, inputs, task)
-        parts = [cast(Subset, holder.collection).indices[holder.indices] for holder in holders]
-    else:
-        parts = [_load_subset(task, path).indices for path in inputs.collection_paths]
-    if inputs.training_data_path is not None:
-        parts.append(_load_subset(task, inputs.training_data_path).indices)
-    return np.concatenate(parts)

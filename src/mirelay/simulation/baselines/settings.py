@@ -1,6 +1,6 @@
 """The `reference` and `pooled` tables of a scenario."""
 
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
@@ -25,6 +25,4 @@ class PooledSettings(Message, frozen=True, kw_only=True):
 
     task_options: dict[str, Any] = msgspec.field(default_factory=dict)  # Override `task.options`.
     step_count: Positive
-    # "reference" selects only those examples of the collections that the ideal relay receives.
-    examples: Literal["all", "reference"] = "all"
     thread_count: ThreadCount | None = None  # Default: the scenario's.

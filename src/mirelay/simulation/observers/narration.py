@@ -97,7 +97,7 @@ def _describe_faults(faults: FaultSummary) -> dict[str, str]:
     }
 
 
-def describe_baseline(summary: BaselineSummary) -> str:
+def _describe_baseline(summary: BaselineSummary) -> str:
     scores = {"test loss": summary.final_test_loss, **summary.final_metrics}
     return (
         ", ".join(f"{name} {value:.3f}" for name, value in scores.items())
@@ -124,8 +124,8 @@ def print_summary(console: Console, report: Report) -> None:
             f"Test {name}": f"{value:.3f} -> {report.final_metrics[name]:.3f}"
             for name, value in report.initial_metrics.items()
         },
-        "Ideal relay": report.reference and describe_baseline(report.reference),
-        "Pooled training": report.pooled and describe_baseline(report.pooled),
+        "Ideal relay": report.reference and _describe_baseline(report.reference),
+        "Pooled training": report.pooled and _describe_baseline(report.pooled),
         "Collections": collections
         and f"{collections.used_count} of {collections.count} used, {collections.refused_count} "
         f"refused as too small; {report.consumed_example_count:,} of "

@@ -1,7 +1,7 @@
 """The part of the report that explains its speed."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Sequence
 
 import msgspec
@@ -18,7 +18,7 @@ from mirelay.simulation.history import (
 )
 from mirelay.simulation.performance.handoffs import HandoffSummary, summarize_handoffs
 from mirelay.simulation.performance.hardware import draw_link_factor
-from mirelay.simulation.performance.steps import KeptTurn, compute_busy_share, list_kept_turns
+from mirelay.simulation.performance.steps import compute_busy_share, list_kept_turns
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.scenario import HONEST, Scenario
 
@@ -59,7 +59,6 @@ class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
     handoffs: HandoffSummary
     honest_step_count: int
     surviving_step_count: int
-    step_counts_by_lag: list[int]  # Index: the versions between a surviving step and its parent.
     max_upload_bytes: int | None
     mean_upload_bytes: float | None
     slowest_quarter_turn_ratio: float | None
@@ -80,7 +79,6 @@ def summarize_performance(
         handoffs=summarize_handoffs(kept_turns, history),
         honest_step_count=sum(item.step_count for item in history.select_records(TurnTrained)),
         surviving_step_count=sum(item.step_count for item in trainings),
-        step_counts_by_lag=_count_steps_by_lag(kept_turns),
         max_upload_bytes=max(upload_sizes, default=None),
         mean_upload_bytes=float(np.mean(upload_sizes)) if upload_sizes else None,
         slowest_quarter_turn_ratio=_compute_slowest_quarter_ratio(scenario, honest_turns, history),
@@ -88,14 +86,6 @@ def summarize_performance(
         waiting=_summarize_waiting(history, start_s, end_s),
         surge=_summarize_surge(trainings, history, start_s),
     )
-
-
-def _count_steps_by_lag(turns: Sequence[KeptTurn]) -> list[int]:
-    counts: Counter[int] = Counter()
-    for turn in turns:
-        for record in turn.records:
-            counts[turn.records[-1].version - record.version] += record.step_count
-    return [counts[lag] for lag in range(max(counts, default=-1) + 1)]
 
 
 def _compute_slowest_quarter_ratio(
