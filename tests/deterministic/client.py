@@ -37,7 +37,7 @@ class Client:
             if isinstance(result, RequestError) and result.code.is_retryable:
                 continue
             self._machine = machine
-            return None if self._draw_reply_loss() else result
+            return None if machine.drops_replies or self._draw_reply_loss() else result
         return None
 
     def send_request(self, request, on_outcome=None, is_cancelled=lambda: False):
@@ -81,7 +81,8 @@ class _Attempt:
 
     def _receive_outcome(self, machine, outcome):
         world = self._world
-        if machine in world.unreachable_machines or world.random.random() < world.loss_probability:
+        is_cut_off = machine in world.unreachable_machines or machine.drops_replies
+        if is_cut_off or world.random.random() < world.loss_probability:
             return
         if isinstance(outcome, RequestError):
             if not outcome.code.is_retryable:

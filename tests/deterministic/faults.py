@@ -37,6 +37,7 @@ class FaultInjector:
             self.inject_partition: 2,
             self.inject_one_way_partition: 1.5,
             self.inject_client_outage: 1.5,
+            self.inject_lost_replies: 1,
             self.inject_old_disk: 1.5,
             self.inject_empty_disk: 1.5,
             self.inject_old_log: 1,
@@ -97,6 +98,7 @@ class FaultInjector:
             self._start_successor(machine)
         for machine in world.all_machines:
             machine.write_delay_ms, machine.send_delay_ms, machine.is_disk_full = 0, 0, False
+            machine.drops_replies = False
             world.start_machine(machine)
 
     def inject_crash(self, machine):
@@ -162,6 +164,12 @@ class FaultInjector:
         machines = self._world.unreachable_machines
         machines.add(machine)
         self._world.schedule_event(self._draw_duration(), machines.discard, machine)
+
+    def inject_lost_replies(self, machine):
+        """Heartbeats still arrive, and the longest durations exceed a holder's deadline."""
+        machine.drops_replies = True
+        duration_ms = 2 * self._draw_duration()
+        self._world.schedule_event(duration_ms, setattr, machine, "drops_replies", False)
 
     def inject_old_disk(self, machine):
         return self._replace_disk(machine, *self._draw_backup(machine))

@@ -31,6 +31,7 @@ class Machine:
     write_delay_ms: int = 0
     send_delay_ms: int = 0
     is_disk_full: bool = False
+    drops_replies: bool = False  # Requests of clients still arrive.
     is_retired: bool = False  # A retired machine never starts again.
     process: object = None
 

@@ -155,8 +155,8 @@ def promote_during_gate():
 
 
 def charge_time_as_successor():
-    def compute_fee(state, turn, **keywords):
-        return fees.compute_fee(state, replace(turn, promoted_ms=turn.assigned_ms), **keywords)
+    def compute_fee(state, turn):
+        return fees.compute_fee(state, replace(turn, promoted_ms=turn.assigned_ms))
 
     return [patch.object(turns, "compute_fee", compute_fee)]
 

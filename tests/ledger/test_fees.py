@@ -1,11 +1,10 @@
-"""The price of chain time. An interval lasts 1,000 ms, and a lease 500 ms."""
+"""Fees of abandoned turns. A holder is due after 1,000 ms, and expires after 2,000 ms."""
 
 import pytest
 
 from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode
 from tests.ledger.driver import (
-    DEPOSIT,
     SUCCESSOR,
     LedgerDriver,
     get_refusal_code,
@@ -13,7 +12,7 @@ from tests.ledger.driver import (
 
 
 @pytest.mark.parametrize(
-    ("held_ms", "expected_fee"), [(0, 10), (500, 50), (1000, 100), (2000, 200), (9000, DEPOSIT)]
+    ("held_ms", "expected_fee"), [(0, 10), (500, 25), (1000, 50), (2000, 100), (9000, 100)]
 )
 def test_withdrawal_costs_the_time_for_which_another_account_waited(driver, held_ms, expected_fee):
     assert driver.withdraw_turn(held_ms=held_ms) == 10
@@ -21,20 +20,18 @@ def test_withdrawal_costs_the_time_for_which_another_account_waited(driver, held
     assert driver.withdraw_turn(held_ms=held_ms) == expected_fee
 
 
-@pytest.mark.parametrize(("held_ms", "expected_fee"), [(501, 10), (1500, 100), (2001, 150)])
-def test_expiry_costs_the_time_before_the_last_lease(driver, held_ms, expected_fee):
+@pytest.mark.parametrize(("held_ms", "expected_fee"), [(100, 10), (1500, 75), (2001, 100)])
+def test_expiry_costs_as_much_as_a_withdrawal(driver, held_ms, expected_fee):
     turn_id = driver.start_turn()
     driver.send(SUCCESSOR, commands.JoinQueue())
     driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=held_ms)
     assert driver.get_settlement(turn_id)[3] == expected_fee
 
 
-@pytest.mark.parametrize(("silence_ms", "expected_fee"), [(0, 200), (300, 170), (900, 150)])
-def test_expiry_at_the_deadline_is_no_cheaper_than_a_withdrawal(driver, silence_ms, expected_fee):
-    turn_id = driver.start_turn()
+def test_fee_is_at_most_expiry_fee_when_the_slack_is_many_intervals():
+    driver = LedgerDriver.create_funded(turn_duration_ms=250, turn_timeout_ms=4250)
     driver.send(SUCCESSOR, commands.JoinQueue())
-    driver.apply(commands.ExpireTurn(turn_id, (), silence_ms), elapsed_ms=2001)
-    assert driver.get_settlement(turn_id)[3] == expected_fee
+    assert driver.withdraw_turn(held_ms=4250) == 100
 
 
 def test_time_as_a_successor_is_free():
@@ -48,7 +45,7 @@ def test_time_as_a_successor_is_free():
     driver.send(keys[0], commands.WithdrawTurn(1))
     driver.advance_time(300)
     driver.send(keys[1], commands.WithdrawTurn(2))
-    assert [driver.get_settlement(turn_id)[3] for turn_id in (1, 2, 3)] == [150, 30, 10]
+    assert [driver.get_settlement(turn_id)[3] for turn_id in (1, 2, 3)] == [75, 20, 10]
 
 
 def test_disrupted_turn_cannot_expire_for_a_fee(driver):

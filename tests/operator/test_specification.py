@@ -54,7 +54,7 @@ def test_example_is_valid_also_with_byte_order_mark_and_crlf(example_path):
         ("port = 7402", "port = 7402\nseed = 1", "move `seed` above the first table header"),
         ("deposit = 400", "deposit = 400\nseed = 1", "move `seed` above the first table header"),
         ("max_reward = 100", "max_reward = 400", "deposit=400, which a rejected cheat loses"),
-        ("max_reward = 100", "max_reward = 101", "expiry_fee=100, the price of one interval"),
+        ("max_reward = 100", "max_reward = 101", "expiry_fee=100, the fee at the deadline"),
         ("deposit = 400", "withdrawal_fee = 0", "withdrawal_fee=0 must be from 1"),
         ("deposit = 400", "window_ms = 1999", "window_ms=1999 must be at least turn_duration_ms"),
         ("deposit = 400", "pipeline_depth = 0", "pipeline_depth"),

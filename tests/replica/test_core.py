@@ -116,7 +116,8 @@ def test_holder_who_is_cut_off_with_a_minority_pays_nothing(cut_count, expected)
     for machine in network.followers[:cut_count]:
         machine.process.core.receive_message = lambda message, now_ms: None
     for _ in range(80):
-        core.proposer.scheduler.leases.record_poll()  # Of a contributor on the leader's side.
+        scheduler = core.proposer.scheduler  # A contributor on the majority side still polls.
+        scheduler.leases.record_acknowledgment(scheduler.clock.time_ms)
         network.run_for(100)
     settlement = core.get_ledger().state.turns[1].settlement
     assert (settlement.outcome, settlement.forfeited) == expected

@@ -69,6 +69,7 @@ class Harness:
             next(self._sequences),
             self.state.head.weights_hash if has_head else None,
             turn and turn.turn_id,
+            seen_time_ms=self.clock.time_ms,
         )
         presence = replace(presence, **self.presence_fields.get(account_id, {}))
         self.scheduler.record_presence(account_id, presence)

@@ -37,27 +37,34 @@ def test_lease_expires_one_lease_after_the_last_heartbeat(harness):
     harness.run_for(1600, [harness.other])
     assert harness.outcome is None
     harness.run_for(100, [harness.other])
-    assert harness.outcome == ("abandoned", 400)
+    assert harness.outcome == ("abandoned", 74)
 
 
 def test_heartbeats_do_not_extend_the_deadline(harness):
     harness.run_for(5000, harness.accounts)
     assert harness.outcome is None
     harness.run_for(100, harness.accounts)
-    assert harness.outcome == ("abandoned", 400)
+    assert harness.outcome == ("abandoned", 100)
 
 
 @pytest.mark.parametrize(
-    ("is_other_retrying", "expected_outcome"), [(True, VOIDED), (False, ("abandoned", 400))]
+    ("affected_count", "lost_ms", "silence_ms", "expected_outcome"),
+    [
+        (2, 1500, 0, VOIDED),
+        (1, 1500, 0, ("abandoned", 100)),
+        (2, 400, 0, ("abandoned", 100)),
+        (2, 400, 400, VOIDED),
+    ],
 )
-def test_lost_replies_excuse_a_holder_only_if_no_active_device_gets_one(
-    harness, is_other_retrying, expected_outcome
+def test_lost_replies_of_all_devices_and_lost_polls_add_up_to_a_network_fault(
+    harness, affected_count, lost_ms, silence_ms, expected_outcome
 ):
-    harness.presence_fields[harness.holder] = {"is_retry": True}
-    harness.presence_fields[harness.other] = {"is_retry": is_other_retrying}
-    harness.run_for(1500, harness.accounts)
+    for account_id in harness.accounts[:affected_count]:
+        harness.presence_fields[account_id] = {"seen_time_ms": harness.clock.time_ms}
+    harness.run_for(lost_ms, harness.accounts)
+    harness.run_for(silence_ms)
     harness.presence_fields.clear()
-    harness.run_for(3600, harness.accounts)
+    harness.run_for(5100 - lost_ms - silence_ms, harness.accounts)
     assert harness.outcome == expected_outcome
 
 
@@ -65,8 +72,8 @@ def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     harness.poll_presence(harness.holder)
     for sequence in range(1000, 1005):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
-        harness.run_for(400)
-    assert harness.outcome == ("abandoned", 33)
+        harness.run_for(400, [harness.other])
+    assert harness.outcome == ("abandoned", 34)
 
 
 def test_polls_renew_the_lease_until_the_holder_learns_of_her_turn(harness):
@@ -95,7 +102,7 @@ def test_new_leader_grants_a_full_lease_and_then_voids(harness):
 @pytest.mark.parametrize(
     ("has_outage", "cause", "expected"),
     [
-        (False, WithdrawalCause.OUT_OF_TIME, ("abandoned", 400)),
+        (False, WithdrawalCause.OUT_OF_TIME, ("abandoned", 80)),
         (True, WithdrawalCause.SELF_CHECK, ("abandoned", 10)),
         (True, WithdrawalCause.OUT_OF_TIME, VOIDED),
     ],
@@ -116,13 +123,13 @@ def test_disruption_voids_only_the_turn_that_it_overlaps(harness):
     harness.run_for(2000, unready=[harness.holder])
     assert (next_turn.account_id, harness.get_outcome(next_turn)) == (
         harness.other,
-        ("abandoned", 66),
+        ("abandoned", 36),
     )
 
 
 @pytest.mark.parametrize(
     ("silence_ms", "expected"),
-    [(500, ("abandoned", 66)), (600, VOIDED), (1500, VOIDED), (2000, VOIDED)],
+    [(500, ("abandoned", 36)), (600, VOIDED), (1500, VOIDED), (2000, VOIDED)],
 )
 def test_leader_without_clients_voids_even_if_polls_resume_first(harness, silence_ms, expected):
     harness.run_for(silence_ms)

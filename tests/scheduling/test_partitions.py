@@ -5,7 +5,7 @@ import pytest
 from tests.scheduling.harness import STEP_MS
 from tests.scheduling.test_leases import VOIDED, TurnHarness
 
-ABANDONED = ("abandoned", 100)
+ABANDONED = ("abandoned", 38)
 ALL_FOLLOWERS, MAJORITY_SIDE = (1, 2, 3, 4), (1, 2)
 
 
@@ -39,8 +39,8 @@ def test_partition_shorter_than_the_lease_excuses_a_missed_deadline(harness):
     assert harness.outcome == VOIDED
 
 
-@pytest.mark.parametrize("polling_ms", [1700, 5000])
-def test_dead_followers_excuse_neither_a_later_dropout_nor_a_stall(harness, polling_ms):
+@pytest.mark.parametrize(("polling_ms", "fee"), [(1700, 72), (5000, 100)])
+def test_dead_followers_excuse_neither_a_later_dropout_nor_a_stall(harness, polling_ms, fee):
     harness.run_with(polling_ms, MAJORITY_SIDE, is_holder_polling=True)
     harness.run_with(2000, MAJORITY_SIDE, is_holder_polling=False)
-    assert harness.outcome == ("abandoned", 400)
+    assert harness.outcome == ("abandoned", fee)

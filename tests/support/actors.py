@@ -88,7 +88,13 @@ class ScriptedContributor(_Poller):
         def create_presence():
             # Without a weights hash the device is online, but receives no assignment.
             weights_hash = self.reply.head_hash if self._is_ready and self.reply else None
-            return Presence("device", next(self._sequences), weights_hash, self._turn_id or None)
+            return Presence(
+                "device",
+                next(self._sequences),
+                weights_hash,
+                self._turn_id or None,
+                seen_time_ms=self.reply.time_ms if self.reply else 0,
+            )
 
         self.reply = await self.client.send_presence(self.key, create_presence)
         if self.reply.turn is not None and self.reply.turn.turn_id > self._turn_id:

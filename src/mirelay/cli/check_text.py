@@ -63,9 +63,8 @@ def _list_payment_terms(parameters: Parameters) -> list[str]:
         "as measured on test networks. The reward depends on what yours adds to the model, "
         "relative to recent turns. A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
-        f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, it costs "
-        f"{parameters.expiry_fee} for each {parameters.interval_ms / 1000:,g} s that others "
-        "waited for it, up to the deposit.",
+        f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, the fee "
+        f"grows with the time that others wait for it, up to {parameters.expiry_fee}.",
     ]
 
 

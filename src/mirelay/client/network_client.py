@@ -1,12 +1,10 @@
 """The typed client of the HTTP API in docs/protocol.md."""
 
 import contextlib
-import itertools
 import re
 from collections.abc import Callable
 
 import msgspec
-from msgspec.structs import replace
 
 from mirelay.client.base_client import BaseClient
 from mirelay.client.calls import Call, Response, create_json_decoder
@@ -237,11 +235,9 @@ class NetworkClient(BaseClient):
         After `reconnect_delay_s` without a reply, the poll is also sent on new connections. A lease
         can be shorter than the silence timeout, which alone would reveal a change of address.
         """
-        attempt_indices = itertools.count()
 
         def create_request() -> SignedMessage:
-            presence = replace(create_presence(), is_retry=next(attempt_indices) > 0)
-            return key.sign(self.network_id, Purpose.PRESENCE, presence)
+            return key.sign(self.network_id, Purpose.PRESENCE, create_presence())
 
         call = Call(
             "POST",

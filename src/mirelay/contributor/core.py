@@ -102,6 +102,7 @@ class ContributorCore:
             seen_revision=self._seen_revision,
             client_version=CLIENT_VERSION,
             is_available=self.accepts_calls or turn is not None,
+            seen_time_ms=0 if self.reply is None else self.reply.time_ms,
         )
 
     def request_stop(self, mode: StopMode) -> None:

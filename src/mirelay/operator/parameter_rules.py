@@ -58,7 +58,7 @@ def _list_incentive_violations(parameters: Parameters) -> Iterator[str]:
         )
     if fee < reward:
         yield (
-            f"Stalling pays: expiry_fee={fee}, the price of one interval, must be at least "
+            f"Stalling pays: expiry_fee={fee}, the fee at the deadline, must be at least "
             f"max_reward={reward}."
         )
     if not 0 < parameters.withdrawal_fee <= fee:

@@ -179,7 +179,7 @@ class Presence(Message, frozen=True):
     seen_revision: Identifier | None = None
     client_version: Positive = MIN_CLIENT_VERSION
     is_available: bool = True  # If false, the device counts as offline, so it misses no call.
-    is_retry: bool = False  # Whether the previous attempt of this poll got no reply.
+    seen_time_ms: Natural = 0  # The `time_ms` of the last reply, which acknowledges its delivery.
 
 
 class QueueState(StrEnum):

@@ -287,7 +287,6 @@ class ExpireTurn(Message, frozen=True, tag="expire_turn"):
 
     turn_id: Natural
     reasons: Reasons
-    silence_ms: Natural | None = None  # Since the last heartbeat, if less than one lease.
 
 
 class VoidTurn(Message, frozen=True, tag="void_turn"):

@@ -31,7 +31,7 @@ class Parameters(Message, frozen=True, kw_only=True):
     deposit: Positive = 400
     max_reward: Positive = 100
     withdrawal_fee: Natural = 10  # The minimum fee of an abandoned turn.
-    expiry_fee: Natural = 100  # The price of one interval as the holder.
+    expiry_fee: Natural = 100  # The maximum fee, of a holder who reaches the deadline.
     challenge_bond: Positive = 100
     min_client_version: Positive = 1  # An older client gets no ticket and no turn.
     max_audit_backlog: Positive = 5
@@ -82,11 +82,6 @@ class Parameters(Message, frozen=True, kw_only=True):
     def call_timeout_ms(self) -> int:
         """How long a call lasts after it was skipped. It delays nobody, so it suits slow links."""
         return 8 * self.turn_duration_ms + 20_000
-
-    def compute_fee(self, held_ms: int) -> int:
-        """Return the fee of a turn that is abandoned after `held_ms` as the holder."""
-        price = self.expiry_fee * held_ms // self.interval_ms
-        return min(max(price, self.withdrawal_fee), self.deposit)
 
     @property
     def heartbeat_interval_ms(self) -> int:

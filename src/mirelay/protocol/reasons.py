@@ -59,9 +59,7 @@ _TEMPLATES = {
     "no_polls": "A period without any answered poll overlapped the turn.",
     "replica_lost": "The loss of a replica overlapped the turn.",
     "fee_minimum": "The minimum fee applies.",
-    "last_heartbeat": "The last heartbeat was {silence_ms} ms earlier.",
-    "fee_late": "The fee is for a submission {late_ms} ms after the due time.",
-    "fee_held": "The fee is the price of {held_ms} ms as the holder.",
+    "fee_delay": "The fee is for delaying the next turn by {delay_ms} ms.",
 }
 
 

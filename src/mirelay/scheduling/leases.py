@@ -42,8 +42,8 @@ class LeaseTable:
         self._state = state
         self._clock = clock
         self._leases: dict[int, _Lease] = {}
-        self._last_poll_ms = clock.time_ms
-        self._last_delivery_ms = clock.time_ms  # The last evidence that a reply arrived.
+        self._acknowledged_ms = 0  # The time of the newest reply that any device has received.
+        self._round_trip_ms = clock.time_ms  # When `_acknowledged_ms` last increased.
         self._silence_end_ms = -1
         self._followers = FollowerContacts()
 
@@ -62,18 +62,12 @@ class LeaseTable:
         turns = self._state.pending_turns
         return [segment for turn in turns for segment in self._get_lease(turn).segments]
 
-    def record_poll(self) -> None:
-        """Note that some contributor reached the leader."""
+    def record_acknowledgment(self, seen_time_ms: int) -> None:
+        """Only a poll that acknowledges a newer reply shows that both directions work."""
         self._detect_silence()
-        self._last_poll_ms = self._clock.time_ms
-
-    def record_active_poll(self, *, is_retry: bool) -> None:
-        """If all called and assigned devices only retry, the leader's replies are being lost."""
-        time_ms = self._clock.time_ms
-        if not is_retry:
-            self._last_delivery_ms = time_ms
-        elif time_ms - self._last_delivery_ms > _compute_max_silence_ms(self._get_min_lease_ms()):
-            self._silence_end_ms = time_ms
+        if seen_time_ms > self._acknowledged_ms:
+            self._acknowledged_ms = min(seen_time_ms, self._clock.time_ms)
+            self._round_trip_ms = self._clock.time_ms
 
     def record_follower_reply(self, replica_id: int) -> None:
         self._followers.record_reply(replica_id, self._clock.time_ms)
@@ -152,10 +146,10 @@ class LeaseTable:
         return min(leases_ms, default=state.parameters.lease_ms)
 
     def _detect_silence(self) -> None:
-        """Without any polls, the leader may be cut off from clients although its peers answer."""
+        """Without round trips, the leader may be cut off from clients although its peers answer."""
         lease_ms = self._get_min_lease_ms()
         max_silence_ms = _compute_max_silence_ms(lease_ms)
-        if self._clock.time_ms - self._last_poll_ms > max_silence_ms:
+        if self._clock.time_ms - self._round_trip_ms > max_silence_ms:
             self._silence_end_ms = self._clock.time_ms
         self._detect_partitions(lease_ms, max_silence_ms)
 
@@ -182,7 +176,7 @@ class LeaseTable:
             return None
         if disruption := self._find_disruption(turn):
             return VoidTurn(turn.turn_id, (cause, disruption))
-        return ExpireTurn(turn.turn_id, (cause,), silence_ms if silence_ms < lease_ms else None)
+        return ExpireTurn(turn.turn_id, (cause,))
 
     def _find_disruption(self, turn: Turn) -> Reason | None:
         start_ms = turn.assigned_ms

@@ -59,11 +59,9 @@ class Scheduler:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
         self.presence.record_poll(account_id, presence, time_ms)
-        self.leases.record_poll()
+        self.leases.record_acknowledgment(presence.seen_time_ms)
         if turn := self._state.find_pending_turn(account_id):
             self.leases.record_member_poll(turn, presence.turn_id)
-        if turn or account_id in self.calls:
-            self.leases.record_active_poll(is_retry=presence.is_retry)
         if presence.is_available:
             self.calls.record_poll(account_id, time_ms)
 

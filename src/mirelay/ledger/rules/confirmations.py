@@ -1,7 +1,7 @@
 """The second test, without which no statistical finding costs a deposit (journal/verdicts.md)."""
 
 from mirelay.ledger.rules import review
-from mirelay.ledger.rules.fees import compute_refusal_fee
+from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.rules.settlement import abandon_turn, close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
@@ -67,5 +67,5 @@ def close_unconfirmed_turns(state: LedgerState) -> list[Event]:
 
 def _abandon_refused_turn(state: LedgerState, turn: Turn, reason: Reason) -> list[Event]:
     """Without a fee, harmless noise and copies would cost their author nothing."""
-    fee = compute_refusal_fee(state, turn)
+    fee = compute_fee(state, turn)
     return abandon_turn(state, turn, REFUSED_REASON_CODE, (reason,), fee)

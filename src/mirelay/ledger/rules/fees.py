@@ -1,4 +1,4 @@
-"""The fee of an abandoned turn: the price of its time as the holder."""
+"""The fee of an abandoned turn (journal/fees.md)."""
 
 from typing import NamedTuple
 
@@ -12,27 +12,24 @@ class Fee(NamedTuple):
     reason: Reason
 
 
-def compute_fee(state: LedgerState, turn: Turn, *, excused_ms: int = 0) -> Fee:
-    """Return the fee of a turn that ends now, without a submission."""
-    held_ms = 0 if turn.promoted_ms is None else state.time_ms - turn.promoted_ms - excused_ms
-    return _charge_time(state, turn, held_ms, Reason("fee_held", {"held_ms": held_ms}))
+def compute_fee(state: LedgerState, turn: Turn) -> Fee:
+    """The fee grows with the holder's time, and reaches `expiry_fee` at `deadline_ms`.
 
-
-def compute_refusal_fee(state: LedgerState, turn: Turn) -> Fee:
-    """Slow links need the first half of the slack, so it is free.
-
-    The second half counts twice, so a submission at the deadline pays for all of its lateness.
+    The time counts from the promotion. For a refused submission it counts from the middle of the
+    slack, which slow links need. It is free if no other account waits, or after a network fault.
     """
-    late_ms = 0
-    if turn.submission is not None and turn.due_ms is not None:
-        late_ms = turn.submission.time_ms - turn.due_ms
-    charged_ms = 2 * late_ms - state.get_terms(turn).slack_ms
-    return _charge_time(state, turn, charged_ms, Reason("fee_late", {"late_ms": late_ms}))
-
-
-def _charge_time(state: LedgerState, turn: Turn, duration_ms: int, reason: Reason) -> Fee:
-    """Time is free if nobody waits for the turn, or if a network fault overlapped it."""
     terms = state.get_terms(turn)
+    min_fee = Fee(terms.withdrawal_fee, Reason("fee_minimum"))
+    if turn.promoted_ms is None or turn.due_ms is None or turn.deadline_ms is None:
+        return min_fee
     is_awaited = len(state.tickets) > 0 or any(item is not turn for item in state.pending_turns)
-    amount = terms.compute_fee(duration_ms if is_awaited and not turn.is_disrupted else 0)
-    return Fee(amount, Reason("fee_minimum") if amount == terms.withdrawal_fee else reason)
+    if turn.is_disrupted or not is_awaited:
+        return min_fee
+    start_ms, end_ms = turn.promoted_ms, state.time_ms
+    if turn.submission is not None:
+        start_ms, end_ms = (turn.due_ms + turn.deadline_ms) // 2, turn.submission.time_ms
+    delay_ms = min(end_ms, turn.deadline_ms) - start_ms
+    amount = terms.expiry_fee * delay_ms // (turn.deadline_ms - start_ms)
+    if amount <= min_fee.amount:
+        return min_fee
+    return Fee(amount, Reason("fee_delay", {"delay_ms": delay_ms}))

@@ -58,13 +58,7 @@ def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} was disrupted and can only be voided."
         )
-    # An expiry costs as much as a withdrawal at the last heartbeat.
-    excused_ms, reasons = state.get_terms(turn).lease_ms, command.reasons
-    if command.silence_ms is not None:
-        excused_ms = min(excused_ms, command.silence_ms)
-        reasons += (Reason("last_heartbeat", {"silence_ms": excused_ms}),)
-    fee = compute_fee(state, turn, excused_ms=excused_ms)
-    return abandon_turn(state, turn, "lease_expired", reasons, fee)
+    return abandon_turn(state, turn, "lease_expired", command.reasons, compute_fee(state, turn))
 
 
 def record_disruption(state: LedgerState, command: commands.RecordDisruption) -> list[Event]:

@@ -106,15 +106,12 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
     promotions = ledger.get_turn_events("role_changed", turn_id)
     if not promotions or not _is_awaited(ledger, closed):
         return [min_fee]
-    held_ms = closed.time_ms - promotions[0].time_ms
+    start_ms, end_ms = promotions[0].time_ms, closed.time_ms
     if submissions := ledger.get_turn_events("turn_submitted", turn_id):
-        slack_ms = terms["turn_timeout_ms"] - terms["turn_duration_ms"]
-        held_ms = 2 * (submissions[0].time_ms - promotions[0]["due_ms"]) - slack_ms
-    elif is_expiry:
-        heartbeats = [item for item in closed["reasons"] if item["code"] == "last_heartbeat"]
-        held_ms -= min([terms["lease_ms"], *(item["values"]["silence_ms"] for item in heartbeats)])
-    price = terms["expiry_fee"] * held_ms // (terms["turn_duration_ms"] // terms["pipeline_depth"])
-    return [min(max(price, min_fee), terms["deposit"])]
+        start_ms = (promotions[0]["due_ms"] + promotions[0]["deadline_ms"]) // 2
+        end_ms = submissions[0].time_ms
+    price = terms["expiry_fee"] * (end_ms - start_ms) // (promotions[0]["deadline_ms"] - start_ms)
+    return [max(min(price, terms["expiry_fee"]), min_fee)]
 
 
 def _is_awaited(ledger: LedgerView, closed: Event) -> bool:
