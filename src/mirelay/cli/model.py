@@ -16,7 +16,9 @@ from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.client.exports import ModelExport, export_model
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.evaluations import describe_evaluation
+from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import MAX_INTEGER
+from mirelay.storage.directories import stage_directory
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.model_code import generate_model_code
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe
@@ -40,6 +42,11 @@ def model() -> None:
     callback=check_output_path,
     help="Also write a Python module that builds a photo task's model with PyTorch alone.",
 )
+@click.option(
+    "--model-directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Also write a new directory that a pretrained model's own library loads.",
+)
 @invite_option
 @directory_option
 @json_option
@@ -47,18 +54,19 @@ def export_weights(
     output: Path,
     version: int | None,
     code_path: Path | None,
+    model_directory: Path | None,
     invite: str | None,
     directory: StateDirectory,
     as_json: bool,
 ) -> None:
     """Write a safetensors file that plain PyTorch loads. An interrupted download resumes."""
 
+    async def fetch_task() -> TaskSpecification:
+        async with create_reading_client(directory, invite) as client:
+            return (await client.get_genesis()).task
+
     async def download_model() -> ModelExport:
         async with create_reading_client(directory, invite) as client:
-            if code_path is not None:
-                task = (await client.get_genesis()).task
-                code = generate_model_code(task.name, msgspec.json.decode(task.options_json))
-                write_file_atomically(code_path, code.encode())
             if version is not None:
                 return await export_model(client, output, version)
             head = await client.get_head()
@@ -69,7 +77,19 @@ def export_weights(
             export = await export_model(client, output, head.version, version_count)
             return msgspec.structs.replace(export, evaluation=evaluation)
 
-    result = run_command(download_model())
+    if code_path is not None:
+        task = run_command(fetch_task())
+        code = generate_model_code(task.name, msgspec.json.decode(task.options_json))
+        write_file_atomically(code_path, code.encode())
+    if model_directory is None:
+        result = run_command(download_model())
+    else:
+        from mirelay.tasks.photos.backbones import conversion  # It loads torch.
+
+        backbone_task = conversion.load_backbone_task(run_command(fetch_task()))
+        with stage_directory(model_directory) as staging_directory:
+            result = run_command(download_model())
+            conversion.export_model(backbone_task, output, staging_directory)
     versions = ", ".join(map(str, result.averaged_versions))
     source = f"version {result.version}"
     if len(result.averaged_versions) > 1:
@@ -79,4 +99,6 @@ def export_weights(
         text += f"\nThe validators measured {describe_evaluation(result.evaluation)}."
     if code_path is not None:
         text += f"\n`create_model()` in {code_path} builds the model."
+    if model_directory is not None:
+        text += f"\n{backbone_task.backbone.library} loads the model from {model_directory}."
     print_result(result, as_json, text)

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,9 +22,11 @@ from mirelay.validation.calibration import (
     decode_calibration,
     encode_calibration,
 )
-from mirelay.weights.manifest import Manifest
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import SnapshotError, load_weights, save_weights
+
+if TYPE_CHECKING:
+    from mirelay.tasks.runner import ModelRunner
 
 _WEIGHTS_FILE_NAME = "weights.safetensors"
 _CALIBRATION_FILE_NAME = "calibration.json"
@@ -44,23 +47,51 @@ class InitialModel:
     training: TrainingSummary | None = None
 
 
+class TrainingInputs(NamedTuple):
+    runner: "ModelRunner"
+    pretrained_weights: Weights | None
+    training_data: Dataset
+    secret_data: Dataset
+
+
+def load_training_inputs(specification: NetworkSpecification) -> TrainingInputs:
+    runner, pretrained = load_model(specification)
+    return TrainingInputs(
+        runner,
+        pretrained,
+        _load_dataset(runner.task, specification, "training_data"),
+        _load_dataset(runner.task, specification, "secret_data"),
+    )
+
+
+def check_training(specification: NetworkSpecification) -> None:
+    """Check the datasets, and run one step and one evaluation as `calibrate_model` would."""
+    runner, pretrained, training_data, secret_data = load_training_inputs(specification)
+    # Imported here, so that invalid settings are refused before torch loads.
+    from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
+    from mirelay.validation.calibrator import check_datasets
+    from mirelay.validation.output_cache import HashedWeights, OutputCache
+
+    check_datasets(training_data, secret_data)
+    recipe = create_recipe(runner.task, specification.recipe, is_pretrained=pretrained is not None)
+    weights = pretrained or runner.create_initial_weights(specification.seed)
+    indices = np.arange(min(len(training_data), recipe.batch_size))
+    with start_recipe_session(runner, recipe, weights, training_data, indices, seed=0) as session:
+        run_recipe_step(session, recipe, 0)
+        trained = HashedWeights("trained", session.get_live_weights())
+    OutputCache(runner, secret_data, seed=0).compute_outputs(trained, range(1))
+
+
 def calibrate_model(
     specification: NetworkSpecification, on_progress: Callable[[float], None] = lambda share: None
 ) -> InitialModel:
     """Calibrate the gate, then train version 0. `on_progress` receives the finished share."""
-    task = load_specified_task(specification)
-    # Imported here, so that invalid settings are refused before torch loads.
+    runner, pretrained, training_data, secret_data = load_training_inputs(specification)
     from mirelay.operator.initial_training import InitialTrainer
-    from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.recipe_fitting import fit_recipe
-    from mirelay.tasks.runner import ModelRunner
     from mirelay.validation.calibrator import calibrate
 
-    secret_data = _load_dataset(task, specification, "secret_data")
-    parameters = specification.create_uncalibrated_parameters()
-    training_data = _load_dataset(task, specification, "training_data")
-    runner, checkpoint, seed = ModelRunner(task), specification.checkpoint, specification.seed
-    pretrained = load_checkpoint(runner, checkpoint, seed) if checkpoint else None
+    parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
     recipe = fit_recipe(
         runner, training_data, specification.recipe, seed=seed, pretrained_weights=pretrained
     )
@@ -151,17 +182,15 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
     )
 
 
-def load_manifest(specification: NetworkSpecification) -> Manifest:
-    """Raise `TaskError` if the recipe is invalid, or the checkpoint does not match the model."""
-    task = load_specified_task(specification)
-    create_recipe(task, specification.recipe, is_pretrained=specification.checkpoint is not None)
+def load_model(specification: NetworkSpecification) -> tuple["ModelRunner", Weights | None]:
+    """Return the task's runner and the checkpoint's weights, after validating the recipe."""
+    task, checkpoint = load_specified_task(specification), specification.checkpoint
+    create_recipe(task, specification.recipe, is_pretrained=checkpoint is not None)
     from mirelay.tasks.checkpoint import load_checkpoint
     from mirelay.tasks.runner import ModelRunner
 
     runner = ModelRunner(task)
-    if specification.checkpoint:
-        load_checkpoint(runner, specification.checkpoint, specification.seed)
-    return runner.manifest
+    return runner, load_checkpoint(runner, checkpoint, specification.seed) if checkpoint else None
 
 
 def load_specified_task(specification: NetworkSpecification) -> Task:

@@ -5,25 +5,32 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from mirelay.ledger.machine import create_genesis_entry
 from mirelay.operator.estimates import DailyEstimate, estimate_day
-from mirelay.operator.initial_model import InitialModel, calibrate_model, load_manifest
+from mirelay.operator.initial_model import (
+    InitialModel,
+    calibrate_model,
+    load_model,
+    load_specified_task,
+)
 from mirelay.operator.layout import NetworkLayout, OperatorConfig
-from mirelay.operator.node_files import NodeWriter, stage_directory
+from mirelay.operator.node_files import NodeWriter
 from mirelay.operator.parameter_rules import (
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
 )
 from mirelay.operator.specification import NetworkSpecification
-from mirelay.operator.staged_inputs import stage_inputs
+from mirelay.operator.staged_inputs import pack_directory, stage_inputs
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
+from mirelay.storage.directories import stage_directory
 from mirelay.tasks.recipe import encode_recipe
 from mirelay.validation.calibration import encode_calibration
 from mirelay.weights.manifest import Manifest
@@ -38,7 +45,7 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
     """Refuse unsafe parameters, and estimate a day. It creates the model, and trains nothing."""
     specification.check_data_paths()
     check_parameter_rules(specification.create_uncalibrated_parameters())
-    manifest = load_manifest(specification)
+    manifest = load_model(specification)[0].manifest
     turn_bytes = _compute_turn_bytes(specification, manifest)
     parameters = _create_parameters(specification, turn_bytes)
     check_upload_time(parameters, turn_bytes, specification.uplink_mbit_s)
@@ -56,12 +63,14 @@ def initialize_network(
     on_progress: Callable[[float], None] = lambda share: None,
 ) -> InitialModel:
     """Run `calibrate_model`, then `write_network`, after checking that both can start."""
-    specification.check_data_paths()
     with (
         stage_directory(output_directory) as staging_directory,
         tempfile.TemporaryDirectory(dir=staging_directory) as input_directory,
+        stage_inputs(specification) as specification,
     ):
-        specification = stage_inputs(specification, Path(input_directory))
+        task, pack_path = load_specified_task(specification), Path(input_directory, "secret_data")
+        secret_data = pack_directory(task, specification.secret_data, pack_path)
+        specification = replace(specification, secret_data=secret_data)
         model = calibrate_model(specification, on_progress)
         _write_directories(specification, model, NetworkLayout(staging_directory))
     return model

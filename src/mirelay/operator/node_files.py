@@ -1,9 +1,6 @@
 """Writes the self-contained directory of each process, and that of the operator."""
 
 import shutil
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,40 +17,15 @@ from mirelay.protocol.node_config import Peer, ReplicaConfig, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials, NodeIdentity, issue_certificate
 from mirelay.protocol.tokens import Invite
+from mirelay.storage.directories import PRIVATE_DIRECTORY_MODE
 from mirelay.storage.files import (
     create_directory,
-    fsync_directory,
     open_atomically,
     write_file_atomically,
 )
 from mirelay.storage.keys import save_key
 
 PRIVATE_FILE_MODE = 0o600
-_PRIVATE_DIRECTORY_MODE = 0o700
-
-
-def require_empty_directory(output_directory: Path) -> None:
-    target = output_directory.resolve()
-    if target.exists() and (not target.is_dir() or any(target.iterdir())):
-        raise FileExistsError(
-            f"{output_directory} exists and is not an empty directory; it is never overwritten."
-        )
-
-
-@contextmanager
-def stage_directory(output_directory: Path) -> Iterator[Path]:
-    """Yield a private directory that becomes `output_directory` if the block succeeds."""
-    require_empty_directory(output_directory)
-    target = output_directory.resolve()
-    create_directory(target.parent)
-    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=target.parent) as name:
-        staging_directory = Path(name) / target.name
-        staging_directory.mkdir(mode=_PRIVATE_DIRECTORY_MODE)
-        yield staging_directory
-        fsync_directory(staging_directory)
-        # rename(2) fails if a concurrent process has filled the target in the meantime.
-        staging_directory.rename(target)
-    fsync_directory(target.parent)
 
 
 @dataclass(frozen=True)
@@ -111,7 +83,7 @@ class NodeWriter:
         return Path(names.TASK_FILE)
 
     def _create_node_directory(self, directory: Path, key: SigningKey) -> None:
-        directory.mkdir(mode=_PRIVATE_DIRECTORY_MODE, exist_ok=True)
+        directory.mkdir(mode=PRIVATE_DIRECTORY_MODE, exist_ok=True)
         save_key(key, directory / names.SIGNING_KEY_FILE)
         write_file_atomically(directory / names.CA_FILE, self.authority.certificate_pem.encode())
 

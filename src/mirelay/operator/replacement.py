@@ -21,13 +21,14 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
-from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter, stage_directory
+from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter
 from mirelay.operator.specification import ReplicaSpecification, check_distinct_ports
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import Hash, Message
+from mirelay.storage.directories import stage_directory
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
 from mirelay.storage.keys import load_key
 

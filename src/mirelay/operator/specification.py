@@ -60,7 +60,9 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
     name: Annotated[str, Meta(min_length=1, max_length=100)]
     task: str
     task_file: Path | None = None  # Defines a custom task, which `task` then names.
-    checkpoint: Path | None = None  # A safetensors file to start from. Default: random weights.
+    # A safetensors file, or a timm or transformers model's directory. Default: random weights.
+    checkpoint: Path | None = None
+    pretrained_model: str | None = None  # Such a directory's name on the Hugging Face Hub.
     task_options: dict[str, Any] = msgspec.field(default_factory=dict)
     training_data: Path  # Trains version 0 and the calibration turns. It is not distributed.
     secret_data: Path  # Copied to every validator.
@@ -88,6 +90,14 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
                 f"replicas has {len(self.replicas)} entries, expected one of {REPLICA_COUNTS}"
             )
         check_distinct_ports(self.replicas)
+        if self.pretrained_model is not None:
+            if self.checkpoint is not None:
+                raise ValueError("checkpoint and pretrained_model are mutually exclusive")
+            if not re.fullmatch(r"\w[\w.-]*/[\w.-]+", self.pretrained_model.strip()):
+                raise ValueError(
+                    f"pretrained_model={self.pretrained_model!r} is not of the form OWNER/NAME, "
+                    "such as 'timm/resnet18.a1_in1k'; for a local directory, set checkpoint"
+                )
         for key in self.parameters.keys() & set(self.__struct_fields__):
             raise ConfigError(format_misplaced_key("parameters.", key))
         check_keys(self.parameters, Parameters, "parameters.")

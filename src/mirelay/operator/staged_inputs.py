@@ -1,30 +1,58 @@
 """Converts the operator's inputs to the files that other machines receive."""
 
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
-from mirelay.operator import layout as names
-from mirelay.operator.initial_model import load_specified_task
+from mirelay.operator.layout import TASK_FILE
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.source import read_file_source
 from mirelay.tasks.task import PackingTask, Task, TaskError
 
 
-def stage_inputs(specification: NetworkSpecification, directory: Path) -> NetworkSpecification:
-    """Return a specification whose task file and secret dataset are copies in `directory`.
+@contextmanager
+def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecification]:
+    """Yield a specification with a temporary task file and a converted pretrained model.
 
     Calibration then uses exactly what is pinned and distributed, even if the originals change.
     """
-    if specification.task_file is not None:
-        task_file = directory / names.TASK_FILE
-        task_file.write_bytes(read_file_source(specification.task_file).content)
-        specification = msgspec.structs.replace(specification, task_file=task_file)
-    task = load_specified_task(specification)
-    return msgspec.structs.replace(
-        specification,
-        secret_data=pack_directory(task, specification.secret_data, directory / "secret_data"),
+    specification.check_data_paths()
+    with tempfile.TemporaryDirectory() as name:
+        if specification.task_file is not None:
+            task_file = Path(name, TASK_FILE)
+            task_file.write_bytes(read_file_source(specification.task_file).content)
+            specification = replace(specification, task_file=task_file)
+        yield _import_pretrained_model(specification, Path(name, "checkpoint.safetensors"))
+
+
+def _import_pretrained_model(
+    specification: NetworkSpecification, checkpoint: Path
+) -> NetworkSpecification:
+    name, directory = (specification.pretrained_model or "").strip(), specification.checkpoint
+    if not (name or (directory and directory.is_dir())):
+        return specification
+    if specification.task != "photo-classes":
+        raise ConfigError(
+            "pretrained_model, or a directory as checkpoint, requires task='photo-classes', but "
+            f"task is {specification.task!r}."
+        )
+    # Imported here, because it loads torch.
+    from mirelay.tasks.photos.backbones.conversion import download_model, import_model
+
+    directory = directory or download_model(name)
+    options = import_model(
+        directory,
+        name or directory.name,
+        specification.task_options,
+        checkpoint,
+        specification.seed,
+    )
+    return replace(
+        specification, pretrained_model=None, checkpoint=checkpoint, task_options=options
     )
 
 

@@ -99,7 +99,7 @@ def calibrate(
     and infinite `turn_seconds`, the result does not depend on timing, and `runner` keeps its
     backends. `on_progress` receives the finished share of turns.
     """
-    _check_datasets(training_data, secret_data)
+    check_datasets(training_data, secret_data)
     generator = np.random.default_rng(seed)
     trainer = WarmupTrainer(
         runner,
@@ -172,7 +172,7 @@ def calibrate(
     return CalibrationResult(versions[-1], calibration, warnings)
 
 
-def _check_datasets(training_data: Dataset, secret_data: Dataset) -> None:
+def check_datasets(training_data: Dataset, secret_data: Dataset) -> None:
     for name, dataset, min_count in (
         ("secret_data", secret_data, MIN_SECRET_EXAMPLE_COUNT),
         ("training_data", training_data, MIN_TRAINING_EXAMPLE_COUNT),

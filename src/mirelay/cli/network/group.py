@@ -3,6 +3,8 @@
 import shlex
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import click
@@ -14,11 +16,13 @@ from mirelay.cli.network.options import create_progress_reporter, directory_opti
 from mirelay.cli.network.text import format_estimate, format_health, format_training
 from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
+from mirelay.operator.estimates import DailyEstimate
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import encode_invite
+from mirelay.storage.directories import require_empty_directory
 
 
 @click.group(commands=[*control.COMMANDS, *credits.COMMANDS, *members.COMMANDS, *recipes.COMMANDS])
@@ -34,20 +38,18 @@ def network() -> None:
 def create_network(specification: Path, is_dry_run: bool, directory: Path, as_json: bool) -> None:
     """Calibrate and create the network that the TOML file SPECIFICATION describes."""
     # Imported here, because the other commands need neither NumPy nor the ledger.
-    from mirelay.cli.indexing import index_with_progress
-    from mirelay.operator.initialization import initialize_network, plan_network
-    from mirelay.operator.node_files import require_empty_directory
+    from mirelay.operator.initial_model import check_training
+    from mirelay.operator.initialization import initialize_network
 
-    settings = load_config(specification, NetworkSpecification)
-    estimate = plan_network(settings)
-    estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
-    if is_dry_run:
-        print_result({"estimate": estimate}, as_json, estimate_text)
-        return
-    require_empty_directory(directory)  # Before the indexing, which can take minutes.
-    for path in (settings.training_data, settings.secret_data):
-        index_with_progress(settings.task, settings.task_options, path)
-    model = initialize_network(settings, directory, create_progress_reporter("Training"))
+    if not is_dry_run:
+        require_empty_directory(directory)  # Before the indexing, which can take minutes.
+    with _open_specification(specification) as (settings, estimate):
+        estimate_text = "\n".join(format_estimate(estimate, settings.pool_funding))
+        if is_dry_run:
+            check_training(settings)
+            print_result({"estimate": estimate}, as_json, estimate_text)
+            return
+        model = initialize_network(settings, directory, create_progress_reporter("Training"))
     layout = NetworkLayout(directory)
     invite = layout.load_invite()
     commands = [
@@ -75,6 +77,20 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         "initial_training": model.training,
     }
     print_result(result, as_json, "\n".join(lines))
+
+
+@contextmanager
+def _open_specification(path: Path) -> Iterator[tuple[NetworkSpecification, DailyEstimate]]:
+    """Check the settings and the model, then index the photos."""
+    from mirelay.cli.indexing import index_with_progress
+    from mirelay.operator.initialization import plan_network
+    from mirelay.operator.staged_inputs import stage_inputs
+
+    with stage_inputs(load_config(path, NetworkSpecification)) as settings:
+        estimate = plan_network(settings)
+        for data_path in (settings.training_data, settings.secret_data):
+            index_with_progress(settings.task, settings.task_options, data_path)
+        yield settings, estimate
 
 
 @network.command("invite")

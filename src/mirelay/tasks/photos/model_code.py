@@ -29,6 +29,8 @@ def generate_model_code(task_name: str, options: Mapping[str, Any]) -> str:
             f"--code supports {' and '.join(PHOTO_OPTION_TYPES)}, but the network's task is "
             f"{task_name!r}. Its own `create_model` builds the model."
         )
+    if "backbone" in options:
+        raise TaskError("The model's own library builds it. Use --model-directory, not --code.")
     photo_options = parse_options(task_name, options, PHOTO_OPTION_TYPES[task_name])
     class_names = photo_options.get_class_names()
     constructor = "MaskedAutoencoder(NetworkPreset)"

@@ -1,8 +1,10 @@
 """Options of the photo tasks. Importing this module imports neither torch nor Pillow."""
 
+import json
 import math
+import re
 import unicodedata
-from typing import Annotated, ClassVar, NamedTuple
+from typing import Annotated, Any, ClassVar, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -32,6 +34,7 @@ PRESETS = {
     "large": Preset(1024, 15, 16, 128, 16, 1e-4, max_stored_input_bytes=12e6),
 }
 
+_DEFAULT_PRESET = "mini"
 _MIN_PATCHES_PER_SIDE = 2
 
 _DirectoryName = Annotated[str, Meta(pattern=r"^[^./][^/]*$")]  # One visible path component.
@@ -42,7 +45,7 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
 
     learning_rate_share: ClassVar[float] = 1.0  # Of the preset's learning rate.
 
-    preset: str = "mini"
+    preset: str = _DEFAULT_PRESET
     depth: Annotated[int, Meta(ge=1, le=64)] | None = None
     image_size: Annotated[int, Meta(ge=8, le=512)] | None = None
     patch_size: Annotated[int, Meta(ge=2, le=64)] | None = None
@@ -74,15 +77,45 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
         return ()
 
 
+class Backbone(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Builds a pretrained model's architecture offline. `network init` derives it."""
+
+    name: str
+    """The origin of the weights, for messages only."""
+    library: Literal["timm", "transformers"]
+    library_version: str = ""
+    config: dict[str, Any] = msgspec.field(default_factory=dict)
+    shapes_hash: str = ""
+    mean: tuple[float, float, float] = (0.5, 0.5, 0.5)
+    std: tuple[float, float, float] = (0.5, 0.5, 0.5)
+    """Both normalize pixel values from 0 to 1."""
+
+    def __post_init__(self) -> None:
+        # The network chooses `config`, so it must not name a repository, a URL or a path.
+        if re.search(r"[/:\\]", json.dumps(self.config, separators=(",", "="))):
+            raise ValueError("backbone.config must not contain a slash, a backslash or a colon")
+
+
 class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
     """The options of `photo-classes`. The index of a name is its label."""
 
     learning_rate_share: ClassVar[float] = 0.2
 
     class_names: Annotated[tuple[_DirectoryName, ...], Meta(min_length=2)]
+    backbone: Backbone | None = None
+    """Replaces the preset's model."""
+    trainable_modules: tuple[str, ...] = ("*",)
+    """Shell patterns for the names of the backbone's modules. The head is always trained."""
+    lora_rank: Annotated[int, Meta(ge=1, le=256)] | None = None
+    """Trains adapters on the layers of `trainable_modules`, instead of their weights."""
 
     def __post_init__(self) -> None:
-        super().__post_init__()
+        if self.backbone is None:
+            super().__post_init__()
+            if self.lora_rank or self.trainable_modules != ("*",):
+                raise ValueError("trainable_modules and lora_rank require a pretrained model")
+        elif self.preset != _DEFAULT_PRESET or self.depth or self.patch_size:
+            raise ValueError("preset, depth and patch_size do not apply to a pretrained model")
         labels: dict[str, int] = {}
         for label, name in enumerate(self.class_names):
             first_label = labels.setdefault(normalize_class_name(name), label)

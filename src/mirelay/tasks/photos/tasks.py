@@ -42,7 +42,12 @@ def create_masked_task(**options: Any) -> "MaskedPhotoTask":
 
 
 def create_class_task(**options: Any) -> "PhotoClassTask":
-    return PhotoClassTask(parse_options("photo-classes", options, PhotoClassOptions))
+    class_options = parse_options("photo-classes", options, PhotoClassOptions)
+    if class_options.backbone is None:
+        return PhotoClassTask(class_options)
+    from mirelay.tasks.photos.backbones.task import BackboneTask  # It imports this module.
+
+    return BackboneTask(class_options, class_options.backbone)
 
 
 class _PhotoTask:
@@ -143,11 +148,13 @@ class PhotoClassTask(_PhotoTask):
         return functional.cross_entropy(logits, batch["labels"], reduction="none")
 
     def compute_metrics(self, model: nn.Module, batch: Batch, generator: Generator) -> BatchMetrics:
-        return compute_class_metrics(model(_convert_images(batch)), batch["labels"])
+        return compute_class_metrics(self.compute_logits(model, batch), batch["labels"])
 
     def create_training_loss(self, dataset: Dataset, indices: Indices) -> LossFunction:
         compute_loss = create_robust_loss(dataset, indices, len(self._options.get_class_names()))
-        return lambda model, batch, _: compute_loss(model(_convert_images(batch)), batch["labels"])
+        return lambda model, batch, _: compute_loss(
+            self.compute_logits(model, batch), batch["labels"]
+        )
 
     def augment_batch(self, batch: Batch, generator: Generator) -> Batch:
         return {**batch, "images": augment_photos(batch["images"], generator)}

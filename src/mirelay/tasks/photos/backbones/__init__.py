@@ -1,0 +1,1 @@
+"""Pretrained timm and transformers models for `photo-classes` (journal/pretrained-models.md)."""

@@ -1,0 +1,90 @@
+"""Converts between a library's model directory and a network's task options and weights."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import safetensors.torch
+import torch
+
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.photos.backbones.libraries import LIBRARIES, import_extra
+from mirelay.tasks.photos.backbones.task import (
+    BackboneTask,
+    hash_tensor_shapes,
+    report_library_errors,
+)
+from mirelay.tasks.photos.backbones.tuning import configure_tuning
+from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
+from mirelay.tasks.pinning import load_pinned_task
+from mirelay.tasks.random_state import GlobalRandomState
+from mirelay.tasks.task import TaskError, parse_options
+
+
+def download_model(repository: str) -> Path:
+    """Return a directory in the hub's cache. Neither code nor pickles are downloaded."""
+    try:
+        hub = import_extra("huggingface_hub")
+    except TaskError as error:
+        raise TaskError(
+            f"pretrained_model={repository!r} requires Mirelay's extra `timm` or `transformers`."
+        ) from error
+    with report_library_errors(f"Cannot download pretrained_model={repository!r}"):
+        return Path(hub.snapshot_download(repository, allow_patterns=["*.json", "*.safetensors"]))
+
+
+def import_model(
+    directory: Path, name: str, task_options: Mapping[str, Any], checkpoint: Path, seed: int
+) -> dict[str, Any]:
+    """Write `checkpoint`, and return options that build its model without `directory`."""
+    size = task_options.get("image_size")
+    action = f"Cannot load {name}" + (f" at image_size={size}" if size else "")
+    with report_library_errors(action), GlobalRandomState(seed).activate():
+        config = json.loads((directory / "config.json").read_bytes())
+        backbone = Backbone(
+            name=name, library="timm" if "architecture" in config else "transformers"
+        )
+        fields = {**task_options, "backbone": msgspec.to_builtins(backbone)}
+        options = parse_options("photo-classes", fields, PhotoClassOptions)
+        pretrained = LIBRARIES[backbone.library].load_model(directory, options)
+        size = fields["image_size"] = pretrained.image_size
+        fields["backbone"].update(
+            library_version=import_extra(backbone.library).__version__,
+            config=pretrained.config,
+            shapes_hash=hash_tensor_shapes(pretrained.model),
+            mean=[round(value, 6) for value in pretrained.mean],
+            std=[round(value, 6) for value in pretrained.std],
+        )
+        model = configure_tuning(pretrained.model, options).eval()
+    with report_library_errors(f"{name} does not support image_size={size}"), torch.no_grad():
+        model(torch.zeros(1, 3, size, size))
+    safetensors.torch.save_model(model, str(checkpoint))
+    return fields
+
+
+def load_backbone_task(specification: TaskSpecification) -> BackboneTask:
+    if specification.name == "photo-classes":
+        task = load_pinned_task(specification, None)
+        if isinstance(task, BackboneTask):
+            return task
+    raise TaskError("--model-directory requires a network with a timm or transformers model.")
+
+
+def export_model(task: BackboneTask, weights_path: Path, directory: Path) -> None:
+    """Adapters are merged into the model, and also written to `adapter`, beside their `base`."""
+    library = LIBRARIES[task.backbone.library]
+
+    def load_model() -> Any:
+        model = task.create_model()
+        safetensors.torch.load_model(model, weights_path)
+        return model
+
+    model = load_model()
+    if task.options.lora_rank is not None:
+        # The default would look for the base model on the hub.
+        model.save_pretrained(directory / "adapter", save_embedding_layers=False)
+        library.save_model(model.unload(), task.backbone, task.options, directory / "base")
+        model = load_model().merge_and_unload()
+    library.save_model(model, task.backbone, task.options, directory)

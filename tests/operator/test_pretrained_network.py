@@ -1,0 +1,77 @@
+"""A ResNet with BatchNorm, from its library's directory through a network to an export."""
+
+import asyncio
+import contextlib
+import shutil
+
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from mirelay.operator.staged_inputs import stage_inputs
+from mirelay.protocol.tokens import encode_invite
+from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
+from mirelay.tasks.photos.options import PhotoClassOptions
+from tests.contributor.network import run_network
+from tests.contributor.scripted import ScriptedOptions
+from tests.support.commands import run_mirelay_json
+from tests.tasks.backbone_models import CLASS_NAMES, load_model, save_model
+
+OPTIONS = {"class_names": CLASS_NAMES, "image_size": 8}
+
+
+def create_examples(seed, count):
+    """The label is the brightest color channel."""
+    generator = np.random.default_rng(seed)
+    colors = generator.integers(192, size=(count, 1, 1, 3))
+    images = colors + generator.integers(64, size=(count, 8, 8, 3))
+    return images.astype(np.uint8), colors.argmax(axis=3).flatten()
+
+
+def write_examples(path, seed, count):
+    images, labels = create_examples(seed, count)
+    options = PhotoClassOptions(**OPTIONS, patch_size=4)
+    write_pack(PhotoDataset([], labels, images.__getitem__), options, path)
+    return path
+
+
+async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp_path):
+    def use_resnet(specification):
+        specification = replace(
+            specification,
+            task="photo-classes",
+            task_options=OPTIONS,
+            checkpoint=save_model(tmp_path / "resnet", "transformers", "resnet"),
+            training_data=write_examples(tmp_path / "training", 0, 512),
+            secret_data=write_examples(tmp_path / "secret", 1, 1024),
+            step_count=6,
+            recipe={"learning_rate": 0.01},
+        )
+        staged = stack.enter_context(stage_inputs(specification))
+        shutil.rmtree(specification.checkpoint)
+        return staged
+
+    with contextlib.ExitStack() as stack:
+        async with run_network(tmp_path, adapt_specification=use_resnet) as network:
+            stack.close()
+            options = ScriptedOptions(data_path=write_examples(tmp_path / "private", 2, 256))
+            await network.contribute(await network.create_account(), options)
+            turn = await network.wait_for_turn(1)
+            assert (turn.version, turn.settlement.outcome) == (1, "paid")
+            for version in "01":
+                await asyncio.to_thread(
+                    run_mirelay_json,
+                    *("model", "export", "--invite", encode_invite(network.operator.invite)),
+                    *("--version", version, "-o", tmp_path / "weights"),
+                    *("--model-directory", tmp_path / version),
+                )
+
+    images, labels = create_examples(3, 64)
+    losses, batch_counts = [], []
+    for version in "01":
+        model, transform, _ = load_model(tmp_path / version, "transformers")
+        pixels = torch.stack([transform(image) for image in images])
+        losses.append(model(pixels, labels=torch.from_numpy(labels)).loss)
+        batch_counts.append(model.resnet.embedder.embedder.normalization.num_batches_tracked)
+    assert losses[1] < losses[0]
+    assert batch_counts[1] > batch_counts[0]

@@ -1,0 +1,144 @@
+"""Pretrained models, from their library's directory to a task and back."""
+
+import json
+import sys
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+
+from mirelay.tasks.checkpoint import load_checkpoint
+from mirelay.tasks.photos.backbones.conversion import export_model, import_model
+from mirelay.tasks.recipe import create_recipe
+from mirelay.tasks.recipe_training import start_recipe_session
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TaskError
+from mirelay.weights.snapshot import save_weights
+from tests.tasks.backbone_models import (
+    CLASS_NAMES,
+    compute_library_logits,
+    import_library,
+    load_model,
+    save_model,
+)
+from tests.tasks.photo_files import create_image
+
+LIBRARIES = ["timm", "transformers"]
+
+
+def import_options(directory, **options):
+    """Return the task's options as other machines receive them."""
+    options = {"class_names": CLASS_NAMES, **options}
+    checkpoint = directory.with_name("checkpoint")
+    return json.loads(json.dumps(import_model(directory, "tiny", options, checkpoint, seed=0)))
+
+
+def load_inputs(directory, **options):
+    runner = ModelRunner(load_task("photo-classes", import_options(directory, **options)))
+    (photo_directory := directory.with_name("photos") / "red").mkdir(parents=True)
+    create_image(0).save(photo_directory / "photo.png")
+    weights = load_checkpoint(runner, directory.with_name("checkpoint"), seed=1)
+    return runner, weights, runner.task.load_dataset(photo_directory.parent)
+
+
+def compute_task_logits(runner, weights, dataset):
+    batches = [dataset.load_batch(np.arange(1))]
+    return runner.map_batches(weights, batches, runner.task.compute_logits)[0]
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_imported_model_has_the_outputs_of_the_original(tmp_path, library):
+    directory = save_model(tmp_path / "model", library, "vit", class_count=len(CLASS_NAMES))
+    model, transform, _ = load_model(directory, library)
+    runner, weights, dataset = load_inputs(directory)
+    torch.testing.assert_close(
+        compute_task_logits(runner, weights, dataset),
+        compute_library_logits(model, transform, dataset),
+    )
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+@pytest.mark.parametrize("architecture", ["vit", "resnet"])
+@pytest.mark.parametrize("lora_rank", [None, 2])
+def test_export_has_the_outputs_of_the_trained_model(tmp_path, library, architecture, lora_rank):
+    directory = save_model(tmp_path / "model", library, architecture)
+    runner, initial, dataset = load_inputs(directory, image_size=20, lora_rank=lora_rank)
+    overrides = {"batch_size": 2, "learning_rate": 0.01, "label_counts": ()}
+    recipe = create_recipe(runner.task, overrides)
+    with start_recipe_session(runner, recipe, initial, dataset, np.arange(1), seed=0) as session:
+        session.run_step()
+        weights = session.take_snapshot()
+    save_weights(weights, tmp_path / "weights")
+    export_model(runner.task, tmp_path / "weights", tmp_path / "export")
+
+    expected = compute_task_logits(runner, weights, dataset)
+    assert not expected.allclose(compute_task_logits(runner, initial, dataset), atol=0.01)
+    model, transform, class_names = load_model(tmp_path / "export", library)
+    assert class_names == CLASS_NAMES
+    torch.testing.assert_close(compute_library_logits(model, transform, dataset), expected)
+    if lora_rank:
+        base, _, _ = load_model(tmp_path / "export/base", library)
+        model = import_library("peft").PeftModel.from_pretrained(base, tmp_path / "export/adapter")
+        torch.testing.assert_close(compute_library_logits(model, transform, dataset), expected)
+
+
+@pytest.mark.parametrize("lora_rank", [None, 2])
+def test_only_the_selected_modules_and_the_head_are_trainable(tmp_path, lora_rank):
+    directory = save_model(tmp_path / "model", "transformers", "vit")
+    runner, _, _ = load_inputs(directory, trainable_modules=["*.layers.1"], lora_rank=lora_rank)
+    names = [name for name in runner.manifest.parameter_slices if "classifier" not in name]
+    assert 0 < len(names) == len(runner.manifest.parameter_slices) - 2
+    assert all(".layers.1." in name and ("lora_" in name) == bool(lora_rank) for name in names)
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"image_size": 8, "preset": "tiny"}, "do not apply to a pretrained model"),
+        ({"trainable_modules": ["layer4"]}, "matches no module.* vit.layers.0, vit.layers.1"),
+        ({"trainable_modules": [], "lora_rank": 2}, "requires a linear or convolutional layer"),
+    ],
+)
+def test_invalid_option_is_refused(tmp_path, options, message):
+    with pytest.raises(TaskError, match=message):
+        import_options(save_model(tmp_path / "model", "transformers", "vit"), **options)
+
+
+def test_missing_pretrained_tensor_is_refused(tmp_path):
+    path = save_model(tmp_path / "model", "transformers", "vit") / "model.safetensors"
+    tensors = safetensors.torch.load(path.read_bytes())
+    del tensors["vit.layernorm.weight"]
+    safetensors.torch.save_file(tensors, path)
+    with pytest.raises(TaskError, match=r"vit\.layernorm\.weight is missing"):
+        import_options(path.parent)
+
+
+def test_missing_extra_and_incompatible_version_are_named(tmp_path, monkeypatch):
+    options = import_options(save_model(tmp_path / "model", "transformers", "vit"), lora_rank=2)
+    options["backbone"] |= {"library_version": "4.0", "shapes_hash": "0"}
+    with pytest.raises(TaskError, match=r"for transformers 4\.0.* other names or shapes"):
+        load_task("photo-classes", options).create_model()
+    monkeypatch.setitem(sys.modules, "peft", None)
+    with pytest.raises(TaskError, match="Install Mirelay with the extra `peft`"):
+        load_task("photo-classes", options)
+
+
+def test_config_cannot_select_code_in_transformers(tmp_path):
+    options = import_options(save_model(tmp_path / "model", "transformers", "vit"))
+    config = options["backbone"]["config"]
+    config |= {"auto_map": {"AutoModelForImageClassification": "a.B"}, "attn_implementation": "c"}
+    model = load_task("photo-classes", options).create_model()
+    assert model.config._attn_implementation == "sdpa"
+    assert not hasattr(model.config, "auto_map")
+    config["hidden_act"] = "owner/repository"
+    with pytest.raises(TaskError, match="must not contain a slash"):
+        load_task("photo-classes", options)
+
+
+def test_config_cannot_select_a_file_in_timm(tmp_path):
+    options = import_options(save_model(tmp_path / "model", "timm", "resnet"))
+    options["backbone"]["config"]["model_args"]["checkpoint_path"] = "absent.pth"
+    with pytest.raises(TaskError, match="multiple values for keyword argument 'checkpoint_path'"):
+        load_task("photo-classes", options).create_model()
