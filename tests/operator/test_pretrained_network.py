@@ -35,7 +35,10 @@ def write_examples(path, seed, count):
     return path
 
 
-async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp_path):
+async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp_path, monkeypatch):
+    # Signal handlers require the main thread, which runs the network.
+    monkeypatch.setattr("mirelay.cli.model.run_command", asyncio.run)
+
     def use_resnet(specification):
         specification = replace(
             specification,

@@ -118,6 +118,16 @@ def test_dry_run_refuses_an_invalid_recipe(example_path, setting, cause):
     assert cause in get_error_message("network", "init", example_path, "--dry-run")
 
 
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [("1000000", "100", "training_data has 100 examples"), ("{", "[", "training_data is invalid")],
+)
+def test_dry_run_refuses_unusable_data(example_path, old, new, cause):
+    path = example_path.parent / "data/training.json"
+    path.write_text(path.read_text().replace(old, new))
+    assert cause in get_error_message("network", "init", example_path, "--dry-run")
+
+
 def test_empty_file_is_refused(example_path):
     example_path.write_text("\n")
     assert "The file is empty" in get_error_message("network", "init", example_path)

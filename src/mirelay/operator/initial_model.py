@@ -86,7 +86,15 @@ def calibrate_model(
     specification: NetworkSpecification, on_progress: Callable[[float], None] = lambda share: None
 ) -> InitialModel:
     """Calibrate the gate, then train version 0. `on_progress` receives the finished share."""
-    runner, pretrained, training_data, secret_data = load_training_inputs(specification)
+    return train_initial_model(specification, load_training_inputs(specification), on_progress)
+
+
+def train_initial_model(
+    specification: NetworkSpecification,
+    inputs: TrainingInputs,
+    on_progress: Callable[[float], None],
+) -> InitialModel:
+    runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.validation.calibrator import calibrate

@@ -72,8 +72,8 @@ class InitialTrainer:
                     weights, best_quality, unimproved_count = mean.get_weights(), quality, 0
         return weights, TrainingSummary(
             quality=best_quality,
-            example_count=len(indices),
-            epoch_count=session.step_count * recipe.batch_size / len(indices),
+            example_count=session.used_example_count,
+            epoch_count=session.step_count * recipe.batch_size / session.used_example_count,
             elapsed_s=time.monotonic() - start_time,
             is_converged=unimproved_count > 0,
         )

@@ -13,10 +13,16 @@ from msgspec.structs import asdict
 from mirelay.cli.common import json_option, print_result, run_command
 from mirelay.cli.network import control, credits, members, recipes
 from mirelay.cli.network.options import create_progress_reporter, directory_option
-from mirelay.cli.network.text import format_estimate, format_health, format_training
+from mirelay.cli.network.text import (
+    format_estimate,
+    format_health,
+    format_rehearsal,
+    format_training,
+)
 from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import fetch_conclusive_health, find_stall, list_findings
 from mirelay.operator.estimates import DailyEstimate
+from mirelay.operator.forecasts import list_forecasts
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import load_config
@@ -77,6 +83,37 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
         "initial_training": model.training,
     }
     print_result(result, as_json, "\n".join(lines))
+
+
+@network.command("rehearse")
+@click.argument("specification", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option(
+    "--turn-count",
+    type=click.IntRange(4, 10_000),
+    default=32,
+    show_default=True,
+    help="The least number of turns to run.",
+)
+@click.option(
+    "--collection-size",
+    type=click.IntRange(1, 10**9),
+    default=256,
+    show_default=True,
+    help="The mean number of examples that a contributor has.",
+)
+@json_option
+def print_rehearsal(
+    specification: Path, turn_count: int, collection_size: int, as_json: bool
+) -> None:
+    """Predict the quality and the costs of SPECIFICATION from its own data. Creates no network."""
+    with _open_specification(specification) as (settings, estimate):
+        from mirelay.operator.rehearsal import rehearse_network  # It loads torch.
+
+        reporter = create_progress_reporter("Rehearsing")
+        rehearsal = rehearse_network(settings, turn_count, collection_size, reporter)
+    forecasts = list_forecasts(rehearsal, estimate)
+    text = "\n".join(format_rehearsal(rehearsal, forecasts))
+    print_result({"measured": rehearsal, "extrapolated": forecasts}, as_json, text)
 
 
 @contextmanager

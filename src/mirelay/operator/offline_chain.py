@@ -1,0 +1,123 @@
+"""A chain of versions without a network, judged and paid by the network's own rules."""
+
+import math
+import time
+from typing import NamedTuple
+
+import numpy as np
+
+from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH, compute_reward
+from mirelay.operator.initial_model import InitialModel
+from mirelay.protocol.network import Parameters
+from mirelay.protocol.types import to_micros
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset, Indices
+from mirelay.validation.calibration import Calibration, adapt_calibration
+from mirelay.validation.gate import check_submission
+from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.validation.refusals import confirm_refusal
+from mirelay.validation.score import STACK_LENGTH, score_turn
+from mirelay.validation.self_check import run_self_check, shrink_delta
+from mirelay.validation.warmup import WarmupTrainer
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.segment import encode_turn
+
+
+class TurnResult(NamedTuple):
+    outcome: str  # "accepted", "withdrawn", "refused" or "forfeited".
+    credits: int  # Negative for a fee or a forfeit.
+    reason: str | None = None
+    score_micros: int = 0
+    factor: float = 1.0  # By which the self-check scaled the delta.
+    validation_s: float = 0.0  # CPU time.
+
+
+class OfflineChain:
+    def __init__(
+        self,
+        runner: ModelRunner,
+        model: InitialModel,
+        parameters: Parameters,
+        secret_data: Dataset,
+        *,
+        seed: int,
+        kept_version_count: int = 1,
+    ) -> None:
+        self.runner, self.model, self.parameters = runner, model, parameters
+        self.cache = OutputCache(runner, secret_data, seed)
+        self._kept_version_count = max(kept_version_count, parameters.pipeline_depth)
+        self.versions: list[Weights] = []
+        self.hashes: list[str] = []
+        self.scores_micros: list[int] = []
+        self.append_version(_hash_weights(model.weights))
+
+    @property
+    def head_version(self) -> int:
+        return len(self.hashes) - 1
+
+    @property
+    def calibration(self) -> Calibration:
+        return adapt_calibration(self.model.calibration, self.model.recipe, self.head_version)
+
+    def append_version(self, version: HashedWeights) -> None:
+        self.hashes.append(version.weights_hash)
+        self.versions = [*self.versions, version.weights][-self._kept_version_count :]
+        self.cache.record_version(version)
+
+    def apply_codec(self, trained: Weights) -> Weights:
+        bits = self.parameters.bits_per_parameter
+        return encode_turn(self.versions[-1], self.hashes[-1], 1, trained, bits)[1]
+
+    def train_child(
+        self, dataset: Dataset, indices: Indices, step_budget: int, seed: int
+    ) -> Weights:
+        """Steps that do not fill the turn run in its last intervals, as in the stock client."""
+        recipe, generator = self.model.recipe, np.random.default_rng(seed)
+        limits = self.calibration.max_step_count, recipe.count_max_steps(len(indices))
+        step_count = min(step_budget, *limits)
+        interval_count = math.ceil(self.parameters.pipeline_depth * step_count / step_budget)
+        trainer = WarmupTrainer(
+            self.runner,
+            recipe,
+            dataset,
+            version=self.head_version,
+            bits_per_parameter=self.parameters.bits_per_parameter,
+            random_generator=generator,
+        )
+        indices = generator.permutation(indices)[: step_count * recipe.batch_size]
+        return trainer.train_turn(self.versions[-interval_count:], indices, step_count)
+
+    def submit_child(self, child: Weights, is_probe: bool = False) -> TurnResult:
+        """A probe is judged and priced, but does not become a version."""
+        calibration, parent, factor = self.calibration, self.versions[-1], 1.0
+        finding = run_self_check(calibration, parent, child)
+        if finding and (shrunk := shrink_delta(calibration, parent, child)):
+            child, factor = self.apply_codec(shrunk[0]), shrunk[1]
+            finding = run_self_check(calibration, parent, child)
+        if finding:
+            return TurnResult("withdrawn", -self.parameters.withdrawal_fee, finding.reason_code)
+        hashed, start_s = _hash_weights(child), time.process_time()
+        result = self.judge_child(hashed)
+        result = result._replace(factor=factor, validation_s=time.process_time() - start_s)
+        if result.outcome == "accepted" and not is_probe:
+            self.scores_micros.append(result.score_micros)
+            self.append_version(hashed)
+        return result
+
+    def judge_child(self, child: HashedWeights) -> TurnResult:
+        cache, calibration, parameters = self.cache, self.calibration, self.parameters
+        versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
+        if finding := check_submission(cache, calibration, versions[-1], child):
+            if finding.is_exact or confirm_refusal(cache, versions[-1], child):
+                return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
+            return TurnResult("refused", -parameters.withdrawal_fee, finding.reason_code)
+        for version in (*versions[-STACK_LENGTH:], child):
+            cache.add_version(calibration, version)
+        lineage_hashes = [*self.hashes[-STACK_LENGTH:], child.weights_hash]
+        micros = to_micros(score_turn(cache, calibration, lineage_hashes))
+        reward = compute_reward(parameters, self.scores_micros[-PAY_HISTORY_LENGTH:], micros)
+        return TurnResult("accepted", reward, score_micros=micros)
+
+
+def _hash_weights(weights: Weights) -> HashedWeights:
+    return HashedWeights(weights.compute_hash(), weights)
