@@ -23,6 +23,7 @@ import msgspec
 import numpy as np
 from offline import BITS_PER_PARAMETER
 
+from mirelay.operator.initial_training import InitialTrainer
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.data.split import split_dataset
 from mirelay.simulation.data.subsets import create_subset
@@ -34,11 +35,11 @@ from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 
-WARMUP_SPEEDUP = 2  # Of the calibration's steps over the ideal relay's.
+INITIAL_TRAINING_TURN_COUNT = 40  # Of the ideal relay. `network init` trains 20 at twice its speed.
+DEFAULT_STEP_COUNT = 48  # Of the ideal relay's turn, for a scenario that sets none.
 IDEAL_EXPORT_VERSION_COUNT = 8
 TIMED_STEP_COUNT = 16
 MAX_MEMBER_COUNT = 128  # Examples of one turn in the membership test.
@@ -57,7 +58,7 @@ def parse_arguments():
     add("--data", type=Path, required=True)
     add("--checkpoint", type=Path)
     add("--seed", type=int, default=0)
-    add("--mode", choices=("relay", "ideal", "pooled"), default="relay")
+    add("--mode", choices=("relay", "ideal"), default="relay")
     add("--recipe", nargs="*", default=[], help="overrides in TOML, such as epoch_limit=3")
     add("--precision", choices=("bfloat16", "float32"), default="bfloat16")
     add("--depth", type=int, default=4)
@@ -67,6 +68,7 @@ def parse_arguments():
     add("--dropout", type=float, default=0.15, help="the share of turns that give no version")
     add("--bits", type=float, default=BITS_PER_PARAMETER)
     add("--collection-count", type=int, help="use only the first collections")
+    add("--round-count", type=int, default=1, help="turns on each collection")
     add("--max-example-count", type=int, help="truncate each collection")
     add("--dataset", nargs="*", default=[], help="overrides of the scenario's dataset table")
     add("--ideal-options", nargs="*", default=[], help="task options of the ideal relay")
@@ -85,14 +87,14 @@ class Experiment:
     def __init__(self, arguments):
         self.arguments = arguments
         scenario = tomllib.loads(arguments.scenario.read_text("utf-8"))
-        name, options = scenario["task"]["name"], scenario["task"]["options"]
+        name, options = scenario["task"]["name"], scenario["task"].get("options", {})
         task = load_task(name, options)
         self.runner = ModelRunner(task)
         self.runner.evaluation_backend = Backend()
         ideal_options = options | scenario.get("reference", {}).get("task_options", {})
         ideal_options |= parse_settings(arguments.ideal_options)
         self.ideal_runner = ModelRunner(load_task(name, ideal_options))
-        self.step_count = (scenario | scenario.get("reference", {}))["step_count"]
+        self.step_count = scenario.get("reference", {}).get("step_count", DEFAULT_STEP_COUNT)
         self.dataset = task.load_dataset(arguments.data)
         settings = msgspec.convert(
             scenario["dataset"] | parse_settings(arguments.dataset), DatasetSettings
@@ -100,11 +102,11 @@ class Experiment:
         self.split = split_dataset(self.dataset, settings, arguments.seed)
         self.test_set = ScoringSet(task, create_subset(self.dataset, self.split.test))
         generator, count = np.random.default_rng(arguments.seed), len(self.split.collections)
-        self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)
-        self.is_dropped = generator.random(count) < arguments.dropout
+        order = list(range(count))[: arguments.collection_count] * arguments.round_count
+        self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)[order]
+        self.is_dropped = generator.random(count)[order] < arguments.dropout
         self.collections = [
-            indices[: arguments.max_example_count]
-            for indices in self.split.collections[: arguments.collection_count]
+            self.split.collections[index][: arguments.max_example_count] for index in order
         ]
         runner, path, seed = self.runner, arguments.checkpoint, arguments.seed
         runner.training_backend = Backend(precision="bfloat16")
@@ -113,18 +115,16 @@ class Experiment:
         fields = scenario.get("recipe", {})
         recipe = fit_recipe(runner, training_data, fields, seed=seed, pretrained_weights=weights)
         # A fixed step count gives all runs of a scenario and seed the same version 0.
-        example_count = WARMUP_SPEEDUP * self.step_count * self.ideal_runner.task.recipe.batch_size
-        self.initial_weights = calibrate(
-            runner,
-            recipe,
-            training_data=training_data,
-            secret_data=create_subset(self.dataset, self.split.secret),
-            turn_seconds=math.inf,
-            bits_per_parameter=BITS_PER_PARAMETER,
-            seed=seed,
-            step_count=example_count // recipe.batch_size,
-            initial_weights=weights,
-        ).weights
+        batch_size = self.ideal_runner.task.recipe.batch_size
+        example_count = INITIAL_TRAINING_TURN_COUNT * self.step_count * batch_size
+        secret_data = create_subset(self.dataset, self.split.secret)
+        trainer = InitialTrainer(runner, recipe, training_data, secret_data)
+        self.initial_weights, _ = trainer.train_weights(
+            weights or runner.create_initial_weights(seed),
+            np.arange(len(training_data)),
+            example_count // recipe.batch_size,
+            lambda _: None,
+        )
         self.recipe = create_recipe(
             task, msgspec.to_builtins(recipe) | parse_settings(arguments.recipe)
         )
@@ -212,18 +212,6 @@ class Experiment:
                 weights, turn_count = result.weights, turn_count + 1
                 yield turn_count, weights, collection[: result.used_example_count]
 
-    def run_pooled(self):
-        """Train with the recipe and a linear decay on the examples that reach the relay."""
-        parts = [item for index, item in enumerate(self.collections) if not self.is_dropped[index]]
-        indices, generator = np.concatenate([self.split.training, *parts]), np.random.default_rng(0)
-        epochs = [generator.permutation(indices) for _ in range(self.recipe.epoch_limit)]
-        step_count = self.recipe.count_max_steps(len(indices))
-        order = np.concatenate(epochs)
-        with self.start_session(self.recipe, self.initial_weights, order) as session:
-            for progress in (np.arange(step_count) + 0.5) / step_count:
-                session.run_step(min(progress / 0.1, (1 - progress) / 0.9))
-            return {"curve": [self.score_version(1, 0.0, session.take_snapshot())]}
-
     def score_version(self, version, elapsed, weights):
         score = self.test_set.score_weights(weights)
         return {"version": version, "elapsed_s": elapsed, **score._asdict()}
@@ -237,7 +225,8 @@ class Experiment:
             for weights in (parent, child)
         )
         member_gains, other_gains = np.split(before - after, [len(members)])
-        member_sources, other_sources = np.split(self.dataset.get_sources(indices), [len(members)])
+        get_sources = getattr(self.dataset, "get_groups", None) or self.dataset.get_sources
+        member_sources, other_sources = np.split(get_sources(indices), [len(members)])
         is_ranked_higher = member_gains[:, None] > other_gains
         return float(is_ranked_higher[member_sources[:, None] == other_sources].mean())
 
@@ -247,7 +236,8 @@ class Experiment:
         for version, (elapsed, weights, members) in enumerate(chain, 1):
             if version % 4 == 0:
                 auc = self.compute_membership_auc(versions[-1], weights, members)
-                memberships.append({"example_count": len(members), "auc": auc})
+                if not math.isnan(auc):  # NaN if no other example has a member's source.
+                    memberships.append({"example_count": len(members), "auc": auc})
             versions = [*versions, weights][-count_export_versions(version) :]
             if version >= 1.15 * curve[-1]["version"] + 1:
                 curve.append(self.score_version(version, elapsed, average_weights(versions)))
@@ -259,9 +249,7 @@ class Experiment:
 def main():
     arguments, changes = parse_arguments()
     experiment = Experiment(arguments)
-    if arguments.mode == "pooled":
-        result = experiment.run_pooled()
-    elif arguments.mode == "ideal":
+    if arguments.mode == "ideal":
         chain = experiment.run_ideal_relay()
         result = experiment.score_chain(chain, lambda _: IDEAL_EXPORT_VERSION_COUNT)
     else:

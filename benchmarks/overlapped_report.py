@@ -39,7 +39,7 @@ def format_efficiencies(run, runs):
         for other in runs
         if get_run_key(other) == get_run_key(run) and other["arguments"].get("mode") == "ideal"
     ]
-    if not ideal_curves or run["arguments"].get("mode") == "pooled":
+    if not ideal_curves:
         return ""
     comparisons = [compare_progress(curve, run["curve"]) for curve in ideal_curves]
     targets = min(comparisons, key=lambda targets: get_headline_target(targets).test_loss)

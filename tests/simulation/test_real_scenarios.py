@@ -26,8 +26,8 @@ def test_task_and_data_suit_the_cheaters_and_the_baselines(name):
     reference_task = load_scenario_task(scenario, scenario.reference.task_options)
     required_count = count_turn_examples(reference_task, scenario.reference.step_count)
     assert required_count <= scenario.dataset.max_collection_size * 2 // 3
-    pooled_task = load_scenario_task(scenario, scenario.pooled.task_options)
-    assert ModelRunner(pooled_task).manifest == runner.manifest
+    pooled_recipe = scenario.pooled.resolve_recipe(runner.task)
+    assert (pooled_recipe.optimizer, pooled_recipe.distillation_weight) == ("muon", 0)
 
 
 def test_simulated_clients_keep_the_minimum_turn_of_the_task():

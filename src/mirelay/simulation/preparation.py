@@ -174,12 +174,12 @@ def prepare_inputs(
 
 
 def _check_baseline_options(scenario: Scenario, runner: ModelRunner) -> None:
-    """The baselines run last, so refuse their task options before any training."""
-    for name, settings in (("reference", scenario.reference), ("pooled", scenario.pooled)):
-        if settings is None or not (options := settings.task_options):
-            continue
-        if ModelRunner(load_scenario_task(scenario, options)).manifest != runner.manifest:
-            raise ConfigError(f"{name}.task_options={options} change the tensors of the model.")
+    """The baselines run last, so refuse their invalid settings before any training."""
+    if scenario.pooled is not None:
+        scenario.pooled.resolve_recipe(runner.task)
+    options = scenario.reference.task_options
+    if options and ModelRunner(load_scenario_task(scenario, options)).manifest != runner.manifest:
+        raise ConfigError(f"reference.task_options={options} change the tensors of the model.")
 
 
 def _pin_training_data(model_directory: Path, fingerprint: str, is_saved: bool) -> None:

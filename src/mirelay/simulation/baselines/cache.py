@@ -50,8 +50,8 @@ class BaselineCache:
     def obtain_pooled(self, on_record: Callable[[], None]) -> list[BaselineRecord]:
         if (settings := self._scenario.pooled) is None:
             return []
-        options = self._scenario.task.options | settings.task_options
-        path = self._get_path("pooled", [options, settings.step_count])
+        recipe = settings.resolve_recipe(load_scenario_task(self._scenario, {}))
+        path = self._get_path("pooled", [self._scenario.task.options, recipe, settings.step_count])
         return _obtain_records(path, run_pooled(self._scenario, self._inputs), on_record)
 
     def _get_path(self, name: str, settings: object) -> Path:

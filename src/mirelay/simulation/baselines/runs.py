@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-import math
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,12 +18,16 @@ from mirelay.simulation.history import PooledInterval, ReferenceTurn
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_cpu_speed
 from mirelay.simulation.scenario import Scenario
+from mirelay.tasks.backend_selection import select_training_backend
+from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import load_task
+from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices, Task
 from mirelay.weights.model_weights import Weights, average_weights
 
 AVERAGED_VERSION_COUNT = 8  # The export of commit 4cd41ba.
 _POOLED_INTERVAL_COUNT = 10
+_POOLED_WARMUP_FRACTION = 0.1
 
 
 @dataclass(frozen=True)
@@ -96,30 +100,32 @@ def run_reference(scenario: Scenario, inputs: BaselineInputs) -> Iterator[Refere
 
 
 def run_pooled(scenario: Scenario, inputs: BaselineInputs) -> Iterator[PooledInterval]:
-    """Train from version 0 on one unthrottled machine, with a new order in each epoch."""
+    """Train from version 0 on one unthrottled machine, with a linear warm-up and decay."""
     if (settings := scenario.pooled) is None:
         return
     test_set = load_test_set(scenario, inputs)
-    task = load_scenario_task(scenario, settings.task_options)
+    task = test_set.task
+    runner, recipe = ModelRunner(task), settings.resolve_recipe(task)
     # Version 0 was trained on the operator's training set, so pooled training reads it too.
     paths = filter(None, [*inputs.collection_paths, inputs.training_data_path])
     subsets = [cast(Subset, task.load_dataset(path)) for path in paths]
     dataset = create_subset(subsets[0].source, np.concatenate([item.indices for item in subsets]))
-    batch_size, generator = task.recipe.batch_size, np.random.default_rng(scenario.seed)
-    epoch_count = math.ceil(settings.step_count * batch_size / len(dataset))
-    indices = np.concatenate([generator.permutation(len(dataset)) for _ in range(epoch_count)])
-    trainer = BaselineTrainer(task, inputs.weights, dataset)
-    steps = trainer.train_steps(
-        dataset, indices, step_count=settings.step_count, seed=scenario.seed
+    indices = np.random.default_rng(scenario.seed).permutation(len(dataset))
+    progress = (np.arange(settings.step_count) + 0.5) / settings.step_count
+    rate_factors = np.interp(progress, [0, _POOLED_WARMUP_FRACTION, 1], [0, 1, 0])
+    select_training_backend(runner, inputs.weights, dataset)
+    session = start_recipe_session(
+        runner, recipe, inputs.weights, dataset, indices, seed=scenario.seed
     )
-    interval_step_count = math.ceil(settings.step_count / _POOLED_INTERVAL_COUNT)
-    unread_count = len(dataset)
-    with _use_threads(settings.thread_count):
-        while durations_s := list(itertools.islice(steps, interval_step_count)):
-            example_count = min(unread_count, len(durations_s) * batch_size)
-            unread_count -= example_count
-            score = test_set.score_weights(trainer.copy_weights())
-            yield PooledInterval(sum(durations_s), len(durations_s), *score, example_count)
+    with session, _use_threads(settings.thread_count):
+        for factors in np.array_split(rate_factors, min(len(progress), _POOLED_INTERVAL_COUNT)):
+            start_s, previous_example_count = time.monotonic(), session.used_example_count
+            for factor in factors.tolist():
+                session.run_step(factor)
+            duration_s = time.monotonic() - start_s
+            example_count = session.used_example_count - previous_example_count
+            score = test_set.score_weights(session.take_snapshot())
+            yield PooledInterval(duration_s, len(factors), *score, example_count)
 
 
 @contextlib.contextmanager

@@ -6,6 +6,8 @@ import msgspec
 from msgspec import Meta
 
 from mirelay.protocol.types import Message, Positive
+from mirelay.tasks.recipe import RecipeSettings, create_recipe
+from mirelay.tasks.task import Task
 
 ThreadCount = Annotated[int, Meta(ge=1, le=256)]
 
@@ -23,6 +25,10 @@ class ReferenceSettings(Message, frozen=True, kw_only=True):
 class PooledSettings(Message, frozen=True, kw_only=True):
     """One learning rate schedule on the operator's training set and the shuffled collections."""
 
-    task_options: dict[str, Any] = msgspec.field(default_factory=dict)  # Override `task.options`.
+    recipe: dict[str, Any] = msgspec.field(default_factory=dict)  # Override the task's defaults.
     step_count: Positive
     thread_count: ThreadCount | None = None  # Default: the scenario's.
+
+    def resolve_recipe(self, task: Task) -> RecipeSettings:
+        """Shuffled batches need no correction for skew, and no distillation from version 0."""
+        return create_recipe(task, {"label_counts": (), "distillation_weight": 0} | self.recipe)
