@@ -53,9 +53,9 @@ def test_rehearsal_relays_only_new_examples_and_counts_failures(specification_pa
     for collections in (used[1:8], used[8:]):
         assert sorted(np.concatenate([used[0], *collections])) == list(range(2048))
     assert len(measured["failure_reasons"]) == 1
-    start, alone = (measured[key]["quality"]["accuracy"] for key in ("relay_start", "alone"))
-    assert start < measured["relay_quality"]["accuracy"] < alone
-    assert result["extrapolated"][0]["elapsed_s"] == 2048 / 256 * 2
+    start, alone = (measured[key]["quality"]["loss"] for key in ("relay_start", "alone"))
+    assert start > measured["relay_quality"]["loss"] > alone
+    assert result["extrapolated"][0]["elapsed_s"] == 20  # Ten turns of 219 examples.
     assert len(list(specification_path.parent.iterdir())) == 3
 
 
