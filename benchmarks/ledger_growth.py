@@ -18,7 +18,6 @@ import psutil
 
 from benchmarks.verdicts import create_verdicts
 from mirelay.client.transfers import download_weights
-from mirelay.consensus.log_files import remove_database
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL
 from mirelay.operator.administration import Operator
 from mirelay.operator.initialization import write_network
@@ -30,6 +29,7 @@ from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.signing import Purpose
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.replica.disk.snapshot_database import remove_snapshot
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_registrations
@@ -89,7 +89,7 @@ async def measure_restart_s(cluster, prepare=lambda: None):
 def simulate_reboot(data):
     """Delete the write counter, and evict the log and the state snapshot from the page cache."""
     data.write_counter_path.unlink()
-    for path in (data.log_path, data.state_snapshot_path):
+    for path in (data.log_path, *data.state_snapshot_path.iterdir()):
         with path.open("rb") as file:
             os.fsync(file.fileno())  # Dirty pages are not evicted.
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -161,7 +161,7 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
                 for _ in range(RESTART_COUNT)
             ]
             replay = await measure_restart_s(
-                cluster, lambda: remove_database(data.state_snapshot_path)
+                cluster, lambda: remove_snapshot(data.state_snapshot_path)
             )
             if (await network.client.get_status()).books != books:
                 raise RuntimeError("The replay gave other books than the snapshot.")

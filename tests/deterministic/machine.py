@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from mirelay.consensus.log import WriteId
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
-from mirelay.replica.disk.snapshot_database import PageId
 from tests.consensus.memory_log_store import MemoryLogStore
 
 
@@ -13,8 +12,7 @@ from tests.consensus.memory_log_store import MemoryLogStore
 class SnapshotFile:
     """The content of a state snapshot's database. A write replaces it, so backups can share it."""
 
-    root: bytes | None = None
-    pages: dict[PageId, bytes] = field(default_factory=dict)
+    values: dict[bytes, bytes | None] = field(default_factory=dict)
     previous: "SnapshotFile | None" = None  # The content before the last write.
 
 

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger import machine
-from mirelay.ledger.paging import PagedMap
 from mirelay.ledger.rules import (
     archives,
     assignment,
@@ -17,12 +16,14 @@ from mirelay.ledger.rules import (
     turns,
     verdicts,
 )
+from mirelay.ledger.tables import ABSENT
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import Outcome, TurnRole
 from mirelay.replica import checkpoints
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.disk.snapshot_codec import StoredTable
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.scheduler import Scheduler
@@ -237,14 +238,16 @@ def collect_restored_blobs():
     return [patch.object(ReplicaCore, "_restore_state", restore_as_unnamed)]
 
 
-def omit_page_deletions():
-    """A deletion does not mark its page as changed."""
+def omit_snapshot_deletions():
+    """A deletion stays in memory, and never reaches the snapshot."""
+    encode_changes = StoredTable.encode_changes
 
-    def delete_item(self, key):
-        del self.pages.get_page(self._compute_page_number(key))[key]
-        self.pages.item_count -= 1
+    def encode_assignments(self):
+        values, changes = encode_changes(self), self._encoded_changes
+        self._encoded_changes = {key: item for key, item in changes.items() if item is not ABSENT}
+        return {key: value for key, value in values.items() if value is not None}
 
-    return [patch.object(PagedMap, "__delitem__", delete_item)]
+    return [patch.object(StoredTable, "encode_changes", encode_assignments)]
 
 
 HANDOVER_MUTANTS = (assume_leader_lease, count_time_of_handover)
@@ -252,7 +255,7 @@ SNAPSHOT_MUTANTS = (
     snapshot_inventory_names,
     ignore_restored_names,
     collect_restored_blobs,
-    omit_page_deletions,
+    omit_snapshot_deletions,
 )
 MUTANTS = {
     mutant.__name__: mutant

@@ -1,8 +1,7 @@
-"""Runs the production `StateSnapshots` and its codec without SQLite or a thread."""
+"""Runs the production `StateSnapshots` and its codec without a disk."""
 
 import logging
 import sys
-from concurrent.futures import Future
 from functools import cache
 from unittest.mock import patch
 
@@ -11,10 +10,7 @@ from blake3 import blake3
 
 from mirelay.consensus.log_format import LogTail
 from mirelay.consensus.log_store import SqliteLogStore, VerifiedPrefix
-from mirelay.ledger import paging
 from mirelay.replica.disk import snapshot_codec, state_snapshots
-from mirelay.replica.disk.snapshot_database import compute_digest
-from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.machine import SnapshotFile
 
 # In entries plus commands.
@@ -26,14 +22,11 @@ _get_fields = cache(msgspec.structs.fields)
 
 
 def scale_snapshot_limits(seed):
-    """Return patches with which a short run takes snapshots, and splits and evicts pages."""
+    """Return patches with which a short run takes snapshots, and reads from them."""
     interval_count = SNAPSHOT_INTERVAL_COUNTS[seed % len(SNAPSHOT_INTERVAL_COUNTS)]
     return [
         patch.object(state_snapshots, "SNAPSHOT_INTERVAL_COUNT", interval_count),
-        patch.object(paging, "ITEMS_PER_PAGE", 4),
-        patch.multiple(
-            snapshot_codec, MAX_RESIDENT_PAGE_COUNT=1, MAX_RESIDENT_HISTORY_PAGE_COUNT=1
-        ),
+        patch.object(snapshot_codec, "MAX_CACHED_ITEM_COUNT", 8),
     ]
 
 
@@ -56,17 +49,15 @@ class SnapshotHost:
 
     def __init__(self, world, machine):
         self._world, self._machine = world, machine
-        self._write = None  # (due_ms, future, action, arguments)
         while machine.snapshot.previous and world.snapshot_random.random() < ROLLBACK_PROBABILITY:
             # The file is not fsynced, and an operator can restore it apart from the log.
             machine.snapshot = machine.snapshot.previous
             world.record_event("snapshot", "rolled_back", machine)
         with patch.multiple(
             state_snapshots,
-            SnapshotDatabase=lambda _path, _schema: MemorySnapshotDatabase(world, machine),
+            SnapshotDatabase=lambda _path: MemorySnapshotDatabase(world, machine),
             SqliteLogStore=lambda *_arguments: LogPrefixReader(machine.log),
-            ThreadPoolExecutor=lambda *_arguments: self,
-            remove_database=lambda _path: self._remove_snapshot(),
+            remove_snapshot=lambda _path: self._remove_snapshot(),
             describe_type=_describe_type,
         ):
             self._snapshots = state_snapshots.StateSnapshots(path=None, log_path=None)
@@ -76,23 +67,7 @@ class SnapshotHost:
             world.record_event("snapshot", "restored", f"{machine} at index {index}")
 
     def advance(self, core, entries):
-        if self._write is not None and self._write[0] <= self._world.now_ms:
-            self._finish_write()
         self._snapshots.advance(core, entries)
-
-    def submit(self, action, *arguments):
-        """Implement `Executor.submit`. The write is lost if the process ends first."""
-        delay_ms = self._world.snapshot_random.randrange(self._machine.write_delay_ms + 1)
-        future = Future()
-        self._write = self._world.now_ms + delay_ms, future, action, arguments
-        return future
-
-    def _finish_write(self):
-        (_, future, action, arguments), self._write = self._write, None
-        try:
-            future.set_result(action(*arguments))
-        except OSError as error:
-            future.set_exception(error)
 
     def _remove_snapshot(self):
         self._machine.snapshot = SnapshotFile()
@@ -100,7 +75,7 @@ class SnapshotHost:
 
 
 class MemorySnapshotDatabase:
-    """The part of `SnapshotDatabase` that holds the state, in `machine.snapshot`."""
+    """A `SnapshotDatabase` whose content is `machine.snapshot`."""
 
     read_error = None
 
@@ -110,22 +85,19 @@ class MemorySnapshotDatabase:
     def close(self):
         """Do nothing: the database holds no resources."""
 
-    def read_root(self):
-        return self._machine.snapshot.root
+    def read_value(self, key):
+        return self._machine.snapshot.values.get(key)
 
-    def read_page(self, page_id, digest):
-        data = self._machine.snapshot.pages.get(page_id)
-        if data is None or compute_digest(data) != digest:
-            # No fault damages a page. `UnusableSnapshotError` would hide the defect by a replay.
-            raise ViolationError("wrong_snapshot", f"{self._machine} lacks page {page_id}")
-        return data
+    def iterate_items(self, start_key):
+        items = sorted(self._machine.snapshot.values.items())
+        return ((key, value) for key, value in items if key >= start_key and value is not None)
 
-    def write(self, root, pages, _entries):
+    def write_values(self, values):
         machine = self._machine
         if machine.is_disk_full:
             self._world.record_event("snapshot", "failed_write", machine)
             raise OSError("The disk is full.")
-        machine.snapshot = SnapshotFile(root, machine.snapshot.pages | pages, machine.snapshot)
+        machine.snapshot = SnapshotFile(machine.snapshot.values | values, machine.snapshot)
         self._world.record_event("snapshot", "written", machine)
 
 

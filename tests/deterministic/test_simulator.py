@@ -40,7 +40,7 @@ EXPECTED_VIOLATIONS = {
     "snapshot_inventory_names": "unnamed_blob",
     "ignore_restored_names": "unnamed_blob",
     "collect_restored_blobs": "collected_blob",
-    "omit_page_deletions": "wrong_snapshot",
+    "omit_snapshot_deletions": "wrong_snapshot",
 }
 # Tried first, only for speed. `python -m tests.deterministic.simulator --mutant` finds new ones.
 FIRST_SEEDS = {

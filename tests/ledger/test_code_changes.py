@@ -4,7 +4,6 @@ import msgspec
 import pytest
 
 from mirelay.client.verification import verify_genesis
-from mirelay.ledger import paging
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules import review
@@ -119,8 +118,7 @@ def test_turn_keeps_its_rules_and_a_release_without_them_still_opens_the_ledger(
         replay_entries(driver.entries[:-2]).decide_entry(Proposal(WINDOW_MS, ()))
 
 
-def test_uncommitted_entry_leaves_the_state_unchanged(monkeypatch):
-    monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
+def test_uncommitted_entry_leaves_the_state_unchanged():
     driver = LedgerDriver.create_funded()
     driver.report_audit(driver.complete_turn())
     driver.start_turn(SUCCESSOR)

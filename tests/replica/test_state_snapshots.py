@@ -1,13 +1,13 @@
 """A start from a snapshot equals a replay of the log, and an unusable snapshot is replaced."""
 
 import asyncio
+import os
 import random
 import shutil
 import sqlite3
 import tempfile
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 from unittest.mock import patch
@@ -15,6 +15,7 @@ from unittest.mock import patch
 import aiohttp
 import msgspec
 import pytest
+import rocksdict
 from hypothesis import settings
 from hypothesis.stateful import invariant, run_state_machine_as_test
 
@@ -23,8 +24,8 @@ from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_files import backup_log, remove_database, verify_log_batch
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
-from mirelay.ledger import paging
 from mirelay.ledger.machine import Ledger
+from mirelay.ledger.tables import AppendOnlyList
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.protocol.entries import Proposal
@@ -34,11 +35,16 @@ from mirelay.replica.blobs.retention import BlobRetention
 from mirelay.replica.core import AppliedState
 from mirelay.replica.disk import snapshot_codec
 from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.replica.disk.snapshot_codec import SnapshotCodec, describe_type
+from mirelay.replica.disk.snapshot_codec import (
+    attach_tables,
+    decode_root,
+    describe_type,
+    encode_root,
+)
 from mirelay.replica.disk.snapshot_database import (
     SnapshotDatabase,
     UnusableSnapshotError,
-    compute_digest,
+    remove_snapshot,
 )
 from mirelay.simulation.faults.disks import flip_bits
 from mirelay.storage.blobs import get_blob_path
@@ -57,26 +63,40 @@ def convert_to_builtins(value):
     return type(value), value
 
 
+def save_state(database, tables, state):
+    values = {key: value for table in tables for key, value in table.encode_changes().items()}
+    database.write_values({b"root": encode_root(state), **values})
+    for table in tables:
+        table.complete_write()
+
+
+def load_state(database):
+    state = decode_root(database.read_value(b"root"))
+    return state, attach_tables(database, state)
+
+
+def create_applied_state(ledger):
+    return AppliedState(ledger.state, ledger.last_entry, 1, BlobRetention())
+
+
 class RestartingMachine(LedgerMachine):
     """Applies every entry to a second ledger, which is saved at each step and often restored."""
 
     def __init__(self, directory):
         super().__init__(Counter())
-        self._database = SnapshotDatabase(Path(tempfile.mkdtemp(dir=directory)) / "state", "")
-        self._codec = SnapshotCodec(self._database)
-        self._ledger = None
+        self._database = SnapshotDatabase(Path(tempfile.mkdtemp(dir=directory)))
+        self._ledger = self._tables = None
 
     @invariant()
     def check_restored_ledger(self):
         ledger = self._ledger = self._ledger or Ledger(self.driver.state.genesis)
         for entry in self.driver.entries[ledger.state.index :]:
             assert ledger.apply_proposal(Proposal(entry.time_ms, entry.commands)) == entry
-        state = AppliedState(ledger.state, ledger.last_entry, 1, BlobRetention())
-        self._database.write(*self._codec.encode_changes(state), {})
-        self._codec.evict_pages(state)
+        state = create_applied_state(ledger)
+        self._tables = self._tables or attach_tables(self._database, state)
+        save_state(self._database, self._tables, state)
         if ledger.state.index % 3 == 0:
-            self._codec = SnapshotCodec(self._database)
-            state = self._codec.decode_state(self._database.read_root())
+            state, self._tables = load_state(self._database)
             self._ledger = Ledger.restore(state.ledger_state, state.last_entry)
 
     def teardown(self):
@@ -88,75 +108,72 @@ class RestartingMachine(LedgerMachine):
                 assert convert_to_builtins(self._ledger.state) == expected
 
 
-def test_snapshot_and_tail_equal_a_full_replay(tmp_path, monkeypatch):
-    monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
-    monkeypatch.setattr(snapshot_codec, "MAX_RESIDENT_PAGE_COUNT", 1)
-    monkeypatch.setattr(snapshot_codec, "MAX_RESIDENT_HISTORY_PAGE_COUNT", 1)
+def test_snapshot_and_tail_equal_a_full_replay(tmp_path):
     run_state_machine_as_test(
         lambda: RestartingMachine(tmp_path),
         settings=settings(max_examples=15, stateful_step_count=50),
     )
 
 
-def test_flipped_bits_never_give_another_state(tmp_path, monkeypatch):
-    monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
-    driver, path, generator = LedgerDriver.create_funded(), tmp_path / "state", random.Random(0)
-    driver.complete_turn()
-    state = AppliedState(driver.state, driver.ledger.last_entry, 1, BlobRetention())
-    with closing(SnapshotDatabase(path, "")) as database:
-        database.write(*SnapshotCodec(database).encode_changes(state), {})
-    data, expected, outcomes = path.read_bytes(), convert_to_builtins(state), Counter()
-    for _ in range(150):
-        remove_database(path)
-        path.write_bytes(data)
-        flip_bits(path, 3, generator)
+def test_flipped_bits_never_give_another_state(tmp_path):
+    driver, generator = LedgerDriver.create_funded(), random.Random(0)
+    source, path, saved_states = tmp_path / "source", tmp_path / "state", []
+    for _ in range(3):
+        with closing(SnapshotDatabase(path)) as database:
+            tables = attach_tables(database, create_applied_state(driver.ledger))
+            driver.report_audit(driver.complete_turn(driver.add_account()))
+            save_state(database, tables, state := create_applied_state(driver.ledger))
+            saved_states.append(convert_to_builtins(state))
+    path.rename(source)
+    names = sorted(item.name for item in source.iterdir() if item.stat().st_size)
+    outcomes = Counter()
+    for index in range(150):
+        remove_snapshot(path)
+        file_path = shutil.copytree(source, path) / generator.choice(names)
+        if index % 5:
+            flip_bits(file_path, 3, generator)
+        else:
+            os.truncate(file_path, generator.randrange(file_path.stat().st_size))
         try:
-            with closing(SnapshotDatabase(path, "")) as database:
-                if (root := database.read_root()) is not None:
-                    assert (
-                        convert_to_builtins(SnapshotCodec(database).decode_state(root)) == expected
-                    )
+            with closing(SnapshotDatabase(path)) as database:
+                if database.read_value(b"root") is not None:
+                    assert convert_to_builtins(load_state(database)[0]) in saved_states
                     outcomes["intact"] += 1
-        except UnusableSnapshotError:
+                else:
+                    assert list(database.iterate_items(b"")) == []
+        except (UnusableSnapshotError, OSError):
             outcomes["refused"] += 1
     assert min(outcomes["intact"], outcomes["refused"]) > 0
 
 
-def test_old_turns_leave_memory_and_recent_ones_stay(tmp_path, monkeypatch):
-    monkeypatch.setattr(paging, "ITEMS_PER_PAGE", 2)
+def test_saved_turns_leave_memory_and_recently_read_ones_stay(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshot_codec, "MAX_CACHED_ITEM_COUNT", 8)
     driver = LedgerDriver.create_funded()
     driver.complete_turn()
-    turns = driver.state.turns
+    turns, state = driver.state.turns, create_applied_state(driver.ledger)
     turns.update(dict.fromkeys(range(2, 101), turns[1]))
-    state = AppliedState(driver.state, driver.ledger.last_entry, 1, BlobRetention())
-    with closing(SnapshotDatabase(tmp_path / "state", "")) as database:
-        codec = SnapshotCodec(database)
-        database.write(*codec.encode_changes(state), {})
-        codec.evict_pages(state)
-        with patch.object(database, "read_page", wraps=database.read_page) as read_page:
+    with closing(SnapshotDatabase(tmp_path / "state")) as database:
+        save_state(database, attach_tables(database, state), state)
+        assert all(turn_id in turns for turn_id in range(1, 101))
+        with patch.object(database, "read_value", wraps=database.read_value) as read_value:
             assert all(turn_id in turns for turn_id in range(93, 101))
-            assert read_page.call_count == 0
+            assert read_value.call_count == 0
             assert turns[50] == turns[100]
-            assert read_page.call_count == 1
+            assert read_value.call_count == 1
 
 
-def test_threads_read_pages_concurrently(tmp_path):
-    pages = {(0, number): bytes([number]) * 100 for number in range(4)}
-
-    def read_page_repeatedly(page_id):
-        return {database.read_page(page_id, compute_digest(pages[page_id])) for _ in range(2000)}
-
-    with closing(SnapshotDatabase(tmp_path / "state.sqlite", "")) as database:
-        database.write(b"root", pages, {})
-        with ThreadPoolExecutor(len(pages)) as executor:
-            results = list(executor.map(read_page_repeatedly, pages))
-    assert results == [{data} for data in pages.values()]
+def test_write_bypasses_the_write_ahead_log(tmp_path):
+    """After a truncation of its manifest, RocksDB would replay that log over an older state."""
+    with closing(SnapshotDatabase(tmp_path)) as database:
+        database.write_values({b"first": b"value"})
+        database.write_values({b"second": b"value"})
+        assert [path.stat().st_size for path in tmp_path.glob("*.log")] == [0]
 
 
 def test_schema_changes_with_a_nested_field():
     def describe_with(*fields):
         item = msgspec.defstruct("Item", fields)
-        return describe_type(msgspec.defstruct("State", [("items", paging.PagedList[item])]))
+        return describe_type(msgspec.defstruct("State", [("items", AppendOnlyList[item])]))
 
     assert describe_with(("a", int)) == describe_with(("a", int))
     assert describe_with(("a", int)) != describe_with(("a", int), ("b", int, 0))
@@ -180,7 +197,7 @@ def test_log_skips_only_a_prefix_that_it_has_on_a_current_disk(tmp_path, is_disk
         with pytest.raises(LogCorruptionError):
             verify_log_batch(path, 1)
     prefix = other_prefix if is_disk_current else prefix
-    with closing(SqliteLogStore(path, prefix, lambda hard_state: is_disk_current)) as log:
+    with closing(SqliteLogStore(path, prefix, lambda hard_state: not is_disk_current)) as log:
         assert log.was_damaged
 
 
@@ -190,7 +207,7 @@ def execute_statement(path, statement):
 
 
 async def register_accounts(network):
-    """Register enough accounts for several pages and for a snapshot."""
+    """Register enough accounts for a snapshot."""
     keys = [SigningKey.generate() for _ in range(150)]
     for start in range(0, len(keys), 50):
         await asyncio.gather(
@@ -205,11 +222,16 @@ async def register_accounts(network):
 
 
 async def wait_for_snapshot(network, directory):
-    async def list_roots():
+    async def find_root():
         await network.client.submit_request(network.operator.key, commands.FundPool(1))
-        return execute_statement(directory.state_snapshot_path, "SELECT id FROM root")
+        path, access_type = str(directory.state_snapshot_path), rocksdict.AccessType.read_only()
+        with (
+            suppress(Exception),  # The replica can replace a file while it is being opened.
+            rocksdict.Rdict(path, rocksdict.Options(raw_mode=True), None, access_type) as database,
+        ):
+            return database.get(b"root")
 
-    await wait_until(list_roots)
+    await wait_until(find_root)
 
 
 async def fetch_across_restart(network, path):
@@ -241,13 +263,15 @@ async def test_replica_restarts_from_its_snapshot_and_replaces_an_unusable_one(
         remove_database(directory.log_path)
         shutil.copy(old_log_path, directory.log_path)
 
+    def damage_first_blocks():
+        """They hold items of tables, because the key of the root sorts last."""
+        for path in snapshot_path.glob("*.sst"):
+            path.write_bytes(b"damaged" + path.read_bytes()[len("damaged") :])
+
     faults = [
         (blob_path.unlink, None),
-        (
-            lambda: execute_statement(snapshot_path, "DELETE FROM pages WHERE number = 0"),
-            "is missing, damaged",
-        ),
-        (lambda: execute_statement(snapshot_path, "DELETE FROM entries"), "Starting again"),
+        (lambda: (snapshot_path / "CURRENT").write_text("damaged"), "cannot open state snapshot"),
+        (damage_first_blocks, "Starting again"),
         (restore_old_log, "does not match the log"),
     ]
     for inject_fault, message in faults:

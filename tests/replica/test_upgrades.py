@@ -11,7 +11,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
-from mirelay.replica.disk.state_snapshots import StateSnapshots
+from mirelay.replica.core import ReplicaCore
 from mirelay.validator.connection import create_validator_client
 from tests.releases.test_open_turns import ARCHIVE_PATH
 from tests.releases.test_stored_data import extract_archive, start_stored_network
@@ -38,14 +38,14 @@ async def test_reworded_text_forks_no_replica_and_status_reports_a_real_fork(net
     await wait_for_health(network)
     assert await network.client.get_replica_entry(2, index) == expected_entry
 
-    read_entries = StateSnapshots.read_entries
+    read_entries = ReplicaCore.read_entries
 
-    def read_forked_entries(snapshots, start_index, count):
-        page = read_entries(snapshots, start_index, count)
-        is_forked = "replica-2" in snapshots.log.path.parts
+    def read_forked_entries(core, start_index, count):
+        page = read_entries(core, start_index, count)
+        is_forked = core.peers.replica_id == 2
         return page.replace(b'"time_ms":', b'"time_ms":1') if is_forked else page
 
-    monkeypatch.setattr(StateSnapshots, "read_entries", read_forked_entries)
+    monkeypatch.setattr(ReplicaCore, "read_entries", read_forked_entries)
     health = await wait_for_health(network, lambda health: health.divergence)
     hashes = health.divergence.hashes
     assert hashes[0] == hashes[1] != hashes[2]

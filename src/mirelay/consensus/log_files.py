@@ -63,6 +63,17 @@ def verify_log_batch(path: Path, start_index: int) -> int | None:
         return start_index + len(batch)
 
 
+def verify_log_structure(path: Path) -> None:
+    """Read the whole file of a log in use, without holding the interpreter lock."""
+    with read_snapshot(path) as connection:
+        check_structure(connection)
+
+
+def check_structure(connection: sqlite3.Connection) -> None:
+    if (result := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != b"ok":
+        raise LogCorruptionError(f"the database structure is invalid: {result!r}")
+
+
 def checkpoint_log(path: Path) -> None:
     """Empty the write-ahead log, whose frames SQLite verifies only after a crash.
 
@@ -77,10 +88,6 @@ def checkpoint_log(path: Path) -> None:
 def list_damaged_logs(path: Path) -> list[Path]:
     """Return the files that salvages of the log `path` have set aside."""
     return sorted(path.parent.glob(f"{glob.escape(path.name)}.damaged-*"))
-
-
-def is_environment_error(error: Exception) -> bool:
-    return getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES
 
 
 def check_tail(tail: LogTail, expected_tail: LogTail) -> None:
@@ -99,7 +106,7 @@ def read_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
             yield connection
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         # UnicodeDecodeError arises when SQLite's error message quotes a damaged schema.
-        if is_environment_error(error):
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
             raise OSError(f"cannot access log {path}: {error}") from error
         raise LogCorruptionError(f"cannot read log {path}: {error}") from error
 

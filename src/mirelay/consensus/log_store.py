@@ -23,6 +23,7 @@ from mirelay.consensus.log import (
 )
 from mirelay.consensus.log_files import (
     build_database,
+    check_structure,
     check_tail,
     checkpoint_log,
     install_database,
@@ -47,8 +48,8 @@ class VerifiedPrefix(msgspec.Struct, frozen=True):
 class SqliteLogStore:
     """A `LogReader` on the file `path`, which is created if it is missing.
 
-    Opening verifies the entries after `verified_prefix` if the log has that prefix and
-    `is_disk_current`, and otherwise the whole log. A damaged file is renamed to
+    Opening verifies the entries after `verified_prefix` if the log has that prefix, unless it
+    `has_lost_writes`, and otherwise the whole log. A damaged file is renamed to
     `<path>.damaged-<n>`, its valid prefix is salvaged and `was_damaged` is True. No
     `WriteCounter` accepts a salvaged log.
 
@@ -60,10 +61,10 @@ class SqliteLogStore:
         self,
         path: Path,
         verified_prefix: VerifiedPrefix | None = None,
-        is_disk_current: Callable[[HardState], bool] = lambda hard_state: True,
+        has_lost_writes: Callable[[HardState], bool] = lambda hard_state: False,
     ) -> None:
         self.path = path
-        self._is_disk_current = is_disk_current
+        self._has_lost_writes = has_lost_writes
         self.was_damaged = False
         # Before SQLite 3.51.3, a checkpoint that overlaps another connection's commit can lose
         # committed pages (sqlite.org/wal.html#walresetbug).
@@ -171,7 +172,7 @@ class SqliteLogStore:
             if (
                 prefix is not None
                 # A log that lost writes can mix old and new pages anywhere in the file.
-                and self._is_disk_current(self._hard_state)
+                and not self._has_lost_writes(self._hard_state)
                 and prefix.tail.index <= self._hard_state.commit_index
                 and log_format.read_tail(connection, prefix.tail.index) == prefix.tail
             ):
@@ -179,15 +180,10 @@ class SqliteLogStore:
             self._index_terms(index, log_format.read_entries(connection, index + 1))
             check_tail(log_format.read_tail(connection, self._last_index), tail)
             if index == 0:
-                _check_structure(connection)
+                check_structure(connection)
             # The file header has no checksum. Flipped bits there can make the file read-only.
             connection.execute("COMMIT")
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute("BEGIN IMMEDIATE")
             log_format.write_state(connection, self._hard_state, tail)
             connection.execute("ROLLBACK")
-
-
-def _check_structure(connection: sqlite3.Connection) -> None:
-    if (result := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != b"ok":
-        raise LogCorruptionError(f"the database structure is invalid: {result!r}")

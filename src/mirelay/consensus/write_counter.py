@@ -61,8 +61,10 @@ class WriteCounter:
         self._path = path
         self._recorded_state: HardState | None = None
 
-    def has_record(self) -> bool:
-        return self._path is not None and self._path.exists()
+    def has_lost_writes(self, hard_state: HardState) -> bool:
+        """Whether the counter contradicts `hard_state`. After a reboot, there is no counter."""
+        has_record = self._path is not None and self._path.exists()
+        return has_record and not self.is_disk_current(hard_state)
 
     def is_disk_current(self, hard_state: HardState) -> bool:
         if self._path is None:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec import Struct, field
 
-from mirelay.ledger.paging import PagedMap
+from mirelay.ledger.tables import Table
 from mirelay.protocol.api import Books
 from mirelay.protocol.events import Event, Transfer
 
@@ -44,9 +44,9 @@ def create_transfers(*movements: tuple[str, str, int]) -> list[Event]:
 class Balances(Struct):
     """Every movement has a source and a destination, so the balances always sum to zero."""
 
-    _amounts: PagedMap[str, int] = field(default_factory=PagedMap)
+    _amounts: Table[str, int] = field(default_factory=Table)
     _category_totals: dict[str, int] = field(default_factory=dict)
-    _net_inflows: PagedMap[str, int] = field(default_factory=PagedMap)  # By "CATEGORY:ACCOUNT_ID".
+    _net_inflows: Table[str, int] = field(default_factory=Table)  # By "CATEGORY:ACCOUNT_ID".
 
     def get_amount(self, account: str) -> int:
         return self._amounts.get(account, 0)

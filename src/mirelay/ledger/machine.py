@@ -4,12 +4,12 @@ from typing import Self
 
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.decisions import decide_command
-from mirelay.ledger.paging import fork_value
 from mirelay.ledger.rules.administration import void_overdue_turns
 from mirelay.ledger.rules.assignment import promote_successor
 from mirelay.ledger.rules.confirmations import close_unconfirmed_turns
 from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.ledger.state import LedgerState
+from mirelay.ledger.tables import fork_value
 from mirelay.protocol import rules_versions
 from mirelay.protocol.commands import Command, CreateNetwork
 from mirelay.protocol.entries import (

@@ -8,8 +8,8 @@ from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
 from mirelay.ledger.lineage import iterate_lineage
-from mirelay.ledger.paging import PagedList, PagedMap
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
+from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
@@ -35,14 +35,14 @@ from mirelay.protocol.records import (
 
 
 class LedgerState(Struct, kw_only=True):
-    """State snapshots follow these fields. A field that grows without bound must be paged."""
+    """State snapshots follow these fields. A field that grows without bound must be a table."""
 
     network_id: str
     genesis: Genesis
     genesis_body: bytes
     rules_version: int  # The active one. For a turn that exists, use its own.
-    parameter_history: list[Parameters]  # Indexed by revision.
-    recipe_history: PagedList[RecipeRecord] = field(default_factory=PagedList)  # Likewise.
+    parameter_history: list[Parameters]  # This and the next are indexed by revision.
+    recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
     members: dict[tuple[Role, int], Member]
     secret_data_hashes: list[str]  # The last one is in use.
     index: int = 1
@@ -50,22 +50,22 @@ class LedgerState(Struct, kw_only=True):
     pause_reason: str | None = None
     closure: Closure | None = None
     # The operator's explanation, by account.
-    exclusions: PagedMap[str, str] = field(default_factory=PagedMap)
+    exclusions: Table[str, str] = field(default_factory=Table)
     balances: Balances = field(default_factory=Balances)
     # Its keys are the registered accounts.
-    account_turn_ids: PagedMap[str, tuple[int, ...]] = field(default_factory=PagedMap)
-    redeemed_serials: PagedMap[str, None] = field(default_factory=PagedMap)
-    withdrawals: PagedList[Withdrawal] = field(default_factory=PagedList)
-    payout_batches: PagedList[PayoutBatch] = field(default_factory=PagedList)
+    account_turn_ids: Table[str, tuple[int, ...]] = field(default_factory=Table)
+    redeemed_serials: Table[str, None] = field(default_factory=Table)
+    withdrawals: AppendOnlyList[Withdrawal] = field(default_factory=AppendOnlyList)
+    payout_batches: AppendOnlyList[PayoutBatch] = field(default_factory=AppendOnlyList)
     are_payouts_held: bool = False  # From a cold start until the next confirmed batch.
-    agreed_deposits: PagedMap[str, int] = field(default_factory=PagedMap)
-    tickets: PagedMap[str, Ticket] = field(default_factory=PagedMap)
+    agreed_deposits: Table[str, int] = field(default_factory=Table)
+    tickets: Table[str, Ticket] = field(default_factory=Table)
     last_ticket_number: int = 0
-    turns: PagedMap[int, Turn] = field(default_factory=PagedMap)
+    turns: Table[int, Turn] = field(default_factory=Table)
     _open_turn_ids: list[int] = field(default_factory=list)
-    versions: PagedList[Version] = field(default_factory=PagedList)
-    reverts: PagedList[Revert] = field(default_factory=PagedList)
-    public_blob_hashes: PagedMap[str, None] = field(default_factory=PagedMap)
+    versions: AppendOnlyList[Version] = field(default_factory=AppendOnlyList)
+    reverts: AppendOnlyList[Revert] = field(default_factory=AppendOnlyList)
+    public_blob_hashes: Table[str, None] = field(default_factory=Table)
     mirror_urls: tuple[str, ...] = ()
     archive: Archive | None = None
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
@@ -75,7 +75,7 @@ class LedgerState(Struct, kw_only=True):
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
-    receipts: PagedMap[str, Receipt] = field(default_factory=PagedMap)
+    receipts: Table[str, Receipt] = field(default_factory=Table)
 
     @classmethod
     def from_genesis_entry(cls, entry: LedgerEntry) -> Self:

@@ -57,7 +57,7 @@ class LedgerEntry(EntryBody, frozen=True):
     body: bytes
 
     def encode_json(self) -> bytes:
-        return b'{"hash":"%s",%s' % (self.hash.encode(), self.body[1:])
+        return encode_entry_json(self.body)
 
     def to_stored_entry(self) -> StoredEntry:
         return STORED_ENTRY_DECODER.decode(self.encode_json())
@@ -101,6 +101,11 @@ def decode_body(body: bytes) -> LedgerEntry:
     except msgspec.ValidationError:
         require_known_rules(header.rules_version)
         raise
+
+
+def encode_entry_json(body: bytes) -> bytes:
+    """Return the JSON of the `StoredEntry` with `body`."""
+    return b'{"hash":"%s",%s' % (blake3(body).hexdigest().encode(), body[1:])
 
 
 def compute_entry_hash(entry: StoredEntry) -> str:

@@ -7,6 +7,7 @@ effects. The process runtime and the deterministic simulator are both such hosts
 import random
 from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -24,10 +25,10 @@ from mirelay.consensus.node import RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
-from mirelay.ledger.paging import PagedList
 from mirelay.ledger.state import LedgerState
+from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.protocol import rules_versions
-from mirelay.protocol.entries import LedgerEntry
+from mirelay.protocol.entries import LedgerEntry, encode_entry_json
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
@@ -48,6 +49,7 @@ from mirelay.replica.proposer import Proposer, RequestOutcome
 _MAX_APPLIED_COMMANDS = 256
 # Under older rules, a peer may run a release that closes the connection after an unknown message.
 _HANDOVER_RULES_VERSION = 2
+_MAX_ENTRY_PAGE_BYTES = 1024 * 1024
 
 
 @dataclass(slots=True)
@@ -66,7 +68,9 @@ class AppliedState(msgspec.Struct):
     last_entry: LedgerEntry
     last_term: int
     retention: BlobRetention
-    entry_hashes: PagedList[str] = msgspec.field(default_factory=PagedList)
+    entry_hashes: AppendOnlyList[str] = msgspec.field(default_factory=AppendOnlyList)
+    # By index, the bodies that the log does not store: those of format 1, and of each `Rejoin`.
+    derived_bodies: Table[int, bytes] = msgspec.field(default_factory=Table)
 
 
 class ReplicaCore:
@@ -97,7 +101,8 @@ class ReplicaCore:
         self._append_filter = AppendFilter(inventory)
         # The inventory cannot replace it: that learns an entry only when its write starts.
         self._retention = BlobRetention()
-        self._entry_hashes: PagedList[str] = PagedList()
+        self._entry_hashes: AppendOnlyList[str] = AppendOnlyList()
+        self._derived_bodies: Table[int, bytes] = Table()
         if restored_state is not None:
             self._restore_state(restored_state)
         index = self.applied_index
@@ -144,11 +149,25 @@ class ReplicaCore:
             self._applied_term,
             self._retention,
             self._entry_hashes,
+            self._derived_bodies,
         )
 
     def get_entry_hash(self, index: int) -> str:
         """`index` must be from 1 to `applied_index`."""
         return self._entry_hashes[index - 1]
+
+    def read_entries(self, start_index: int, count: int) -> bytes:
+        """Return a JSON array of up to `count` entries, and of at least one if any is applied."""
+        stop_index = min(start_index + count, self.applied_index + 1)
+        items: list[bytes] = []
+        size_bytes = 0
+        for entry in self.node.get_entries(min(start_index, stop_index), stop_index):
+            body = self._derived_bodies.get(entry.index) or cast(bytes, entry.payload)
+            size_bytes += len(item := encode_entry_json(body)) + 1
+            if items and size_bytes > _MAX_ENTRY_PAGE_BYTES:
+                break
+            items.append(item)
+        return b"[" + b",".join(items) + b"]"
 
     def get_proposer(self) -> Proposer:
         self.get_ledger()
@@ -261,7 +280,7 @@ class ReplicaCore:
     def _restore_state(self, restored: AppliedState) -> None:
         self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
         self._applied_term, self._retention = restored.last_term, restored.retention
-        self._entry_hashes = restored.entry_hashes
+        self._entry_hashes, self._derived_bodies = restored.entry_hashes, restored.derived_bodies
         names = self._retention.iterate_names(restored.ledger_state.genesis)
         self.inventory.restore_names(self.applied_index, names)
         for member in restored.ledger_state.members.values():
@@ -306,6 +325,8 @@ class ReplicaCore:
             applied.append(self._apply_entry(entry))
             self._applied_term = entry.term
             self._entry_hashes.append(applied[-1].hash)
+            if entry.payload != applied[-1].body:
+                self._derived_bodies[entry.index] = applied[-1].body
             command_count += len(applied[-1].commands)
             if command_count >= _MAX_APPLIED_COMMANDS:
                 break

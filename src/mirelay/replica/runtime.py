@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from mirelay.consensus.errors import LogCorruptionError
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
@@ -62,6 +63,7 @@ class ReplicaRuntime:
         self.next_scheduler_change = asyncio.Event()
         self._scheduler_fingerprint: object = None
         self._role = ""
+        self._log_error: LogCorruptionError | None = None
 
     async def run(self) -> None:
         try:
@@ -138,6 +140,14 @@ class ReplicaRuntime:
             raise RequestError.from_body(outcome.refusal)
         return outcome
 
+    def read_entries(self, start_index: int, count: int) -> bytes:
+        """Damage that a request finds in the log ends the process at the next step."""
+        try:
+            return self.core.read_entries(start_index, count)
+        except LogCorruptionError as error:
+            self._log_error = error
+            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+
     def record_stored_blob(self, blob: BlobReference) -> None:
         self.core.record_stored_blob(blob, get_monotonic_ms())
         self.schedule_advance()
@@ -151,6 +161,8 @@ class ReplicaRuntime:
         self.schedule_advance()
 
     def _deliver_inputs(self) -> None:
+        if self._log_error is not None:
+            raise self._log_error
         if self._write is not None and self._write.done():
             self._write.result()
             self._write = None

@@ -23,8 +23,8 @@ from mirelay.replica.blobs.replay import ReplayProcess
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.replica.disk.log_scrubber import scrub_log
-from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
+from mirelay.replica.disk.log_scrubber import scrub_log, scrub_structure
+from mirelay.replica.disk.snapshot_database import UnusableSnapshotError, remove_snapshot
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_counter
 from mirelay.replica.routes.applications import create_applications
@@ -128,16 +128,17 @@ async def run_replica(
 def _open_state_snapshots(
     directory: DataDirectory, counter: WriteCounter
 ) -> Iterator[StateSnapshots]:
+    remove_database(directory.obsolete_snapshot_path)
     try:
         with closing(
             StateSnapshots(
-                directory.state_snapshot_path, directory.log_path, counter.is_disk_current
+                directory.state_snapshot_path, directory.log_path, counter.has_lost_writes
             )
         ) as snapshots:
             yield snapshots
     except (UnusableSnapshotError, LogCorruptionError, LogWriteError):
         # Without a snapshot, the next start verifies the whole log, and salvages it if necessary.
-        remove_database(directory.state_snapshot_path)
+        remove_snapshot(directory.state_snapshot_path)
         raise
 
 
@@ -176,6 +177,8 @@ async def _run_until_failure(
             tasks.create_task(keeper.run())
             scrub_index = random.randint(1, runtime.core.node.last_index + 1)
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
+            if not runtime.core.node.is_active and runtime.snapshots.restored_state:
+                tasks.create_task(scrub_structure(runtime.snapshots.log))
             tasks.create_task(files.keep_recent_snapshot())
             for serving_loop in serving_loops:
                 tasks.create_task(serving_loop)

@@ -7,7 +7,7 @@ import msgspec
 from mirelay.consensus.messages import Entry
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.machine import Ledger
-from mirelay.ledger.paging import PagedList
+from mirelay.ledger.tables import AppendOnlyList
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.network import Genesis
@@ -24,7 +24,7 @@ class BlobRetention(msgspec.Struct):
     """A function of the applied entries. State snapshots follow these fields."""
 
     submission_names: dict[int, list[NamedBlob]] = msgspec.field(default_factory=dict)  # By turn.
-    version_names: PagedList[NamedBlob] = msgspec.field(default_factory=PagedList)
+    version_names: AppendOnlyList[NamedBlob] = msgspec.field(default_factory=AppendOnlyList)
     archived_version_count: int = 0
     archived_name_count: int = 0  # Of the first items of `version_names`.
 

@@ -22,6 +22,11 @@ class DataDirectory:
 
     @property
     def state_snapshot_path(self) -> Path:
+        return self.root / "state"
+
+    @property
+    def obsolete_snapshot_path(self) -> Path:
+        """The state snapshot of earlier releases, which is larger than the log."""
         return self.root / "state.sqlite"
 
     @property

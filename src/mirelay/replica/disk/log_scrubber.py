@@ -8,7 +8,7 @@ import logging
 import time
 from typing import NoReturn
 
-from mirelay.consensus.log_files import verify_log_batch
+from mirelay.consensus.log_files import verify_log_batch, verify_log_structure
 from mirelay.consensus.log_store import SqliteLogStore
 
 _PASS_INTERVAL_S = 5.0
@@ -29,6 +29,14 @@ async def scrub_log(log: SqliteLogStore, start_index: int = 1) -> NoReturn:
             start_index = 1
         except OSError as error:
             _logger.warning("Cannot scrub the log: %s", error)
+
+
+async def scrub_structure(log: SqliteLogStore) -> None:
+    """For a disk that no write counter confirms: it may mix pages of different ages."""
+    try:
+        await asyncio.to_thread(verify_log_structure, log.path)
+    except OSError as error:
+        _logger.warning("Cannot check the structure of the log: %s", error)
 
 
 async def run_scrub_pass(log: SqliteLogStore, start_index: int = 1) -> None:

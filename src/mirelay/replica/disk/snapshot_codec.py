@@ -1,26 +1,16 @@
-"""Encodes a replica's state as a root and pages. It follows the fields of the state's structs."""
+"""Encodes a replica's state as keys and values: a root, and one value for each item of a table."""
 
-from collections import defaultdict
-from functools import partial
+import functools
+from collections.abc import Iterator
 from typing import Any, get_args, get_origin
 
 import msgspec
 
-from mirelay.ledger.paging import PageCache, PagedList, PagedMap
-from mirelay.protocol.records import Receipt, Turn, Version
-from mirelay.replica.blobs.inventory import NamedBlob
+from mirelay.ledger.tables import ABSENT, AppendOnlyList, Table
 from mirelay.replica.core import AppliedState
-from mirelay.replica.disk.snapshot_database import (
-    DIGEST_BYTES,
-    PageId,
-    SnapshotDatabase,
-    compute_digest,
-)
+from mirelay.replica.disk.snapshot_database import SnapshotDatabase
 
-MAX_RESIDENT_PAGE_COUNT = 1024  # Of each collection, after each snapshot.
-# These items accumulate with every turn, and only the newest are in regular use.
-MAX_RESIDENT_HISTORY_PAGE_COUNT = 4
-_HISTORY_ITEM_TYPES = (Turn, Version, Receipt, NamedBlob)
+MAX_CACHED_ITEM_COUNT = 4096  # Of each table.
 
 
 def describe_type(annotation: Any) -> str:
@@ -33,73 +23,76 @@ def describe_type(annotation: Any) -> str:
     return f"{get_origin(annotation) or annotation}[{', '.join(arguments)}]"
 
 
-def _list_collections(value: msgspec.Struct) -> list[tuple[PageCache[Any], Any]]:
-    """Return the pages and the page type of each paged field, in the order of encoding."""
-    collections: list[tuple[PageCache[Any], Any]] = []
-    for field in msgspec.structs.fields(value):
-        member = getattr(value, field.name)
-        if isinstance(member, PagedMap | PagedList):
-            page_class: Any = dict if isinstance(member, PagedMap) else list
-            collections.append((member.pages, page_class[get_args(field.type)]))
-        elif isinstance(member, msgspec.Struct) and not member.__struct_config__.frozen:
-            collections += _list_collections(member)
-    return collections
+def encode_root(state: AppliedState) -> bytes:
+    """Each table is represented by its length."""
+    return msgspec.msgpack.encode(state, enc_hook=len)
 
 
-class _Root(msgspec.Struct, frozen=True):
-    state: AppliedState  # With empty paged collections.
-    item_counts: list[int]
-    page_digests: list[bytearray]  # Concatenated, for each collection.
+def decode_root(data: bytes) -> AppliedState:
+    """The result is usable after `attach_tables`."""
+    return msgspec.msgpack.decode(data, type=AppliedState, dec_hook=lambda cls, length: cls(length))
 
 
-class SnapshotCodec:
-    def __init__(self, database: SnapshotDatabase) -> None:
+class StoredTable:
+    """The saved items of `table`, of which it becomes the base."""
+
+    def __init__(
+        self,
+        database: SnapshotDatabase,
+        table: Table[Any, Any],
+        name: str,
+        key_type: type,
+        item_type: Any,
+    ) -> None:
         self._database = database
-        self._digests: defaultdict[int, bytearray] = defaultdict(bytearray)
+        self._table = table
+        self._prefix = f"{name}/".encode()
+        self._key_type = key_type
+        self._decoder = msgspec.msgpack.Decoder(item_type)
+        self._encoded_changes: dict[Any, Any] = {}
+        self.find_item: Any = functools.lru_cache(MAX_CACHED_ITEM_COUNT)(self._load_item)
+        table.base = self
 
-    def encode_changes(self, state: AppliedState) -> tuple[bytes, dict[PageId, bytes]]:
-        """Return the root, and the pages that changed since the last call or `decode_state`."""
-        pages: dict[PageId, bytes] = {}
-        caches = [cache for cache, _ in _list_collections(state)]
-        for collection, cache in enumerate(caches):
-            digests = self._digests[collection]
-            del digests[cache.page_count * DIGEST_BYTES :]
-            for number, page in sorted(cache.take_changed_pages().items()):
-                data = pages[collection, number] = msgspec.msgpack.encode(page)
-                digests[_get_digest_slice(number)] = compute_digest(data)
-        root = _Root(state, [cache.item_count for cache in caches], list(self._digests.values()))
-        return msgspec.msgpack.encode(root, enc_hook=_encode_placeholder), pages
+    def iterate_items(self, start_key: Any = None) -> Iterator[tuple[Any, Any]]:
+        prefix = self._prefix
+        start = prefix if start_key is None else self._encode_key(start_key)
+        for key, value in self._database.iterate_items(start):
+            if not key.startswith(prefix):
+                return
+            yield self._key_type(key.removeprefix(prefix).decode()), self._decoder.decode(value)
 
-    def decode_state(self, data: bytes) -> AppliedState:
-        """Return a state that loads its pages when it needs them."""
-        root = msgspec.msgpack.decode(data, type=_Root, dec_hook=lambda cls, _: cls())
-        self._digests.update(enumerate(root.page_digests))
-        for collection, (cache, page_type) in enumerate(_list_collections(root.state)):
-            cache.restore(
-                root.item_counts[collection],
-                len(self._digests[collection]) // DIGEST_BYTES,
-                partial(self._load_page, collection, page_type),
-            )
-        return root.state
+    def encode_changes(self) -> dict[bytes, bytes | None]:
+        self._encoded_changes = dict(self._table.changes)
+        return {
+            self._encode_key(key): None if item is ABSENT else msgspec.msgpack.encode(item)
+            for key, item in self._encoded_changes.items()
+        }
 
-    def evict_pages(self, state: AppliedState) -> None:
-        """Call this only when the database has every result of `encode_changes`."""
-        for collection, (cache, page_type) in enumerate(_list_collections(state)):
-            load_page = partial(self._load_page, collection, page_type)
-            is_history = get_args(page_type)[-1] in _HISTORY_ITEM_TYPES
-            max_count = MAX_RESIDENT_HISTORY_PAGE_COUNT if is_history else MAX_RESIDENT_PAGE_COUNT
-            cache.evict_pages(max_count, load_page)
+    def complete_write(self) -> None:
+        """Call this when the database has the last result of `encode_changes`."""
+        if self._encoded_changes:
+            self.find_item.cache_clear()
+            self._table.discard_changes(self._encoded_changes)
 
-    def _load_page(self, collection: int, page_type: Any, number: int) -> Any:
-        digest = bytes(self._digests[collection][_get_digest_slice(number)])
-        data = self._database.read_page((collection, number), digest)
-        return msgspec.msgpack.decode(data, type=page_type)
+    def _load_item(self, key: str | int) -> Any:
+        value = self._database.read_value(self._encode_key(key))
+        return ABSENT if value is None else self._decoder.decode(value)
+
+    def _encode_key(self, key: str | int) -> bytes:
+        """Preserve the order of keys. One from a URL may have surrogates."""
+        text = key if isinstance(key, str) else f"{key:016d}"
+        return self._prefix + text.encode(errors="surrogatepass")
 
 
-def _get_digest_slice(page_number: int) -> slice:
-    return slice(page_number * DIGEST_BYTES, (page_number + 1) * DIGEST_BYTES)
-
-
-def _encode_placeholder(value: object) -> None:
-    if not isinstance(value, PagedMap | PagedList):
-        raise TypeError(f"A state snapshot cannot hold a field of type {type(value).__name__}.")
+def attach_tables(database: SnapshotDatabase, value: msgspec.Struct) -> list[StoredTable]:
+    """Give a base in `database` to every table in the fields of `value`, at any depth."""
+    tables = []
+    for field in msgspec.structs.fields(value):
+        member, name = getattr(value, field.name), f"{type(value).__name__}.{field.name}"
+        if isinstance(member, Table):
+            tables.append(StoredTable(database, member, name, *get_args(field.type)))
+        elif isinstance(member, AppendOnlyList):
+            tables.append(StoredTable(database, member.table, name, int, *get_args(field.type)))
+        elif isinstance(member, msgspec.Struct) and not member.__struct_config__.frozen:
+            tables += attach_tables(database, member)
+    return tables

@@ -1,120 +1,121 @@
-"""The SQLite file of a state snapshot: one root, the pages that it names, and the ledger entries.
+"""The RocksDB database of a state snapshot.
 
-The root has a checksum and holds the digest of every page, so a page that is damaged, missing or
-of another age is detected when it is read. Nothing else is verified at start.
+Its files are immutable and have block checksums, so damage is an error and never a missing key.
+Its write-ahead log is off: the consensus log has every change, and a write needs no I/O. After a
+crash, it has the writes up to some flush (journal/state-snapshots.md).
 """
 
-import sqlite3
-from collections.abc import Generator, Iterator, Mapping
-from contextlib import closing, contextmanager
+import contextlib
+import math
+import shutil
+import time
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from blake3 import blake3
+import rocksdict
 
-from mirelay.consensus.log_files import is_environment_error
-
-SNAPSHOT_FORMAT_VERSION = 2
-DIGEST_BYTES = 8
-
-PageId = tuple[int, int]  # The number of the collection, and that of the page within it.
-
-_SCHEMA = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = NORMAL;
-CREATE TABLE IF NOT EXISTS root (id INTEGER PRIMARY KEY, format_version, digest, data);
-CREATE TABLE IF NOT EXISTS pages (collection, number, data, PRIMARY KEY (collection, number));
-CREATE TABLE IF NOT EXISTS entries (id INTEGER PRIMARY KEY, digest, data);
-"""
+# A write is flushed unless another flush started within this time, which bounds the replay.
+_FLUSH_INTERVAL_S = 2.0
+_MEMTABLE_BYTES = 8 << 20
+_BLOCK_CACHE_BYTES = 16 << 20
+_ITEMS_PER_READ = 128
+_BLOOM_BITS_PER_KEY = 10  # Most lookups of a new request or account find nothing.
 
 
 class UnusableSnapshotError(Exception):
     """The snapshot is damaged, or from another release. The log has everything that it held."""
 
 
-def compute_digest(data: bytes, context: object = "") -> bytes:
-    return blake3(f"{context}\n".encode()).update(data).digest(length=DIGEST_BYTES)
+def remove_snapshot(path: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(path)
 
 
 class SnapshotDatabase:
-    """One thread may write while others read. `schema` describes the types of the content."""
+    """rocksdict raises a plain `Exception` for every status of RocksDB."""
 
-    def __init__(self, path: Path, schema: str) -> None:
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._schema = schema
-        self.read_error: UnusableSnapshotError | None = None  # The first one.
-        self._reader = self._open_connection()
+        self._flush_time = -math.inf
+        self.read_error: UnusableSnapshotError | None = None
+        options, write_options = _create_options(), rocksdict.WriteOptions()
+        write_options.disable_wal = True  # type: ignore[assignment, method-assign]
+        write_options.no_slowdown = True  # Fail instead of blocking the event loop.
+        try:
+            # Without the third argument, the options of the previous process would apply.
+            self._database = rocksdict.Rdict(str(path), options, {"default": options})
+        except Exception as error:
+            raise OSError(f"cannot open state snapshot {path}: {error}") from error
+        self._database.set_write_options(write_options)
 
     def close(self) -> None:
-        self._reader.close()
+        with contextlib.suppress(Exception):  # A failed flush only lengthens the next replay.
+            self._database.close()
 
-    def read_root(self) -> bytes | None:
-        """Return None if no snapshot has been written."""
-        with self._report_errors():
-            rows = self._reader.execute("SELECT format_version, digest, data FROM root").fetchall()
-            if not rows:
-                return None
-            format_version, digest, data = rows[0]
-            if format_version != SNAPSHOT_FORMAT_VERSION:
-                raise UnusableSnapshotError(
-                    f"format_version is {format_version!r}, expected {SNAPSHOT_FORMAT_VERSION}"
-                )
-            return _verify_data("the root", data, digest, self._schema)
-
-    def read_page(self, page_id: PageId, digest: bytes) -> bytes:
-        with self._report_errors():
-            query = "SELECT data FROM pages WHERE collection = ? AND number = ?"
-            rows = self._reader.execute(query, page_id).fetchall()
-            return _verify_data(f"page {page_id}", rows[0][0] if rows else None, digest)
-
-    def read_entries(self, start_index: int, stop_index: int) -> Generator[bytes, None, None]:
-        query = "SELECT digest, data FROM entries WHERE id >= ? ORDER BY id"
-        with self._report_errors(), closing(self._reader.execute(query, (start_index,))) as rows:
-            for index in range(start_index, stop_index):
-                digest, data = next(rows, (None, None))
-                yield _verify_data(f"entry {index}", data, digest, index)
-
-    def write(
-        self, root: bytes, pages: Mapping[PageId, bytes], entries: Mapping[int, bytes]
-    ) -> None:
-        """Update the snapshot atomically. A power loss may undo it, which costs only a replay."""
-        with self._report_errors(), closing(self._open_connection()) as writer, writer:
-            writer.executemany(
-                "REPLACE INTO pages VALUES (?, ?, ?)",
-                ((*page_id, data) for page_id, data in pages.items()),
-            )
-            writer.executemany(
-                "REPLACE INTO entries VALUES (?, ?, ?)",
-                ((index, compute_digest(data, index), data) for index, data in entries.items()),
-            )
-            writer.execute(
-                "REPLACE INTO root VALUES (1, ?, ?, ?)",
-                (SNAPSHOT_FORMAT_VERSION, compute_digest(root, self._schema), root),
-            )
-
-    def _open_connection(self) -> sqlite3.Connection:
-        with self._report_errors():
-            # Since Python 3.12, threads can share a cached statement (CPython issue 118172).
-            connection = sqlite3.connect(self._path, check_same_thread=False, cached_statements=0)
-            connection.text_factory = bytes  # A flipped bit can turn a BLOB into invalid TEXT.
-            try:
-                connection.executescript(_SCHEMA)
-            except BaseException:
-                connection.close()
-                raise
-            return connection
-
-    @contextmanager
-    def _report_errors(self) -> Iterator[None]:
+    def read_value(self, key: bytes) -> bytes | None:
         try:
-            yield
-        except (sqlite3.DatabaseError, UnicodeDecodeError, UnusableSnapshotError) as error:
-            if is_environment_error(error):
-                raise OSError(f"cannot access state snapshot {self._path}: {error}") from error
-            self.read_error = UnusableSnapshotError(f"state snapshot {self._path}: {error}")
-            raise self.read_error from error
+            return self._database.get(key)
+        except Exception as error:
+            raise self._record_read_error(error) from error
+
+    def iterate_items(self, start_key: bytes) -> Iterator[tuple[bytes, bytes]]:
+        while items := self._read_items(start_key):
+            yield from items
+            start_key = items[-1][0] + b"\0"
+
+    def write_values(self, values: Mapping[bytes, bytes | None]) -> None:
+        """Store all `values` or none. None deletes its key. Retry after an `OSError`."""
+        batch = rocksdict.WriteBatch(raw_mode=True)
+        for key, value in values.items():
+            if value is None:
+                batch.delete(key)
+            else:
+                batch.put(key, value)
+        try:
+            self._database.write(batch)
+            self._start_due_flush()
+        except Exception as error:
+            if str(error).startswith("Corruption"):  # A compaction found it.
+                raise self._record_read_error(error) from error
+            raise OSError(f"cannot write state snapshot {self._path}: {error}") from error
+
+    def _read_items(self, start_key: bytes) -> list[tuple[bytes, bytes]]:
+        items: list[tuple[bytes, bytes]] = []
+        iterator = self._database.iter()
+        try:
+            iterator.seek(start_key)
+            while len(items) < _ITEMS_PER_READ and iterator.valid():
+                items.append((iterator.key(), iterator.value()))
+                iterator.next()
+            iterator.status()  # A damaged block only makes the iterator invalid.
+        except Exception as error:
+            raise self._record_read_error(error) from error
+        finally:
+            del iterator  # In a traceback, it would keep the database open and locked.
+        return items
+
+    def _start_due_flush(self) -> None:
+        is_due = time.monotonic() - self._flush_time >= _FLUSH_INTERVAL_S
+        # Even without `wait`, a flush blocks until the previous one has ended.
+        if is_due and not self._database.property_int_value("rocksdb.num-immutable-mem-table"):
+            self._flush_time = time.monotonic()
+            self._database.flush(wait=False)
+
+    def _record_read_error(self, error: Exception) -> UnusableSnapshotError:
+        self.read_error = UnusableSnapshotError(f"state snapshot {self._path}: {error}")
+        return self.read_error
 
 
-def _verify_data(name: str, data: object, digest: object, context: object = "") -> bytes:
-    if not isinstance(data, bytes) or compute_digest(data, context) != digest:
-        raise UnusableSnapshotError(f"{name} is missing, damaged or from another release")
-    return data
+def _create_options() -> rocksdict.Options:
+    table_options = rocksdict.BlockBasedOptions()
+    table_options.set_bloom_filter(_BLOOM_BITS_PER_KEY, block_based=False)
+    table_options.set_block_cache(rocksdict.Cache(_BLOCK_CACHE_BYTES))
+    options = rocksdict.Options(raw_mode=True)
+    options.set_block_based_table_factory(table_options)
+    options.set_write_buffer_size(_MEMTABLE_BYTES)
+    options.set_max_bytes_for_level_base(2 * _MEMTABLE_BYTES)  # Every fourth flush rewrites it.
+    # A flush would block while this many files await a compaction. The default is 20.
+    options.set_level_zero_slowdown_writes_trigger(1000)
+    options.set_keep_log_file_num(1)  # Of RocksDB's diagnostics.
+    options.set_max_log_file_size(1 << 20)
+    return options

@@ -51,7 +51,7 @@ def check_only_copy(
     damaged_paths = list_damaged_logs(directory.log_path)
     if damaged_paths:
         cause = f"was salvaged from {damaged_paths[0]}"
-    elif counter.has_record() and not counter.is_disk_current(log.load_hard_state()):
+    elif counter.has_lost_writes(log.load_hard_state()):
         cause = "lacks the last write that this replica acknowledged"
     else:
         return

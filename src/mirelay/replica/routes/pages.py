@@ -1,6 +1,6 @@
 """The data of the dashboard's pages."""
 
-import asyncio
+import itertools
 
 from aiohttp import web
 
@@ -10,11 +10,8 @@ from mirelay.protocol.pages import ROWS_PER_PAGE, SHORT_ID_LENGTH, AccountPage, 
 from mirelay.protocol.types import HASH_PATTERN, MAX_INTEGER
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.routes.dashboard import DashboardApi
-from mirelay.replica.serving.http import CONNECTION, create_json_response, parse_integer
+from mirelay.replica.serving.http import create_json_response, parse_integer
 from mirelay.scheduling.waiting import estimate_wait
-
-_SCAN_BATCH_PAGE_COUNT = 32
-_SCAN_PAUSE_S = 0.003  # A batch takes about 0.8 ms, so scans get a fifth of the event loop at most.
 
 
 class PageApi:
@@ -22,7 +19,6 @@ class PageApi:
         self._core = core
         self._dashboard = dashboard
         self._ca_pem = ca_pem
-        self._scan_lock = asyncio.Lock()
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -81,21 +77,10 @@ class PageApi:
         )
 
     async def get_matches(self, request: web.Request) -> web.Response:
-        """Scan all account ids, in batches and one request at a time, so consensus is not delayed.
-
-        A page split between two batches only moves ids to a new last page, so none is missed.
-        """
-        prefix, matches, number = request.match_info["prefix"], set[str](), 0
-        if connection := request.get(CONNECTION):
-            await connection.wait_for_download_dispatch()
-        async with self._scan_lock:
-            table = self._core.get_ledger().state.account_turn_ids.pages
-            while number < table.page_count:
-                matches.update(key for key in table.get_page(number) if key.startswith(prefix))
-                number += 1
-                if number % _SCAN_BATCH_PAGE_COUNT == 0:
-                    await asyncio.sleep(_SCAN_PAUSE_S)
-        return create_json_response(sorted(matches)[:ROWS_PER_PAGE])
+        prefix = request.match_info["prefix"]
+        items = self._core.get_ledger().state.account_turn_ids.iterate_items(prefix)
+        account_ids = [account_id for account_id, _ in itertools.islice(items, ROWS_PER_PAGE)]
+        return create_json_response([item for item in account_ids if item.startswith(prefix)])
 
     async def get_position(self, request: web.Request) -> web.Response:
         return create_json_response(self._find_position(request.match_info["id"]))

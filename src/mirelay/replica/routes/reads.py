@@ -100,7 +100,7 @@ class ReadApi:
         if connection := request.get(CONNECTION):
             await connection.wait_for_download_dispatch()  # Verifying a page takes milliseconds.
         self._core.get_ledger()
-        page = self._runtime.snapshots.read_entries(*_parse_page(request, first_index=1))
+        page = self._runtime.read_entries(*_parse_page(request, first_index=1))
         return web.Response(body=page, content_type="application/json")
 
     async def get_versions(self, request: web.Request) -> web.Response:

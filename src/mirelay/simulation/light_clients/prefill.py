@@ -70,7 +70,7 @@ async def prefill_ledger(layout: NetworkLayout, proposals: Iterable[Proposal]) -
     await _replay_log(load_config(layout.get_config_path(Role.REPLICA, 0), ReplicaConfig), source)
     for directory in others:
         shutil.copy(source.log_path, directory.log_path)
-        shutil.copy(source.state_snapshot_path, directory.state_snapshot_path)
+        shutil.copytree(source.state_snapshot_path, directory.state_snapshot_path)
 
 
 async def _replay_log(config: ReplicaConfig, directory: DataDirectory) -> None:

@@ -8,8 +8,9 @@ from pathlib import Path
 from blake3 import blake3
 
 from mirelay.consensus.errors import LogCorruptionError
-from mirelay.consensus.log_files import read_log, remove_database
+from mirelay.consensus.log_files import read_log
 from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.replica.disk.snapshot_database import remove_snapshot
 from mirelay.simulation.faults import disks
 from mirelay.simulation.faults.actions.injection import Injection, wait_until
 from mirelay.simulation.faults.nodes import Node
@@ -59,7 +60,7 @@ async def corrupt_logs(injection: Injection) -> bool:
         # A start without one also checks the file's structure. No damage outlasts the fault.
         async with node.disk_lock:
             with node.keep_stopped():
-                remove_database(DataDirectory(node.data_directory).state_snapshot_path)
+                remove_snapshot(DataDirectory(node.data_directory).state_snapshot_path)
     return True
 
 
