@@ -115,7 +115,7 @@ def test_turn_keeps_its_rules_and_a_release_without_them_still_opens_the_ledger(
     assert [state.turns[turn_id].settlement.reward for turn_id in (1, 2)] == [100, 7]
     assert verify_ledger(driver.export_lines()).retired_entry_count == last_old_entry.index - 1
     with pytest.raises(LedgerInvariantError, match="let those turns close"):
-        replay_entries(driver.entries[:-2]).decide_entry(Proposal(WINDOW_MS, ()))
+        replay_entries(driver.entries[:-2]).fork().apply_proposal(Proposal(WINDOW_MS, ()))
 
 
 def test_uncommitted_entry_leaves_the_state_unchanged():
@@ -133,6 +133,6 @@ def test_uncommitted_entry_leaves_the_state_unchanged():
     ]
     proposal = Proposal(WINDOW_MS, (*messages, driver.sign(OPERATOR, commands.CloseNetwork(""))))
     expected_state = convert_state(driver.state)
-    entry = driver.ledger.decide_entry(proposal)
+    entry = driver.ledger.fork().apply_proposal(proposal)
     assert convert_state(driver.state) == expected_state
     assert driver.ledger.apply_proposal(proposal) == entry

@@ -1,11 +1,36 @@
-"""How many waiting requests the leader puts into one entry."""
+"""How many waiting requests the leader puts into one entry, and when it proposes the next."""
 
+import sys
 from collections import Counter
 
+import pytest
+from msgspec.structs import replace
+
+from mirelay.consensus.messages import MAX_PAYLOAD_BYTES
+from mirelay.ledger import books
 from mirelay.protocol import commands
+from mirelay.protocol.entries import Proposal
+from mirelay.protocol.events import Transfer
+from mirelay.protocol.records import Closure
+from mirelay.replica import proposer
 from tests.deterministic.network_definition import OPERATOR_KEY, compute_hash, create_message
 from tests.deterministic.simulator import skip_signature_checks
-from tests.replica.test_core import Network
+from tests.ledger.driver import LedgerDriver
+from tests.replica.test_core import HOLDER, Network
+
+
+@pytest.fixture(autouse=True)
+def _accept_simulated_signatures():
+    with skip_signature_checks():
+        yield
+
+
+def create_registration():
+    return commands.RedeemVoucher(create_message(OPERATOR_KEY, commands.Voucher(1000)))
+
+
+def register_account(network, index):
+    return network.post_request(compute_hash(f"account {index}"), create_registration())
 
 
 def test_small_requests_share_one_entry_and_large_ones_are_split():
@@ -16,11 +41,79 @@ def test_small_requests_share_one_entry_and_large_ones_are_split():
         assert all(receipt.refusal is None for (receipt,) in outcomes)
         return len(Counter(receipt.ledger_index for (receipt,) in outcomes))
 
-    def create_registration():
-        return commands.RedeemVoucher(create_message(OPERATOR_KEY, commands.Voucher(1000)))
+    network = Network(replica_count=1)
+    assert count_entries(create_registration) == 1
+    assert count_entries(commands.JoinQueue) == 1
+    assert count_entries(lambda: commands.WithdrawCredits(1, "\0" * 1000)) > 4
 
-    with skip_signature_checks():
-        network = Network(replica_count=1)
-        assert count_entries(create_registration) == 1
-        assert count_entries(commands.JoinQueue) == 1
-        assert count_entries(lambda: commands.WithdrawCredits(1, "\0" * 1000)) > 4
+
+def list_proposed_sizes(network, start_index):
+    log = network.leader.log
+    entries = log.get_entries(start_index, log.get_last_index() + 1, sys.maxsize)
+    return [entry.payload_size for entry in entries]
+
+
+def test_entry_fits_the_limit_whatever_the_size_of_its_events(monkeypatch):
+    network = Network(replica_count=1)
+    start_index = network.leader.process.node.last_index + 1
+    monkeypatch.setattr(proposer, "MAX_PAYLOAD_BYTES", 5000)
+    outcomes = [register_account(network, index) for index in range(20)]
+    withdrawal = network.post_request(HOLDER, commands.WithdrawTurn(1))
+    oversized = network.post_request(OPERATOR_KEY, commands.SetPaused(True, "\0" * 1000))
+    network.run_until(lambda: all(outcomes) and withdrawal and oversized)
+    assert [receipt.refusal for (receipt,) in (*outcomes, withdrawal)] == [None] * 21
+    assert oversized[0].code == "request_too_large"
+    assert max(list_proposed_sizes(network, start_index)) <= 5000
+
+
+def test_turns_that_are_due_at_once_are_paid_in_entries_that_fit():
+    """None is voided while it waits for its entry, although the network is closed."""
+    driver, turn_count = LedgerDriver.create_funded(), 2500
+    driver.report_audit(driver.complete_turn())
+    state, turn = driver.state, driver.state.turns[1]
+    for turn_id in range(2, turn_count + 1):
+        state.turns[turn_id] = replace(turn, turn_id=turn_id)
+        state._open_turn_ids.append(turn_id)
+        for get_account in (books.get_deposit_account, books.get_reserve_account):
+            amount = state.balances.get_amount(get_account(1))
+            state.balances.apply_transfer(Transfer(books.EXTERNAL, get_account(turn_id), amount))
+    state.closure = Closure(state.time_ms, "")
+    while state.open_turns:
+        assert len(driver.ledger.apply_proposal(Proposal(10**9, ())).body) < MAX_PAYLOAD_BYTES // 4
+    assert {turn.settlement.outcome for turn in state.turns.values()} == {"paid"}
+
+
+def test_chain_does_not_wait_for_uncommitted_registrations_and_others_wait_for_it():
+    network = Network()
+    node, outcomes = network.leader.process.node, []
+    index = node.last_index
+    for machine in network.followers:
+        machine.send_delay_ms = 300
+    for post_request, proposed_count in [
+        (lambda: register_account(network, 0), 1),
+        (lambda: register_account(network, 1), 2),
+        (lambda: network.post_request(HOLDER, commands.WithdrawTurn(1)), 3),
+        (lambda: register_account(network, 2), 3),
+    ]:
+        outcomes.append(post_request())
+        network.run_for(50)
+        assert (node.commit_index, node.last_index) == (index, index + proposed_count)
+    network.run_until(lambda: all(outcomes) and network.has_converged())
+    assert [receipt.ledger_index - index for (receipt,) in outcomes] == [1, 2, 3, 4]
+
+
+def test_uncommitted_request_is_neither_repeated_nor_the_cause_of_a_refusal():
+    network = Network()
+    node = network.leader.process.node
+    index, request = node.last_index, commands.WithdrawCredits(60_000, "")
+    for machine in network.followers:
+        machine.send_delay_ms = 300
+    first = network.post_request(HOLDER, request)
+    network.run_for(50)
+    repeated = network.post_request(HOLDER, request)
+    conflicting = network.post_request(HOLDER, commands.WithdrawCredits(60_000, ""))
+    network.run_for(200)
+    assert first == repeated == conflicting == []
+    network.run_until(lambda: conflicting)
+    assert (first, first[0].ledger_index) == (repeated, index + 1)
+    assert conflicting[0].code == "insufficient_funds"

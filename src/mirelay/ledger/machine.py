@@ -1,5 +1,6 @@
 """Decides new ledger entries, and applies stored ones."""
 
+from functools import partial
 from typing import Self
 
 from mirelay.ledger.books import LedgerInvariantError
@@ -24,9 +25,18 @@ from mirelay.protocol.entries import (
     decode_body,
 )
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.events import CommandRefused, Event, NetworkCreated
+from mirelay.protocol.events import (
+    ChallengeClosed,
+    CommandRefused,
+    Event,
+    NetworkCreated,
+    TurnClosed,
+)
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.signing import SignedMessage
+
+# That time alone closes in one entry, each in about 1 kB. The rest follow in the next entries.
+MAX_SETTLED_TURN_COUNT = 128
 
 
 def create_genesis_entry(genesis: Genesis) -> LedgerEntry:
@@ -72,7 +82,7 @@ class Ledger:
         return min(versions) < rules_versions.MIN_RULES_VERSION
 
     def fork(self) -> Self:
-        """Return a copy, at constant cost. It is valid until this ledger changes."""
+        """Return a copy, which is valid while this ledger applies only the copy's entries."""
         return self.restore(fork_value(self.state), self.last_entry)
 
     def decide_entry(self, proposal: Proposal) -> LedgerEntry:
@@ -99,14 +109,9 @@ class Ledger:
         """Apply a stored entry. Unless its rules are retired, they must give the same events."""
         state, previous = self.state, self.last_entry
         rules_versions.require_known_rules(entry.rules_version)
-        if (entry.index, entry.previous_hash) != (previous.index + 1, previous.hash):
-            raise LedgerInvariantError(
-                f"Entry {entry.index} has previous_hash={entry.previous_hash}, but it follows "
-                f"entry {previous.index} with hash {previous.hash}."
-            )
+        self._require_successor(entry)
         if self.has_retired_rules:
-            self._advance_time(entry.time_ms)
-            self._apply_events(list(entry.events))
+            self.apply_decided_entry(entry)
         elif (events := self._run_rules(Proposal(entry.time_ms, entry.commands))) != entry.events:
             pairs = zip((*entry.events, None), (*events, None), strict=False)
             stored, decided = next(pair for pair in pairs if pair[0] != pair[1])
@@ -122,11 +127,26 @@ class Ledger:
             )
         self.last_entry = entry
 
+    def apply_decided_entry(self, entry: LedgerEntry) -> None:
+        """Apply the events of `entry` without deciding its commands again."""
+        self._require_successor(entry)
+        self._advance_time(entry.time_ms)
+        self._apply_events(list(entry.events))
+        self.last_entry = entry
+
     def create_head_statement(self) -> HeadStatement:
         entry, head = self.last_entry, self.state.head
         return HeadStatement(
             entry.index, entry.hash, entry.time_ms, head.version, head.weights_hash
         )
+
+    def _require_successor(self, entry: LedgerEntry) -> None:
+        previous = self.last_entry
+        if (entry.index, entry.previous_hash) != (previous.index + 1, previous.hash):
+            raise LedgerInvariantError(
+                f"Entry {entry.index} has previous_hash={entry.previous_hash}, but it follows "
+                f"entry {previous.index} with hash {previous.hash}."
+            )
 
     def _run_rules(self, proposal: Proposal) -> tuple[Event, ...]:
         """Advance time, apply the commands in order, then pay the turns that are due."""
@@ -142,10 +162,24 @@ class Ledger:
         for command in proposal.commands:
             events += self._apply_events(self._decide_or_refuse(command))
             events += self._apply_events(promote_successor(state))
-        events += self._apply_events(pay_due_turns(state, state.time_ms))
-        events += self._apply_events(close_unconfirmed_turns(state))
-        events += self._apply_events(void_overdue_turns(state, state.time_ms))
-        return tuple(events)
+        return (*events, *self._settle_due_turns())
+
+    def _settle_due_turns(self) -> list[Event]:
+        """Each rule closes whole turns in sequence, so its events can be cut between two turns."""
+        state, turn_ids = self.state, set[int]()
+        events: list[Event] = []
+        for decide_events in (
+            partial(pay_due_turns, state, state.time_ms),
+            partial(close_unconfirmed_turns, state),
+            partial(void_overdue_turns, state, state.time_ms),
+        ):
+            for event in decide_events():
+                if isinstance(event, TurnClosed | ChallengeClosed):
+                    turn_ids.add(event.turn_id)
+                    if len(turn_ids) > MAX_SETTLED_TURN_COUNT:
+                        return events
+                events += self._apply_events([event])
+        return events
 
     def _advance_time(self, time_ms: int) -> None:
         state = self.state

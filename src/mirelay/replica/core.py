@@ -336,10 +336,12 @@ class ReplicaCore:
         if (ledger := self._ledger) is None:
             ledger = Ledger(read_genesis_entry(entry))
             self._set_ledger(ledger)
+            return ledger.last_entry
+        if decided_entry := self.proposer and self.proposer.find_proposed_entry(entry):
+            ledger.apply_decided_entry(decided_entry)
         else:
             ledger.apply_entry(self._entry_reader.read_entry(entry, ledger.last_entry))
-            released_names = self._retention.apply_entry(entry, ledger)
-            self.inventory.schedule_releases(entry.index, released_names)
+        self.inventory.schedule_releases(entry.index, self._retention.apply_entry(entry, ledger))
         return ledger.last_entry
 
     def _settle_blobs(self) -> None:

@@ -1,19 +1,20 @@
 """The leader's path from requests and scheduling decisions to proposals."""
 
 import random
+from collections import deque
+from typing import NamedTuple
 
-from mirelay.consensus.messages import MAX_PAYLOAD_BYTES
+from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, Entry
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.settlement import pay_due_turns
-from mirelay.protocol.commands import Command
-from mirelay.protocol.entries import Proposal
+from mirelay.protocol import events
+from mirelay.protocol.commands import LeaderCommand
+from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.events import RulesActivated
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
-from mirelay.protocol.types import encode_canonical_json
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
@@ -23,25 +24,43 @@ from mirelay.scheduling.scheduler import Scheduler
 
 MAX_QUEUE_LENGTH = 2048
 _MAX_URGENT_REQUESTS_PER_SIGNER = 16
-_MAX_BATCH_LENGTH = 512  # One batch is committed per round trip (journal/write-throughput.md).
-# Upper bounds of a request's share of its entry, as multiples of its size. Events can quote a
-# request or close many turns, but those of registrations and tickets have a small, fixed size.
-_ENTRY_SIZE_FACTOR = 6
-_ENTRY_SIZE_FACTORS = {"redeem_voucher": 2, "join_queue": 3, "leave_queue": 3}
+# The next three bound what a crowd adds to the chain's commits (journal/write-throughput.md).
+_MAX_UNCOMMITTED_REQUESTS = 512
+_BATCH_INTERVAL_MS = 40  # Between proposals, unless the log is committed or the chain waits.
+_MAX_BATCH_CHARACTERS = MAX_PAYLOAD_BYTES // 4  # Of payloads. A larger batch rarely fits an entry.
+_MAX_FORK_ENTRY_COUNT = 128  # A fork keeps all its changes in memory, so it is replaced.
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
 # While turns are open, ledger time is recorded this many times per window. A new leader resumes
 # from the last record, so frequent elections cannot keep a window open for ever.
 _TICKS_PER_WINDOW = 8
 
+# The scheduler can plan while these are uncommitted: they change no turn, version or setting.
+_ACCOUNT_EVENTS = (
+    events.RequestApplied,
+    events.VoucherRedeemed,
+    events.Transfer,
+    events.DepositAgreed,
+    events.TicketIssued,
+    events.TicketCancelled,
+    events.CreditsWithdrawn,
+)
+
 RequestOutcome = tuple[str, Receipt | RequestError]
 
 
-class Proposer:
-    """Lives for one term of leadership, and keeps at most one proposal uncommitted.
+class _ProposedEntry(NamedTuple):
+    entry: LedgerEntry
+    requests: list[SignedMessage]
+    proposed_ms: int
 
-    Every command is therefore checked against the complete state, and the requests that arrive
-    during one commit form the next batch.
+
+class Proposer:
+    """Lives for one term of leadership.
+
+    Requests are checked against the committed state, so a refusal never reveals an uncommitted one.
+    Entries are decided on a fork that includes their uncommitted predecessors. An entry with more
+    than `_ACCOUNT_EVENTS` is a barrier: nothing is planned or proposed until it is applied.
     """
 
     def __init__(
@@ -62,7 +81,10 @@ class Proposer:
         self._clock = LedgerClock(state.time_ms, node.quorum_contact_ms)
         self.scheduler = Scheduler(state, self._clock, random)
         self._queue: dict[str, SignedMessage] = {}
-        self._proposed_ids: list[str] = []
+        self._fork: Ledger | None = None
+        self._proposed_entries: deque[_ProposedEntry] = deque()  # Those that are not yet applied.
+        self._proposed_ids: dict[str, str] = {}  # Of their requests, by signer.
+        self._barrier_index = 0
         self._progress_ms: int | None = None
         self._is_replicating = False  # Whether the last proposal names segments.
         # Whether the last proposal can open a challenge window. So can those of an earlier leader.
@@ -70,25 +92,58 @@ class Proposer:
 
     @property
     def unresolved_ids(self) -> list[str]:
-        request_ids = [*self._proposed_ids, *self._queue]
+        request_ids = [*self._proposed_ids.values(), *self._queue]
         return [request_id for request_id in request_ids if request_id not in self._state.receipts]
 
     def enqueue_request(self, message: SignedMessage) -> None:
         """Queue a request whose signature is verified, or raise `RequestError`."""
         self._check_request(message)
+        request_id = message.compute_id()
+        if self._proposed_ids.get(message.signer) == request_id:
+            return
         if self._is_urgent(message.signer):
-            self._queue = {message.compute_id(): message, **self._queue}
+            self._queue = {request_id: message, **self._queue}
         elif len(self._queue) < MAX_QUEUE_LENGTH:
-            self._queue[message.compute_id()] = message
+            self._queue[request_id] = message
         else:
             raise RequestError(
                 ErrorCode.OVERLOADED, f"{len(self._queue)} requests are waiting for the ledger."
             )
 
+    def find_proposed_entry(self, entry: Entry) -> LedgerEntry | None:
+        """Return the decided form of `entry`, if this leader proposed it."""
+        proposed = (item.entry for item in self._proposed_entries)
+        return next((item for item in proposed if item.body == entry.payload), None)
+
     def advance(self, now_ms: int) -> list[RequestOutcome]:
         """Advance ledger time and propose what is due. Return the requests that were refused."""
-        is_idle = self._state.index == self._node.last_index
-        if is_idle or self._progress_ms is None:
+        state, proposed = self._state, self._proposed_entries
+        while proposed and proposed[0].entry.index <= state.index:
+            for message in proposed.popleft().requests:
+                del self._proposed_ids[message.signer]
+        self._advance_clock(now_ms)
+        # Consensus appends each `Rejoin` itself, and the fork lacks it.
+        if state.index < self._barrier_index or state.index + len(proposed) < self._node.last_index:
+            return []
+        if (last := self._ledger.last_entry).format_version == 1:
+            self._node.propose(self._entry_reader.create_upgrade_body(last.index + 1))
+            return []
+        if not proposed or self._node.last_index % _MAX_FORK_ENTRY_COUNT == 0:
+            self._fork = None
+        self._is_replicating = self._can_open_window = False
+        batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
+        # First, because a disruption lowers the fee of a withdrawal in the batch.
+        disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
+        planned = self.scheduler.plan_commands()
+        if batch or disruptions or planned or self._is_tick_due():
+            entry = self._decide_entry(disruptions, batch, planned, refusals)
+            self._propose_entry(_ProposedEntry(entry, batch, now_ms))
+        return refusals
+
+    def _advance_clock(self, now_ms: int) -> None:
+        if self._proposed_entries:
+            self._progress_ms = self._proposed_entries[0].proposed_ms
+        elif self._state.index == self._node.last_index or self._progress_ms is None:
             self._progress_ms = now_ms
         can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
         if self._can_open_window:
@@ -96,44 +151,80 @@ class Proposer:
         self._clock.advance(
             self._node.quorum_contact_ms, can_commit=can_commit, is_replicating=self._is_replicating
         )
-        if not is_idle:
-            return []
-        if (last := self._ledger.last_entry).format_version == 1:
-            self._node.propose(self._entry_reader.create_upgrade_body(last.index + 1))
-            return []
-        batch, refusals = self._take_batch()
-        self._proposed_ids = list(batch)
-        operations = [decode_operation(message.payload) for message in batch.values()]
-        self._is_replicating = any(item.named_blobs for item in operations)
-        self._can_open_window = any(item.type == "report_gate" for item in operations)
-        commands: tuple[Command, ...] = (
-            # First, because a disruption lowers the fee of a withdrawal in the batch.
-            *self.scheduler.leases.find_disrupted_turns(),
-            *batch.values(),
-            *self.scheduler.plan_commands(),
-        )
-        if commands or self._is_tick_due():
-            entry = self._ledger.decide_entry(Proposal(self._clock.time_ms, commands))
-            self._node.propose(entry.body)
-        return refusals
+
+    def _decide_entry(
+        self,
+        disruptions: list[LeaderCommand],
+        batch: list[SignedMessage],
+        planned: list[LeaderCommand],
+        refusals: list[RequestOutcome],
+    ) -> LedgerEntry:
+        """Shorten the lists of commands, in place, until their entry fits `MAX_PAYLOAD_BYTES`.
+
+        The rules bound an entry without commands, and the scheduler plans dropped ones again.
+        """
+        while True:
+            fork, self._fork = self._fork or self._create_fork(), None
+            commands = (*disruptions, *batch, *planned)
+            entry = fork.apply_proposal(Proposal(self._clock.time_ms, commands))
+            if len(entry.body) <= MAX_PAYLOAD_BYTES:
+                self._fork = fork
+                return entry
+            if kept_count := len(batch) // 2:
+                self._queue = {item.compute_id(): item for item in batch[kept_count:]} | self._queue
+                del batch[kept_count:]
+            elif planned or not batch:
+                (planned or disruptions).pop()
+            else:
+                message = (
+                    f"The request needs a ledger entry of {len(entry.body)} bytes, and the limit "
+                    f"is {MAX_PAYLOAD_BYTES}. Send it again when fewer turns are open."
+                )
+                error = RequestError(ErrorCode.REQUEST_TOO_LARGE, message)
+                refusals.append((batch.pop().compute_id(), error))
+
+    def _propose_entry(self, proposed: _ProposedEntry) -> None:
+        entry, requests = proposed.entry, proposed.requests
+        self._node.propose(entry.body)
+        self._proposed_entries.append(proposed)
+        self._proposed_ids |= {message.signer: message.compute_id() for message in requests}
+        has_only_account_events = all(isinstance(item, _ACCOUNT_EVENTS) for item in entry.events)
+        if len(entry.commands) > len(requests) or not has_only_account_events:
+            self._barrier_index = entry.index
+            operations = [decode_operation(message.payload) for message in requests]
+            self._is_replicating = any(item.named_blobs for item in operations)
+            self._can_open_window = any(item.type == "report_gate" for item in operations)
+
+    def _create_fork(self) -> Ledger:
+        fork = self._ledger.fork()
+        for proposed in self._proposed_entries:
+            fork.apply_decided_entry(proposed.entry)
+        return fork
+
+    def _is_batch_due(self, now_ms: int) -> bool:
+        if not (self._queue and self._proposed_entries):
+            return bool(self._queue)
+        elapsed_ms = now_ms - self._proposed_entries[-1].proposed_ms
+        first_request = next(iter(self._queue.values()))
+        return elapsed_ms >= _BATCH_INTERVAL_MS or self._is_awaited(first_request.signer)
+
+    def _is_awaited(self, signer: str) -> bool:
+        state = self._state
+        return state.is_operator_or_validator(signer) or state.find_pending_turn(signer) is not None
 
     def _is_urgent(self, signer: str) -> bool:
         """The chain waits for these signers, so a flood of registrations must not delay them.
 
         Their allowance is bounded, because a holder can flood the queue too.
         """
-        is_awaited = (
-            self._state.is_operator_or_validator(signer)
-            or self._state.find_pending_turn(signer) is not None
-        )
-        return is_awaited and (
+        return self._is_awaited(signer) and (
             sum(message.signer == signer for message in self._queue.values())
             < _MAX_URGENT_REQUESTS_PER_SIGNER
         )
 
     def _check_request(self, message: SignedMessage) -> None:
         for event in decide_command(self._state, message):
-            if isinstance(event, RulesActivated):
+            if isinstance(event, events.RulesActivated):
                 self.rules_support.require_support(event.rules_version)
         for blob in decode_operation(message.payload).named_blobs:
             if not self._inventory.is_stored(blob):
@@ -142,19 +233,18 @@ class Proposer:
                     f"The leader has no segment {blob.hash} of {blob.size_bytes} bytes. Upload it.",
                 )
 
-    def _take_batch(self) -> tuple[dict[str, SignedMessage], list[RequestOutcome]]:
-        """Take one request per signer, so that an account cannot fill entries with conflicts."""
-        batch: dict[str, SignedMessage] = {}
+    def _take_batch(self) -> tuple[list[SignedMessage], list[RequestOutcome]]:
+        """A signer has one uncommitted request, so that it cannot fill entries with conflicts."""
+        batch: list[SignedMessage] = []
         refusals: list[RequestOutcome] = []
-        signers: set[str] = set()
-        size_bytes = 0
+        signers = set(self._proposed_ids)
+        character_count = 0
         for request_id, message in list(self._queue.items()):
             if message.signer in signers:
                 continue
-            request_type = decode_operation(message.payload).type
-            factor = _ENTRY_SIZE_FACTORS.get(request_type, _ENTRY_SIZE_FACTOR)
-            request_bytes = factor * len(encode_canonical_json(message))
-            if len(batch) == _MAX_BATCH_LENGTH or size_bytes + request_bytes > MAX_PAYLOAD_BYTES:
+            if character_count > _MAX_BATCH_CHARACTERS or (
+                len(signers) >= _MAX_UNCOMMITTED_REQUESTS and not self._is_awaited(message.signer)
+            ):
                 break
             del self._queue[request_id]
             try:
@@ -162,12 +252,12 @@ class Proposer:
             except RequestError as error:
                 refusals.append((request_id, error))
                 continue
-            batch[request_id] = message
+            batch.append(message)
             signers.add(message.signer)
-            size_bytes += request_bytes
+            character_count += len(message.payload)
         return batch, refusals
 
     def _is_tick_due(self) -> bool:
-        state, time_ms = self._state, self._clock.time_ms
+        state, time_ms = (self._fork or self._ledger).state, self._clock.time_ms
         is_stale = time_ms - state.time_ms > state.parameters.window_ms // _TICKS_PER_WINDOW
         return bool(state.open_turns) and (is_stale or bool(pay_due_turns(state, time_ms)))
