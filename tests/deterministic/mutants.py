@@ -239,11 +239,13 @@ def collect_restored_blobs():
 
 
 def omit_snapshot_deletions():
-    """A deletion stays in memory, and never reaches the snapshot."""
+    """The deletion of a balance stays in memory, and never reaches the snapshot."""
     encode_changes = StoredTable.encode_changes
 
     def encode_assignments(self):
         values, changes = encode_changes(self), self._encoded_changes
+        if not self._prefix.startswith(b"Balances"):
+            return values
         self._encoded_changes = {key: item for key, item in changes.items() if item is not ABSENT}
         return {key: value for key, value in values.items() if value is not None}
 

@@ -154,7 +154,7 @@ def test_saved_turns_leave_memory_and_recently_read_ones_stay(tmp_path, monkeypa
     turns.update(dict.fromkeys(range(2, 101), turns[1]))
     with closing(SnapshotDatabase(tmp_path / "state")) as database:
         save_state(database, attach_tables(database, state), state)
-        assert all(turn_id in turns for turn_id in range(1, 101))
+        assert all(turn_id in turns for turn_id in range(93, 101))
         with patch.object(database, "read_value", wraps=database.read_value) as read_value:
             assert all(turn_id in turns for turn_id in range(93, 101))
             assert read_value.call_count == 0

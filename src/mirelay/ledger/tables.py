@@ -14,6 +14,7 @@ ABSENT: Any = object()  # The item of a key that was deleted or never assigned.
 
 _Key = TypeVar("_Key", str, int)
 _Item = TypeVar("_Item")
+_Default = TypeVar("_Default")
 
 
 class TableBase(Protocol):
@@ -58,6 +59,16 @@ class Table(MutableMapping[_Key, _Item]):
             raise KeyError(key)
         self._length -= 1
         self.changes[key] = ABSENT
+
+    @overload
+    def get(self, key: _Key, /) -> _Item | None: ...
+
+    @overload
+    def get(self, key: _Key, /, default: _Default) -> _Item | _Default: ...
+
+    def get(self, key: _Key, /, default: Any = None) -> Any:
+        """The inherited method raises and catches a `KeyError` for each absent key."""
+        return default if (item := self.find_item(key)) is ABSENT else item
 
     def clear(self) -> None:
         self.changes.update(dict.fromkeys(self, ABSENT))

@@ -1,6 +1,5 @@
 """Encodes a replica's state as keys and values: a root, and one value for each item of a table."""
 
-import functools
 from collections.abc import Iterator
 from typing import Any, get_args, get_origin
 
@@ -10,7 +9,7 @@ from mirelay.ledger.tables import ABSENT, AppendOnlyList, Table
 from mirelay.replica.core import AppliedState
 from mirelay.replica.disk.snapshot_database import SnapshotDatabase
 
-MAX_CACHED_ITEM_COUNT = 4096  # Of each table.
+MAX_CACHED_ITEM_COUNT = 4096  # Of each table, after each write.
 
 
 def describe_type(annotation: Any) -> str:
@@ -50,8 +49,22 @@ class StoredTable:
         self._key_type = key_type
         self._decoder = msgspec.msgpack.Decoder(item_type)
         self._encoded_changes: dict[Any, Any] = {}
-        self.find_item: Any = functools.lru_cache(MAX_CACHED_ITEM_COUNT)(self._load_item)
+        self._cached_items: dict[Any, Any] = {}
+        self._absent_keys: set[Any] = set()
         table.base = self
+
+    def find_item(self, key: str | int) -> Any:
+        """Only a write evicts items, so a rule that reads one twice gets the same object."""
+        if key in self._cached_items:
+            return self._cached_items[key]
+        if key in self._absent_keys:
+            return ABSENT
+        if (value := self._database.read_value(self._encode_key(key))) is not None:
+            return self._cached_items.setdefault(key, self._decoder.decode(value))
+        if len(self._absent_keys) >= MAX_CACHED_ITEM_COUNT:
+            self._absent_keys.clear()
+        self._absent_keys.add(key)
+        return ABSENT
 
     def iterate_items(self, start_key: Any = None) -> Iterator[tuple[Any, Any]]:
         prefix = self._prefix
@@ -70,13 +83,11 @@ class StoredTable:
 
     def complete_write(self) -> None:
         """Call this when the database has the last result of `encode_changes`."""
-        if self._encoded_changes:
-            self.find_item.cache_clear()
-            self._table.discard_changes(self._encoded_changes)
-
-    def _load_item(self, key: str | int) -> Any:
-        value = self._database.read_value(self._encode_key(key))
-        return ABSENT if value is None else self._decoder.decode(value)
+        self._table.discard_changes(self._encoded_changes)
+        self._absent_keys.difference_update(self._encoded_changes)
+        self._cached_items |= self._encoded_changes
+        if len(self._cached_items) > MAX_CACHED_ITEM_COUNT:
+            self._cached_items.clear()
 
     def _encode_key(self, key: str | int) -> bytes:
         """Preserve the order of keys. One from a URL may have surrogates."""
