@@ -61,6 +61,8 @@ def test_random_fault_schedules_keep_every_promise():
     runs = [(seed, None) for seed in range(120)]
     # Two faults occur only during a planned stop's handover, which few mixed schedules reach.
     runs += [(seed, "planned_stop") for seed in range(8)]
+    # Only about one mixed schedule in 50 has a handover for each of the other two causes.
+    runs += [(seed, name) for seed in range(10) for name in ("slow_link", "validator_outage")]
     for seed, fault_name in runs:
         result = run_seed(seed, fault_name=fault_name)
         assert result.violation_kind is None, f"{seed=}, {fault_name=}: {result.description}"
