@@ -28,6 +28,24 @@ def test_audit_yields_after_any_batch_and_reuses_the_outputs_of_the_gate(tmp_pat
     assert (cache.forward_count, cache.find_missing_hash(calibration, ["0"])) == (256, None)
 
 
+def test_batch_is_decoded_once_and_survives_a_task_that_modifies_it(tmp_path, monkeypatch):
+    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
+    dataset = task.load_dataset(write_dataset(tmp_path / "secret.json", 0, 1024))
+    compute_losses, runner = task.compute_losses, PausableRunner(task, Mock())
+
+    def halve_images(model, batch, generator):
+        batch["images"].mul_(0.5)
+        return compute_losses(model, batch, generator)
+
+    monkeypatch.setattr(task, "compute_losses", halve_images)
+    monkeypatch.setattr(dataset, "load_batch", Mock(wraps=dataset.load_batch))
+    cache, weights = OutputCache(runner, dataset), runner.create_initial_weights(0)
+    first, second = (
+        cache.compute_outputs(HashedWeights(name, weights), range(128))[-1] for name in "ab"
+    )
+    assert (dataset.load_batch.call_count, first.losses.tolist()) == (2, second.losses.tolist())
+
+
 async def test_outputs_of_two_backends_are_never_compared(tmp_path, monkeypatch):
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
     path = write_dataset(tmp_path / "secret.json", 0, 1024)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, GroupedDataset, Indices, TaskError
+from mirelay.tasks.task import Batch, Dataset, GroupedDataset, Indices, TaskError
 from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
 from mirelay.validation.copies import CopyDetector
 from mirelay.validation.outputs import OutputRecorder, Outputs
@@ -53,6 +53,7 @@ class OutputCache:
             len(secret_data), MIN_SECRET_EXAMPLE_COUNT, replace=False
         )
         self._batch_indices = indices.reshape(-1, self._batch_size)
+        self._batches: dict[int, Batch] = {}
         self._outputs: OrderedDict[str, dict[int, Outputs]] = OrderedDict()
         self._scored_lineage: list[str] = []
 
@@ -104,12 +105,16 @@ class OutputCache:
         entry = self._get_entry(version.weights_hash)
         if not (keys := [key for key in self._list_keys(offsets) if key not in entry]):
             return
-        batches = (
-            (key, self._dataset.load_batch(self._batch_indices[key])) for key in keys if may_run()
-        )
+        batches = ((key, self._load_batch(key)) for key in keys if may_run())
         outputs = self._recorder.record_outputs(version.weights, batches)
         entry.update(outputs)
         self.forward_count += len(outputs) * self._batch_size
+
+    def _load_batch(self, key: int) -> Batch:
+        """Decode each batch once. Return a copy, because a task may modify it in place."""
+        if key not in self._batches:
+            self._batches[key] = self._dataset.load_batch(self._batch_indices[key])
+        return {name: tensor.clone() for name, tensor in self._batches[key].items()}
 
     def _list_keys(self, offsets: range) -> range:
         size = self._batch_size
