@@ -1,8 +1,11 @@
 import gc
 import os
+from unittest import mock
 
 import pytest
 from hypothesis import settings
+
+from tests.support.shared_files import DIRECTORY_VARIABLE
 
 # Test processes run in parallel, so each one gets a single compute thread.
 os.environ["OMP_NUM_THREADS"] = "1"
@@ -31,3 +34,18 @@ def isolate_cache_directory(tmp_path_factory):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
         yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def fork_replicas():
+    """A replica's imports take more CPU time than most tests. `simulate` still runs them."""
+    from tests.support.fork_server import ForkingProcessGroup
+
+    with mock.patch("mirelay.simulation.cluster.local.ProcessGroup", ForkingProcessGroup):
+        yield
+
+
+@pytest.fixture(autouse=True, scope="session")
+def set_shared_directory(tmp_path_factory, worker_id):
+    directory = tmp_path_factory.getbasetemp()
+    os.environ[DIRECTORY_VARIABLE] = str(directory if worker_id == "master" else directory.parent)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import math
 import tempfile
 from pathlib import Path
@@ -25,6 +24,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validator.process import run_validator
 from tests.contributor.scripted import STEP_COUNT, ScriptedContributor, ScriptedOptions
+from tests.support.shared_files import cache_across_workers
 
 EXAMPLES_PER_TURN = STEP_COUNT * 128
 BALANCE = 1000
@@ -53,7 +53,7 @@ def create_specification(directory, replicas):
     )
 
 
-@functools.cache
+@cache_across_workers
 def calibrate_once():
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
         return calibrate_model(create_specification(Path(name), replicas))

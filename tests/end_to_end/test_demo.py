@@ -8,6 +8,7 @@ import subprocess
 import sys
 from contextlib import ExitStack, contextmanager
 
+import msgspec
 import psutil
 import pytest
 import tomli_w
@@ -15,8 +16,12 @@ import tomli_w
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import NetworkLayout
 from mirelay.simulation.history import Exchange, History
+from mirelay.simulation.preparation import prepare_inputs
+from mirelay.simulation.progress import wait_for_version
+from mirelay.simulation.scenario import Scenario
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.support.processes import is_running
+from tests.support.shared_files import cache_across_workers, get_shared_path
 
 COMMAND = [sys.executable, "-m", "mirelay"]
 TIMEOUT_S = 400
@@ -58,15 +63,18 @@ def start_process(command, log_path):
             process.kill()
 
 
-def get_model_arguments(tmp_path):
-    """The first simulation of a test process trains version 0, and the others load it."""
-    return ["--initial-model", tmp_path.parent / "simulation-model"]
+@cache_across_workers
+def prepare_model_arguments():
+    """Train the version 0 that all simulations load."""
+    directory = get_shared_path("simulation")
+    prepare_inputs(msgspec.convert(SCENARIO, Scenario), directory, directory / "model")
+    return ["--initial-model", directory / "model"]
 
 
 def start_simulation(tmp_path, **overrides):
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(SCENARIO | overrides))
     arguments = ["--directory", tmp_path / "run", "--report", tmp_path / "report.json"]
-    arguments += get_model_arguments(tmp_path)
+    arguments += prepare_model_arguments()
     command = [*COMMAND, "simulate", tmp_path / "scenario.toml", *arguments]
     return start_process(command, tmp_path / "output.txt")
 
@@ -77,12 +85,6 @@ async def wait_for_cluster(tmp_path, process):
         assert process.poll() is None, (tmp_path / "output.txt").read_text()
         await asyncio.sleep(0.05)
     return json.loads(path.read_text())["replicas"]
-
-
-async def wait_for_version(client, version):
-    head = await client.get_head()
-    while head.version < version:
-        head = await client.get_head(min_index=head.ledger_index + 1)
 
 
 async def find_leader(client):

@@ -13,7 +13,7 @@ from tests.end_to_end.test_demo import (
     COMMAND,
     SCENARIO,
     TIMEOUT_S,
-    get_model_arguments,
+    prepare_model_arguments,
     start_process,
 )
 
@@ -38,7 +38,7 @@ async def test_machines_run_their_shares_and_the_merged_history_is_checked(tmp_p
         }
         (tmp_path / "scenario.toml").write_text(tomli_w.dumps(settings))
         command = [*COMMAND, "simulate", tmp_path / "scenario.toml", "--directory", run_directory]
-        command += get_model_arguments(tmp_path)
+        command += prepare_model_arguments()
         processes = [stack.enter_context(start_process(command, output_path))]
         while "Copy each directory" not in output_path.read_text():
             assert processes[0].poll() is None, output_path.read_text()

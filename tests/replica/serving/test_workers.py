@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import re
 import signal
 
@@ -96,7 +95,10 @@ async def test_workers_are_current_and_end_with_the_main_process(start_network):
     await network.validator.go_offline()
     main_process = cluster.processes[Role.REPLICA, 0]
     main_process.send_signal(signal.SIGSTOP)
-    await asyncio.to_thread(os.waitpid, main_process.pid, os.WUNTRACED)
+    get_status = psutil.Process(main_process.pid).status
+    await wait_until(
+        lambda: asyncio.to_thread(get_status), lambda item: item == psutil.STATUS_STOPPED
+    )
     await asyncio.sleep(read_cache.MAX_SILENCE_S)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(connections[1].exchange(HEAD_REQUEST), 0.2)
