@@ -47,6 +47,7 @@ def list_codes(health):
         ("network", {"close_reason": "", "ticket_count": 0}, "CLOSED"),
         ("network", {"books": replace(BOOKS, reward_pool=99)}, "POOL_EMPTY"),
         ("network", {"books": replace(BOOKS, reward_pool=100)}, "pool_low"),
+        ("network", {"parameters": replace(NETWORK.parameters, max_version=3)}, "MAX_VERSION"),
         ("network", {"audit_backlog": 5}, "AUDIT_BACKLOG"),
         ("network", {"ticket_count": 0}, "QUEUE_EMPTY"),
         ("scheduler", {"online_ticket_count": 0}, "NOBODY_ONLINE"),

@@ -9,7 +9,13 @@ from pathlib import Path
 import click
 
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.cli.network.options import POSITIVE_INTEGER, directory_option, print_receipt
+from mirelay.cli.network.options import (
+    POSITIVE_INTEGER,
+    Output,
+    create_operator_command,
+    describe_receipt,
+    directory_option,
+)
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.protocol.commands import MAX_MIRROR_COUNT
@@ -26,17 +32,17 @@ def mirror() -> None:
     """Fill mirrors, and archive old versions. A STORE is s3://BUCKET/PREFIX or a directory."""
 
 
-@mirror.command("set")
+@create_operator_command("set")
 @click.argument("urls", metavar="[URL]...", nargs=-1)
-@directory_option
-@json_option
-def set_mirrors(urls: tuple[str, ...], directory: Path, as_json: bool) -> None:
+async def set_mirrors(operator: Operator, urls: tuple[str, ...]) -> Output:
     """Make newcomers download from these URLs, in order. No URL removes all mirrors."""
     if len(urls) > MAX_MIRROR_COUNT:
         raise click.UsageError(f"Expected at most {MAX_MIRROR_COUNT} URLs, got {len(urls)}.")
     urls = tuple(map(_parse_url, urls))
-    receipt = run_command(Operator.load(directory).set_mirrors(urls))
-    print_receipt(f"Set {len(urls)} mirrors", receipt, as_json)
+    return describe_receipt(f"Set {len(urls)} mirrors", await operator.set_mirrors(urls))
+
+
+mirror.add_command(set_mirrors)
 
 
 @mirror.command("publish")

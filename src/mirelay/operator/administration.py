@@ -4,7 +4,7 @@ import re
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Generic, Self, TypeVar
 
 import msgspec
 from msgspec.structs import asdict
@@ -54,20 +54,24 @@ from mirelay.protocol.rules_versions import MAX_RULES_VERSION, require_known_rul
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
-from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, encode_canonical_json
+from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, T, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
+_DEPOSIT_WARNING = "A queued contributor gets no turn before agreeing to the higher deposit."
 
 _Message = TypeVar("_Message", bound=Message)
 
 
-class ParameterChange(msgspec.Struct, frozen=True):
+class Change(msgspec.Struct, Generic[T], frozen=True):
+    """A revision of the parameters or of the recipe."""
+
     revision: int
-    previous: Parameters
-    current: Parameters
+    previous: T
+    current: T
     receipt: Receipt | None  # None if nothing differs.
+    warnings: tuple[str, ...] = ()
 
 
 def find_differences(
@@ -168,7 +172,7 @@ class Operator:
 
     async def change_parameters(
         self, values: Mapping[str, object], explanation: str
-    ) -> ParameterChange:
+    ) -> Change[Parameters]:
         """Apply the checks of `network init`, and record the change. A value may be text."""
         check_keys(dict(values), Parameters)
         async with self.connect() as client:
@@ -185,14 +189,14 @@ class Operator:
         if parameters.pipeline_depth != previous.pipeline_depth and "turn_timeout_ms" not in values:
             parameters = self._reset_turn_timeout(parameters)
         if parameters == previous:
-            return ParameterChange(revision, previous, parameters, None)
+            return Change(revision, previous, parameters, None)
         check_parameter_rules(parameters)
         check_upload_size(parameters, self.config.turn_bytes)
         check_upload_time(parameters, self.config.turn_bytes, self.config.uplink_mbit_s)
         request = ChangeParameters(revision + 1, parameters, explanation)
-        return ParameterChange(
-            request.revision, previous, parameters, await self._submit_request(request)
-        )
+        receipt = await self._submit_request(request)
+        warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
+        return Change(request.revision, previous, parameters, receipt, warnings)
 
     def _reset_turn_timeout(self, parameters: Parameters) -> Parameters:
         """With the slack of a smaller depth, one stall would cost several intervals."""

@@ -20,6 +20,7 @@ _REMEDIES = {
     "not_committing": "Check the replicas' disks, and the links between their internal ports.",
     "closed": "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
     "paused": "Run `mirelay network resume`.",
+    "max_version": "Raise it with `mirelay network set`, or run `mirelay network close`.",
     "pool_empty": "Run `mirelay network fund AMOUNT`.",
     "no_validator": "Start one. If one runs, check its log and its link to the internal ports.",
     "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",

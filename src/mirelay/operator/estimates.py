@@ -45,7 +45,7 @@ def estimate_day(
     """`node_count` counts replicas and validators. All but the leader download each turn."""
     turn_count = compute_daily_turn_count(parameters)
     # A contributor loads a snapshot and the versions after it, and then every version that is
-    # accepted during her call and her turn.
+    # accepted during the call and the turn.
     followed_count = parameters.call_count + parameters.pipeline_depth
     download_bytes = snapshot_bytes + (SNAPSHOT_INTERVAL // 2 + followed_count) * turn_bytes
     return DailyEstimate(

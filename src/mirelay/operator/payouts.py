@@ -38,7 +38,7 @@ class PayoutExport(msgspec.Struct, frozen=True):
 
 
 class PayoutBook:
-    """Subtracts what each account was paid from her withdrawals, oldest first.
+    """Subtracts what each account was paid from its withdrawals, oldest first.
 
     Totals identify what is paid, and withdrawals do not: after a restore, an account can withdraw
     the same credits again under another id.

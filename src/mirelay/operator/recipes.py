@@ -11,10 +11,9 @@ from msgspec.structs import asdict
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.operator.administration import Operator, find_differences
+from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
-from mirelay.protocol.records import Receipt
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings, encode_recipe
 from mirelay.tasks.task import Task
@@ -23,14 +22,6 @@ from mirelay.validation.turn_settings import load_turn_settings
 
 # `adapt_calibration` follows the first two, and the third does not affect training.
 _UNCALIBRATED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
-
-
-class RecipeChange(msgspec.Struct, frozen=True):
-    revision: int
-    previous: RecipeSettings
-    current: RecipeSettings
-    receipt: Receipt | None  # None if nothing differs.
-    warnings: tuple[str, ...] = ()
 
 
 class _Revision(NamedTuple):
@@ -47,13 +38,13 @@ async def fetch_recipe(operator: Operator) -> RecipeSettings:
 
 async def change_recipe(
     operator: Operator, values: Mapping[str, object], explanation: str
-) -> RecipeChange:
+) -> Change[RecipeSettings]:
     """Change settings that need no new calibration. A value may be text."""
     async with operator.connect() as client:
         previous = await _fetch_revision(operator, client)
     recipe = _replace_settings(previous.recipe, values)
     if recipe == previous.recipe:
-        return RecipeChange(previous.number, recipe, recipe, None)
+        return Change(previous.number, recipe, recipe, None)
     for key, (old, new) in find_differences(previous.recipe, recipe).items():
         if key not in _UNCALIBRATED_KEYS or None in (old, new):
             raise ConfigError(
@@ -74,7 +65,7 @@ async def recalibrate_network(
     secret_data: Path,
     step_count: int | None = None,
     on_progress: Callable[[float], None] | None = None,
-) -> RecipeChange:
+) -> Change[RecipeSettings]:
     """Measure new limits with trial turns on the head, whose weights are then discarded."""
     # Imported here, because they load torch.
     from mirelay.tasks.recipe_fitting import fit_recipe
@@ -135,7 +126,7 @@ async def _record_revision(
     recipe: RecipeSettings,
     calibration_json: str,
     explanation: str,
-) -> RecipeChange:
+) -> Change[RecipeSettings]:
     record = RecipeRecord(encode_recipe(recipe), calibration_json)
     receipt = await operator.change_recipe(previous.number + 1, record, explanation)
-    return RecipeChange(previous.number + 1, previous.recipe, recipe, receipt)
+    return Change(previous.number + 1, previous.recipe, recipe, receipt)

@@ -4,115 +4,96 @@ from pathlib import Path
 
 import click
 
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import json_option, run_command
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
+    Output,
+    create_operator_command,
+    describe_change,
+    describe_receipt,
+    describe_settings,
     directory_option,
     explanation_option,
-    format_change,
     parse_assignments,
-    print_receipt,
 )
 from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 
 
-@click.command("pause")
+@create_operator_command("pause")
 @click.option("--explanation", default="", help="Public. Contributors see it while they wait.")
-@directory_option
-@json_option
-def pause_assignment(explanation: str, directory: Path, as_json: bool) -> None:
+async def pause_assignment(operator: Operator, explanation: str) -> Output:
     """Stop assigning turns. Open turns still finish and settle."""
-    receipt = run_command(Operator.load(directory).set_paused(True, explanation))
-    print_receipt("Paused", receipt, as_json)
+    receipt = await operator.set_paused(True, explanation)
+    return describe_receipt("Paused", receipt)
 
 
-@click.command("resume")
-@directory_option
-@json_option
-def resume_assignment(directory: Path, as_json: bool) -> None:
+@create_operator_command("resume")
+async def resume_assignment(operator: Operator) -> Output:
     """Resume assigning turns."""
-    print_receipt("Resumed", run_command(Operator.load(directory).set_paused(False)), as_json)
+    return describe_receipt("Resumed", await operator.set_paused(False))
 
 
-@click.command("parameters")
-@directory_option
-@json_option
-def print_parameters(directory: Path, as_json: bool) -> None:
+@create_operator_command("parameters")
+async def print_parameters(operator: Operator) -> Output:
     """Show the current parameters."""
-    print_result(run_command(Operator.load(directory).fetch_parameters()), as_json)
+    return describe_settings(await operator.fetch_parameters())
 
 
-@click.command("set")
+@create_operator_command("set")
 @click.argument("assignments", metavar="KEY=VALUE...", nargs=-1, required=True)
 @explanation_option
-@directory_option
-@json_option
-def change_parameters(
-    assignments: tuple[str, ...], explanation: str, directory: Path, as_json: bool
-) -> None:
+async def change_parameters(
+    operator: Operator, assignments: tuple[str, ...], explanation: str
+) -> Output:
     """Change parameters for later turns. Open turns keep their terms."""
     values = parse_assignments(assignments)
-    change = run_command(Operator.load(directory).change_parameters(values, explanation))
-    lines = format_change(change.previous, change.current, change.revision, change.receipt)
-    if change.current.deposit > change.previous.deposit:
-        lines.append("A queued contributor gets no turn until she agrees to the higher deposit.")
-    print_result(change, as_json, "\n".join(lines))
+    return describe_change(await operator.change_parameters(values, explanation))
 
 
-@click.command("activate-rules")
-@directory_option
-@json_option
-def activate_rules(directory: Path, as_json: bool) -> None:
+@create_operator_command("activate-rules")
+async def activate_rules(operator: Operator) -> Output:
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
-    receipt = run_command(Operator.load(directory).activate_rules())
-    print_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt, as_json)
+    receipt = await operator.activate_rules()
+    return describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
 
 
-@click.command("exclude")
+@create_operator_command("exclude")
 @click.argument("account_id")
 @explanation_option
-@directory_option
-@json_option
-def exclude_account(account_id: str, explanation: str, directory: Path, as_json: bool) -> None:
-    """Bar ACCOUNT_ID from turns and challenges. Her open turns settle, and she can withdraw."""
-    receipt = run_command(Operator.load(directory).set_excluded(account_id, True, explanation))
-    print_receipt(f"Excluded {account_id}", receipt, as_json)
+async def exclude_account(operator: Operator, account_id: str, explanation: str) -> Output:
+    """Bar ACCOUNT_ID from turns and challenges. Its open turns settle, and it can withdraw."""
+    receipt = await operator.set_excluded(account_id, True, explanation)
+    return describe_receipt(f"Excluded {account_id}", receipt)
 
 
-@click.command("readmit")
+@create_operator_command("readmit")
 @click.argument("account_id")
 @explanation_option
-@directory_option
-@json_option
-def readmit_account(account_id: str, explanation: str, directory: Path, as_json: bool) -> None:
-    """End the exclusion of ACCOUNT_ID. She can join the queue again, at its end."""
-    receipt = run_command(Operator.load(directory).set_excluded(account_id, False, explanation))
-    print_receipt(f"Readmitted {account_id}", receipt, as_json)
+async def readmit_account(operator: Operator, account_id: str, explanation: str) -> Output:
+    """End the exclusion of ACCOUNT_ID. It can join the queue again, at its end."""
+    receipt = await operator.set_excluded(account_id, False, explanation)
+    return describe_receipt(f"Readmitted {account_id}", receipt)
 
 
-@click.command("close")
+@create_operator_command("close")
 @explanation_option
 @click.confirmation_option(prompt="A closed network never assigns a turn again. Close it?")
-@directory_option
-@json_option
-def close_network(explanation: str, directory: Path, as_json: bool) -> None:
+async def close_network(operator: Operator, explanation: str) -> Output:
     """End the network. Deposits return, earned rewards are paid, and withdrawals continue."""
-    receipt = run_command(Operator.load(directory).close_network(explanation))
+    receipt = await operator.close_network(explanation)
     advice = "Keep the validators running until `network status` shows no open turn."
-    print_receipt("Closed", receipt, as_json, advice)
+    return describe_receipt("Closed", receipt, advice)
 
 
-@click.command("revert")
+@create_operator_command("revert")
 @click.argument("version", type=POSITIVE_INTEGER)
 @explanation_option
-@directory_option
-@json_option
-def revert_version(version: int, explanation: str, directory: Path, as_json: bool) -> None:
+async def revert_version(operator: Operator, version: int, explanation: str) -> Output:
     """Undo VERSION and all later versions, by appending one with the weights of its parent."""
-    receipt = run_command(Operator.load(directory).revert_version(version, explanation))
-    print_receipt(f"Reverted version {version}", receipt, as_json)
+    receipt = await operator.revert_version(version, explanation)
+    return describe_receipt(f"Reverted version {version}", receipt)
 
 
 @click.command("accept-restore")

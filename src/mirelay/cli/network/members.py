@@ -7,7 +7,11 @@ from pathlib import Path
 import click
 
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.cli.network.options import directory_option
+from mirelay.cli.network.options import (
+    Output,
+    create_operator_command,
+    directory_option,
+)
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import CONFIG_FILE
 from mirelay.operator.replacement import replace_replica, replace_validator
@@ -26,20 +30,15 @@ _output_option = click.option(
 )
 
 
-@click.command("renew")
+@create_operator_command("renew")
 @click.argument("certificate", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option(
     "--days",
     type=click.IntRange(1, MAX_CERTIFICATE_DAYS),
     help="Default: the specification's certificate_days, or no expiry without it.",
 )
-@directory_option
-@json_option
-def renew_node_certificate(
-    certificate: Path, days: int | None, directory: Path, as_json: bool
-) -> None:
+def renew_node_certificate(operator: Operator, certificate: Path, days: int | None) -> Output:
     """Replace the file CERTIFICATE, even if it has expired. It works offline, and moves no key."""
-    operator = Operator.load(directory)
     lifetime = timedelta(days=days) if days else operator.config.certificate_lifetime
     try:
         renewed = renew_certificate(operator.load_authority(), certificate.read_bytes(), lifetime)
@@ -48,7 +47,7 @@ def renew_node_certificate(
     write_file_atomically(certificate, renewed)
     expiry = datetime.fromtimestamp(get_expiry_s(renewed), UTC)
     text = f"{certificate} is valid until {expiry:%Y-%m-%d}. Install it, and restart its process."
-    print_result({"expiry": expiry}, as_json, text)
+    return {"expiry": expiry}, [text]
 
 
 @click.command("rotate-secret")
@@ -70,30 +69,23 @@ def rotate_secret(secret_data: Path, directory: Path, as_json: bool) -> None:
     print_result(rotation, as_json, "\n".join(lines))
 
 
-@click.group("replace")
-def replace_member() -> None:
-    """Replace a machine, and revoke its keys. After an interruption, repeat the command."""
-
-
-@replace_member.command("replica")
+@create_operator_command("replica")
 @click.argument("index", type=click.IntRange(0))
 @_output_option
 @click.option("--host", help="The new DNS name or IP address. Default: unchanged.")
 @click.option("--bind-host", help="The interface to listen on. Default: the host.")
 @click.option("--port", type=click.IntRange(1, 65535), help="Default: unchanged.")
 @click.option("--internal-port", type=click.IntRange(1, 65535), help="Default: unchanged.")
-@directory_option
-@json_option
-def replace_replica_machine(
-    index: int, output_directory: Path, directory: Path, as_json: bool, **address: object
-) -> None:
+async def replace_replica_machine(
+    operator: Operator, index: int, output_directory: Path, **address: object
+) -> Output:
     """Replace replica INDEX by one with new keys, which copies the data from its peers."""
     fields = {name: value for name, value in address.items() if value is not None}
-    member = run_command(replace_replica(Operator.load(directory), index, output_directory, fields))
-    _print_replacement(member, output_directory, as_json)
+    member = await replace_replica(operator, index, output_directory, fields)
+    return _describe_replacement(member, output_directory)
 
 
-@replace_member.command("validator")
+@create_operator_command("validator")
 @click.argument("index", type=click.IntRange(0))
 @_output_option
 @click.option(
@@ -102,24 +94,26 @@ def replace_replica_machine(
     required=True,
     help="The network's secret data, which is copied to the new directory.",
 )
-@directory_option
-@json_option
-def replace_validator_machine(
-    index: int, output_directory: Path, secret_data: Path, directory: Path, as_json: bool
-) -> None:
+async def replace_validator_machine(
+    operator: Operator, index: int, output_directory: Path, secret_data: Path
+) -> Output:
     """Replace validator INDEX by one with new keys."""
-    operator = Operator.load(directory)
-    member = run_command(replace_validator(operator, index, output_directory, secret_data))
-    _print_replacement(member, output_directory, as_json)
+    member = await replace_validator(operator, index, output_directory, secret_data)
+    return _describe_replacement(member, output_directory)
 
 
-def _print_replacement(member: Member, output_directory: Path, as_json: bool) -> None:
+@click.group("replace", commands=[replace_replica_machine, replace_validator_machine])
+def replace_member() -> None:
+    """Replace a machine, and revoke its keys. After an interruption, repeat the command."""
+
+
+def _describe_replacement(member: Member, output_directory: Path) -> Output:
     command = ["mirelay", member.role.value, str(output_directory / CONFIG_FILE)]
     text = (
         f"Replaced {member.role} {member.index} by generation {member.generation}. Start it:\n"
         f"  {shlex.join(command)}"
     )
-    print_result({"member": member, "command": command}, as_json, text)
+    return {"member": member, "command": command}, [text]
 
 
 COMMANDS = (renew_node_certificate, rotate_secret, replace_member)

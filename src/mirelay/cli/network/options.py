@@ -1,15 +1,21 @@
 """Options and output that the `network` commands share."""
 
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
+from typing import Any
 
 import click
 from msgspec import Struct
+from msgspec.structs import asdict
 
-from mirelay.cli.common import print_result
-from mirelay.operator.administration import find_differences
+from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.types import MAX_INTEGER
+
+Output = tuple[object, Sequence[str]]  # The value of `--json`, and the lines of text.
+_Callback = Callable[..., Output | Coroutine[Any, Any, Output]]
 
 POSITIVE_INTEGER = click.IntRange(1, MAX_INTEGER)
 
@@ -28,6 +34,25 @@ explanation_option = click.option(
 )
 
 
+def create_operator_command(name: str) -> Callable[[_Callback], click.Command]:
+    """The decorated function receives the `Operator` of `--directory`, and may be a coroutine."""
+
+    def create_command(callback: _Callback) -> click.Command:
+        @functools.wraps(callback)
+        def run_callback(directory: Path, as_json: bool, **arguments: object) -> None:
+            output = callback(Operator.load(directory), **arguments)
+            result, lines = output if isinstance(output, tuple) else run_command(output)
+            print_result(result, as_json, "\n".join(lines))
+
+        return json_option(directory_option(click.command(name)(run_callback)))
+
+    return create_command
+
+
+def describe_settings(settings: Struct) -> Output:
+    return settings, [f"{key}: {value}" for key, value in asdict(settings).items()]
+
+
 def create_progress_reporter(label: str) -> Callable[[float], None]:
     """Return a callback that prints the finished share to standard error, in steps of 5%."""
     printed_share = -1.0
@@ -41,9 +66,8 @@ def create_progress_reporter(label: str) -> Callable[[float], None]:
     return report_progress
 
 
-def print_receipt(action: str, receipt: Receipt, as_json: bool, *lines: str) -> None:
-    text = "\n".join([f"{action} at ledger index {receipt.ledger_index}.", *lines])
-    print_result(receipt, as_json, text)
+def describe_receipt(action: str, receipt: Receipt, *lines: str) -> Output:
+    return receipt, [f"{action} at ledger index {receipt.ledger_index}.", *lines]
 
 
 def parse_assignments(assignments: tuple[str, ...]) -> dict[str, str]:
@@ -56,13 +80,12 @@ def parse_assignments(assignments: tuple[str, ...]) -> dict[str, str]:
     return values
 
 
-def format_change(
-    previous: Struct, current: Struct, revision: int, receipt: Receipt | None
-) -> list[str]:
-    if receipt is None:
-        return [f"Revision {revision} already has these values."]
-    differences = find_differences(previous, current)
-    return [
+def describe_change(change: Change[Any]) -> Output:
+    if change.receipt is None:
+        return change, [f"Revision {change.revision} already has these values."]
+    differences = find_differences(change.previous, change.current)
+    return change, [
         *(f"{key}: {old} -> {new}" for key, (old, new) in differences.items()),
-        f"Recorded revision {revision} at ledger index {receipt.ledger_index}.",
+        f"Recorded revision {change.revision} at ledger index {change.receipt.ledger_index}.",
+        *(f"Warning: {warning}" for warning in change.warnings),
     ]
