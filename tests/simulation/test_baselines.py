@@ -163,7 +163,8 @@ def test_incomparable_inputs_are_refused(create_scenario, directory, tmp_path, f
 
 
 def test_diverged_baseline_is_refused_and_not_stored(create_scenario, inputs, tmp_path):
-    scenario = create_scenario(pooled={"step_count": 40, "recipe": {"learning_rate": 100}})
+    task = SCENARIO["task"] | {"options": {"learning_rate": 1e30}}
+    scenario = create_scenario(task=task, pooled={"step_count": 2})
     with pytest.raises(ConfigError, match="Lower its learning rate"):
         BaselineCache(scenario, inputs, tmp_path).obtain_pooled(lambda: None)
     assert not list(tmp_path.iterdir())
