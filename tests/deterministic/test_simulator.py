@@ -1,3 +1,4 @@
+import json
 import os
 import subprocess
 import sys
@@ -42,18 +43,8 @@ EXPECTED_VIOLATIONS = {
     "collect_restored_blobs": "collected_blob",
     "omit_snapshot_deletions": "wrong_snapshot",
 }
-# Tried first, only for speed. `python -m tests.deterministic.simulator --mutant` finds new ones.
-FIRST_SEEDS = {
-    "disable_acknowledgment_limit": 161,
-    "count_time_without_quorum": 67,
-    "assume_leader_lease": 29,
-    "disable_recovery": 72,
-    "ignore_disruptions": 83,
-    "ignore_failed_repairs": 90,
-    "release_every_name": 32,
-    "release_before_durable_commit": 24,
-    "archive_open_turns": 18,
-}
+# Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
+FIRST_SEEDS_PATH = Path(__file__).with_name("first_seeds.json")
 
 
 def test_random_fault_schedules_keep_every_promise():
@@ -113,12 +104,19 @@ def test_snapshots_do_not_change_the_ledger():
     assert restoring_seed_count == 2
 
 
-@pytest.mark.parametrize("mutant", MUTANTS)
-def test_simulation_detects_mutant(mutant):
+def find_detecting_seed(mutant):
+    first_seed = json.loads(FIRST_SEEDS_PATH.read_bytes()).get(mutant)
     needs_snapshots = MUTANTS[mutant] in SNAPSHOT_MUTANTS
     fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
-    results = (
-        run_seed(seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name)
-        for seed in sorted(range(1000), key=lambda seed: seed != FIRST_SEEDS.get(mutant))
-    )
-    assert any(result.violation_kind == EXPECTED_VIOLATIONS[mutant] for result in results)
+    for seed in sorted(range(1000), key=lambda seed: seed != first_seed):
+        result = run_seed(
+            seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name
+        )
+        if result.violation_kind == EXPECTED_VIOLATIONS[mutant]:
+            return seed
+    return None
+
+
+@pytest.mark.parametrize("mutant", MUTANTS)
+def test_simulation_detects_mutant(mutant):
+    assert find_detecting_seed(mutant) is not None
