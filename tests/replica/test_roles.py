@@ -17,7 +17,8 @@ from mirelay.replica.routes.roles import create_role_middleware
 
 EXPECTED_INTERNAL_ROLES = {
     "/internal/v1/consensus": {Role.REPLICA},
-    "/internal/v1/polls": {Role.REPLICA},
+    "/internal/v1/poll-batches": {Role.REPLICA},
+    "/internal/v1/request-batches": {Role.REPLICA},
     "/internal/v1/uploads": {Role.REPLICA, Role.VALIDATOR},
     "/internal/v1/jobs": {Role.VALIDATOR},
     "/internal/v1/problems": {Role.VALIDATOR},
@@ -32,7 +33,7 @@ async def test_every_route_admits_exactly_its_roles(start_network):
     network = await start_network(1)
     await network.validator.go_offline()
     config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
-    public_app, internal_app = create_applications(config, *(MagicMock() for _ in range(8)))
+    public_app, internal_app = create_applications(config, *(MagicMock() for _ in range(7)))
     internal_routes = list_routes(internal_app) - list_routes(public_app)
     assert {path for _, path in internal_routes} == set(EXPECTED_INTERNAL_ROLES)
     contexts = {

@@ -13,7 +13,6 @@ from mirelay.consensus.errors import LogCorruptionError
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
-from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
@@ -121,24 +120,11 @@ class ReplicaRuntime:
         self._changed = asyncio.Event()
         self._announce_scheduler_change()
 
-    async def commit_request(self, message: SignedMessage) -> Receipt:
-        """Return the receipt of a request whose signature is verified, or raise its refusal."""
+    def enqueue_request(self, message: SignedMessage) -> asyncio.Future[Receipt | RequestError]:
+        """Queue a request whose signature is verified. Its retries share the returned future."""
         self.core.get_proposer().enqueue_request(message)
         self.schedule_advance()
-        future = self._outcomes.setdefault(message.compute_id(), asyncio.Future())
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.shield(future), MAX_WAIT_MS / 1000)
-        if not future.done():
-            raise RequestError(
-                ErrorCode.OUTCOME_UNKNOWN,
-                f"No commit within {MAX_WAIT_MS} ms. Send the same request again.",
-            )
-        outcome = future.result()
-        if isinstance(outcome, RequestError):
-            raise RequestError.from_body(outcome.body)
-        if outcome.refusal is not None:
-            raise RequestError.from_body(outcome.refusal)
-        return outcome
+        return self._outcomes.setdefault(message.compute_id(), asyncio.Future())
 
     def read_entries(self, start_index: int, count: int) -> bytes:
         """Damage that a request finds in the log ends the process at the next step."""

@@ -28,7 +28,6 @@ from mirelay.replica.disk.snapshot_database import UnusableSnapshotError, remove
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_counter
 from mirelay.replica.routes.applications import create_applications
-from mirelay.replica.routes.poll_batches import PollBatcher
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.delay_probes import DelayProbes
@@ -86,13 +85,12 @@ async def run_replica(
         keeper = CheckpointKeeper(core, rebuilder, session)
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
-        batcher = PollBatcher(runtime, session)
         pacer = BulkPacer()
         probes = DelayProbes(core.peers, session, pacer.is_active)
         connections = ConnectionTable(raise_file_descriptor_limit(), pacer.acquire_bytes)
         workers = WorkerPool(config, connections, runtime)
         public_app, internal_app = create_applications(
-            config, runtime, blobs, repair, keeper, files, quotas, batcher, session
+            config, runtime, blobs, repair, keeper, files, quotas, session
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)
@@ -115,7 +113,6 @@ async def run_replica(
             repair,
             keeper,
             files,
-            batcher.run(),
             connections.close_expired_connections(),
             workers.run(public_handler),
             probes.run(),

@@ -8,13 +8,13 @@ from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
+from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
 from mirelay.replica.routes.metrics import ReplicaMetrics
 from mirelay.replica.routes.middleware import ProtocolMiddleware
 from mirelay.replica.routes.pages import PageApi
-from mirelay.replica.routes.poll_batches import PollBatcher
 from mirelay.replica.routes.presence import PresenceApi
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
@@ -36,7 +36,6 @@ def create_applications(
     keeper: CheckpointKeeper,
     files: ServedFiles,
     quotas: Quotas,
-    batcher: PollBatcher,
     session: aiohttp.ClientSession,
 ) -> tuple[web.Application, web.Application]:
     """Return the applications of the public port and of the internal port."""
@@ -45,6 +44,8 @@ def create_applications(
     status_api = StatusApi(config, runtime, repair, keeper)
     read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
+    presence_api = PresenceApi(runtime, quotas, forwarder, session, key)
+    write_api = WriteApi(runtime, quotas, forwarder, session)
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)
     runtime.entry_observers += [metrics.record_entries, log_entries]
@@ -53,8 +54,8 @@ def create_applications(
         *read_api.routes,
         *dashboard_api.routes,
         *PageApi(runtime.core, dashboard_api, config.ca_file.read_text(encoding="ascii")).routes,
-        *WriteApi(runtime, quotas, forwarder).routes,
-        *PresenceApi(runtime, quotas, forwarder, batcher, key).routes,
+        *write_api.routes,
+        *presence_api.routes,
         *UploadApi(runtime, blobs, quotas, forwarder).routes,
         *ProbeApi(quotas).routes,
         metrics.route,
@@ -74,6 +75,8 @@ def create_applications(
         [
             *internal_api.routes,
             *status_api.internal_routes,
+            web.post(POLL_BATCH_PATH, presence_api.post_batch),
+            web.post(REQUEST_BATCH_PATH, write_api.post_batch),
             web.get(BLOB_PATH, read_api.get_any_blob),
         ]
     )

@@ -20,7 +20,6 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tls import NodeIdentity, get_peer_identity
 from mirelay.protocol.types import decode_json
 from mirelay.replica.blobs.upload_feed import answer_upload_poll
-from mirelay.replica.routes.poll_batches import POLLS_PATH, answer_poll_batch
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import create_json_response, read_body, wait_until
 from mirelay.scheduling.jobs import GATE_RESERVATION_MS
@@ -38,7 +37,6 @@ class InternalApi:
         return [
             web.get(CONSENSUS_PATH, self.accept_peer),
             web.post(JOBS_PATH, self.poll_jobs),
-            web.post(POLLS_PATH, functools.partial(answer_poll_batch, self._runtime)),
             web.post(UPLOADS_PATH, functools.partial(answer_upload_poll, self._runtime)),
         ]
 

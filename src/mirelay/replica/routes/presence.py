@@ -1,27 +1,28 @@
 """The route of signed polls, which the leader answers from its soft state."""
 
+from typing import cast
+
+import aiohttp
 from aiohttp import web
 from msgspec.structs import replace
 
 from mirelay.protocol import api
-from mirelay.protocol.checkpoints import HASH_HEADER
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.signing import Purpose, SigningKey
-from mirelay.protocol.tls_contexts import TrafficClass
-from mirelay.replica.routes.forwarding import Forwarder
-from mirelay.replica.routes.poll_batches import (
-    PollBatcher,
-    PollResult,
-    RefusedPoll,
-    VerifiedPoll,
-    answer_poll,
+from mirelay.protocol.types import Message, decode_json
+from mirelay.replica.routes.batches import (
+    MAX_BATCH_BYTES,
+    POLL_BATCH_PATH,
+    Batcher,
+    create_batch_response,
+    is_batchable,
 )
+from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.priority_tokens import create_token
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.connections import Connection
 from mirelay.replica.serving.http import (
     CONNECTION,
-    create_error_response,
     create_json_response,
     grant_priority,
     read_body,
@@ -39,20 +40,32 @@ from mirelay.scheduling.scheduler import Scheduler
 _MAX_KEEP_ALIVE_MS = 15_000
 
 
+class _VerifiedPoll(Message, frozen=True):
+    """A poll whose signature a replica has verified."""
+
+    account_id: str
+    presence: api.Presence
+    is_overloaded: bool  # It waited behind a backlog on that replica.
+
+
+_BATCH_DECODER = LenientDecoder(list[_VerifiedPoll])
+_REPLY_DECODER = LenientDecoder(api.PresenceReply)
+
+
 class PresenceApi:
     def __init__(
         self,
         runtime: ReplicaRuntime,
         quotas: Quotas,
         forwarder: Forwarder,
-        batcher: PollBatcher,
+        session: aiohttp.ClientSession,
         key: SigningKey,
     ) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._quotas = quotas
         self._forwarder = forwarder
-        self._batcher = batcher
+        self._batcher = Batcher(runtime.core, session, POLL_BATCH_PATH, max_batch_count=1)
         self._key = key
 
     @property
@@ -71,12 +84,13 @@ class PresenceApi:
         if (leader_id := self._forwarder.find_target(request)) is not None:
             return await self._forwarder.forward_signed(leader_id, request, account_id, body)
         connection = request.get(CONNECTION)
-        poll = VerifiedPoll(account_id, presence, bool(connection and connection.is_overloaded))
-        if connection and self._is_batched(connection, presence):
-            return _create_batched_response(await self._batcher.submit_poll(poll))
-        reply = answer_poll(self._runtime, poll)
+        poll = _VerifiedPoll(account_id, presence, bool(connection and connection.is_overloaded))
+        is_waiting = presence.seen_revision is None and presence.turn_id is None
+        if is_waiting and is_batchable(self._core, request):
+            return await self._forward_poll(poll)
+        reply = self._answer_poll(poll)
         if reply.revision is None:
-            return _create_poll_response(reply)
+            return _limit_keep_alive(create_json_response(reply), reply)
         grant_priority(request, account_id)
 
         def is_reply_outdated() -> bool:
@@ -93,31 +107,39 @@ class PresenceApi:
         token = create_token(self._key, self._core.network_id, account_id, reply.time_ms)
         return create_json_response(replace(reply, priority_token=token))
 
-    def _is_batched(self, connection: Connection, presence: api.Presence) -> bool:
-        """A device in the draw, with a call or with a turn needs the leader's own connection."""
-        node = self._core.node
-        return (
-            self._core.is_serving
-            and not node.is_leader
-            and node.leader_id is not None
-            and connection.claimed_class is TrafficClass.DEFAULT
-            and presence.seen_revision is None
-            and presence.turn_id is None
-        )
+    async def post_batch(self, request: web.Request) -> web.Response:
+        """The caller must be a replica, since the polls have no signatures."""
+        polls = decode_json(await read_body(request, MAX_BATCH_BYTES), _BATCH_DECODER)
+        self._core.get_proposer()
+        results: list[api.PresenceReply | RequestError] = []
+        for poll in polls:
+            try:
+                results.append(self._answer_poll(poll))
+            except RequestError as error:
+                results.append(error)
+        return create_batch_response(results)
+
+    def _answer_poll(self, poll: _VerifiedPoll) -> api.PresenceReply:
+        scheduler = self._scheduler
+        scheduler.record_presence(poll.account_id, poll.presence)
+        reply = scheduler.create_presence_reply(poll.account_id, is_overloaded=poll.is_overloaded)
+        if reply.revision is not None:
+            self._runtime.schedule_advance()  # The chain may be waiting for this device.
+        return reply
+
+    async def _forward_poll(self, poll: _VerifiedPoll) -> web.Response:
+        if (response := await self._batcher.forward_item(poll)) is None:
+            raise RequestError(
+                ErrorCode.NOT_LEADER,
+                "This replica is not the leader, and no leader answered the forwarded poll.",
+                leader_id=self._core.node.leader_id,
+            )
+        if response.status != web.HTTPOk.status_code:
+            return response
+        return _limit_keep_alive(response, _REPLY_DECODER.decode(cast(bytes, response.body)))
 
 
-def _create_poll_response(reply: api.PresenceReply) -> web.Response:
-    response = create_json_response(reply)
+def _limit_keep_alive(response: web.Response, reply: api.PresenceReply) -> web.Response:
     if reply.poll_interval_ms > _MAX_KEEP_ALIVE_MS:
         response.force_close()
-    return response
-
-
-def _create_batched_response(result: PollResult) -> web.Response:
-    if isinstance(result, RefusedPoll):
-        response = create_error_response(RequestError.from_body(result.error))
-    else:
-        response = _create_poll_response(result.reply)
-    response.headers[api.INDEX_HEADER] = str(result.ledger_index)
-    response.headers[HASH_HEADER] = result.ledger_hash
     return response

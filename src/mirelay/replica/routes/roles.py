@@ -9,12 +9,13 @@ from mirelay.consensus.transport import CONSENSUS_PATH
 from mirelay.protocol.api import JOBS_PATH, PROBLEMS_PATH, UPLOADS_PATH
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
+from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.internal import get_caller_identity
-from mirelay.replica.routes.poll_batches import POLLS_PATH
 
 _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     CONSENSUS_PATH: {Role.REPLICA},
-    POLLS_PATH: {Role.REPLICA},
+    POLL_BATCH_PATH: {Role.REPLICA},
+    REQUEST_BATCH_PATH: {Role.REPLICA},
     UPLOADS_PATH: {Role.REPLICA, Role.VALIDATOR},
     JOBS_PATH: {Role.VALIDATOR},
     PROBLEMS_PATH: {Role.VALIDATOR},

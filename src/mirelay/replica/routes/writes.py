@@ -1,14 +1,22 @@
-"""The route of signed requests, which only the leader answers."""
+"""The route of signed requests, which the leader commits."""
 
+import asyncio
+import contextlib
 import math
 
+import aiohttp
 from aiohttp import web
 
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import api, commands
+from mirelay.protocol.check_cache import add_passed_checks, record_passed_checks
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import Purpose, SignedMessage
+from mirelay.protocol.types import Message, decode_json
+from mirelay.replica.routes import batches
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import (
@@ -21,13 +29,36 @@ from mirelay.replica.signed_messages import (
     admit_message,
 )
 
+_MAX_BATCH_COUNT = 4  # A batch is answered after its commit, so one would double the latency.
+
+_PendingOutcome = asyncio.Future[Receipt | RequestError]
+
+
+class _VerifiedRequest(Message, frozen=True):
+    """A request that a follower has admitted."""
+
+    message: SignedMessage
+    passed_checks: list[bytes]  # Of a voucher's signatures, for `add_passed_checks`.
+
+
+_BATCH_DECODER = LenientDecoder(list[_VerifiedRequest])
+
 
 class WriteApi:
-    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas, forwarder: Forwarder) -> None:
+    def __init__(
+        self,
+        runtime: ReplicaRuntime,
+        quotas: Quotas,
+        forwarder: Forwarder,
+        session: aiohttp.ClientSession,
+    ) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._quotas = quotas
         self._forwarder = forwarder
+        self._batcher = batches.Batcher(
+            runtime.core, session, batches.REQUEST_BATCH_PATH, _MAX_BATCH_COUNT
+        )
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -47,9 +78,56 @@ class WriteApi:
             if message.compute_id() in self._state.receipts:
                 decide_command(self._state, message)
             return await self._forwarder.forward_signed(leader_id, request, message.signer, body)
-        return create_json_response(await self._commit_request(message, operation))
+        if (
+            isinstance(operation, commands.RedeemVoucher | commands.JoinQueue)
+            and len(body) <= batches.MAX_ITEM_BYTES // 2
+            and batches.is_batchable(self._core, request)
+            and (item := self._verify_request(message))
+        ):
+            return await self._forward_in_batch(item, operation)
+        await _wait_for_outcomes([future := self._enqueue_request(message, operation)])
+        if isinstance(outcome := _get_outcome(future), RequestError):
+            raise RequestError.from_body(outcome.body)
+        return create_json_response(outcome)
 
-    async def _commit_request(self, message: SignedMessage, request: commands.Request) -> Receipt:
+    async def post_batch(self, request: web.Request) -> web.Response:
+        """The caller must be a replica, since the signatures are not verified again."""
+        items = decode_json(await read_body(request, batches.MAX_BATCH_BYTES), _BATCH_DECODER)
+        self._core.get_proposer()
+        futures: list[_PendingOutcome] = []
+        for item in items:
+            add_passed_checks(item.passed_checks)
+            try:
+                operation = decode_json(item.message.payload, commands.REQUEST_DECODER)
+                futures.append(self._enqueue_request(item.message, operation))
+            except RequestError as error:
+                futures.append(asyncio.Future())
+                futures[-1].set_result(error)
+        await _wait_for_outcomes(futures)
+        return batches.create_batch_response(map(_get_outcome, futures))
+
+    def _verify_request(self, message: SignedMessage) -> _VerifiedRequest | None:
+        """Return None if this ledger refuses `message`. It may lag, so the client is redirected."""
+        with contextlib.suppress(RequestError), record_passed_checks() as passed_checks:
+            decide_command(self._state, message)
+            return _VerifiedRequest(message, passed_checks)
+        return None
+
+    async def _forward_in_batch(
+        self, item: _VerifiedRequest, request: commands.Request
+    ) -> web.Response:
+        with self._quotas.batched_requests.acquire(_get_quota_key(item.message, request)):
+            if (response := await self._batcher.forward_item(item)) is not None:
+                return response
+        raise RequestError(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "No leader answered the forwarded request. Send it again.",
+            leader_id=self._core.node.leader_id,
+        )
+
+    def _enqueue_request(
+        self, message: SignedMessage, request: commands.Request
+    ) -> _PendingOutcome:
         """Apply the limits that keep the log from growing for free."""
         self._core.get_proposer()
         state, signer = self._state, message.signer
@@ -60,14 +138,40 @@ class WriteApi:
             or isinstance(request, commands.SubmitTurn | commands.WithdrawTurn)
         )
         if is_exempt:
-            return await self._runtime.commit_request(message)
+            return self._runtime.enqueue_request(message)
+        key = _get_quota_key(message, request)
         if isinstance(request, commands.RedeemVoucher):
-            # A batch would record the refusal of every other key that redeems the same voucher.
-            with self._quotas.redemptions.acquire(f"Voucher {request.voucher.signature[:32]}"):
-                return await self._runtime.commit_request(message)
+            # An entry would record the refusal of every other key that redeems the same voucher.
+            with contextlib.ExitStack() as stack:
+                stack.enter_context(self._quotas.redemptions.acquire(key))
+                future = self._runtime.enqueue_request(message)
+                release_quota = stack.pop_all().close
+            future.add_done_callback(lambda _: release_quota())
+            return future
         # Each turn starts a new bucket: it locks a deposit, and needs another ticket afterwards.
-        key = f"Account {signer} after {len(state.account_turn_ids.get(signer, ()))} turns"
-        decide_command(state, message)  # Only a request that can enter the log is charged.
+        key += f" after {len(state.account_turn_ids.get(signer, ()))} turns"
         self._quotas.ledger_writes.check(key)
+        future = self._runtime.enqueue_request(message)  # A refused request is not charged.
         self._quotas.ledger_writes.charge(key, math.ceil(len(message.payload.encode()) / 1024))
-        return await self._runtime.commit_request(message)
+        return future
+
+
+def _get_quota_key(message: SignedMessage, request: commands.Request) -> str:
+    if isinstance(request, commands.RedeemVoucher):
+        return f"Voucher {request.voucher.signature[:32]}"
+    return f"Account {message.signer}"
+
+
+async def _wait_for_outcomes(futures: list[_PendingOutcome]) -> None:
+    if futures:
+        await asyncio.wait(futures, timeout=api.MAX_WAIT_MS / 1000)
+
+
+def _get_outcome(future: _PendingOutcome) -> Receipt | RequestError:
+    if not future.done():
+        message = f"No commit within {api.MAX_WAIT_MS} ms. Send the same request again."
+        return RequestError(ErrorCode.OUTCOME_UNKNOWN, message)
+    outcome = future.result()
+    if isinstance(outcome, Receipt) and outcome.refusal is not None:
+        return RequestError.from_body(outcome.refusal)
+    return outcome
