@@ -8,7 +8,7 @@ import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal, TypeVar
+from typing import IO, Any, Literal, TypeVar, cast
 
 import msgspec
 
@@ -115,7 +115,7 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     end_s: float
     step_count: int
     version: int = 0
-    session_start_s: float = 0.0  # A restarted contributor trains her turn in a new session.
+    session_start_s: float = 0.0  # A restarted contributor trains the turn in a new session.
     cpu_duration_s: float = 0.0  # Of the calling thread, without the throttle's delays.
     example_count: int = 0  # The distinct examples that the session has read so far.
     is_finished: bool = True  # The session's result follows these steps.
@@ -245,20 +245,21 @@ _DECODER = msgspec.json.Decoder(
 )
 
 
+def open_pipe(file: IO[Any]) -> IO[bytes]:
+    """A child writes `file`, so that the file size limit of a `full_disk` fault does not apply."""
+    return cast(IO[bytes], subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file).stdin)
+
+
 class HistoryWriter:
     """Appends to a new file and flushes each line, so SIGKILL can tear only the last line."""
 
     def __init__(self, directory: Path, name: str, *, is_piped: bool = False) -> None:
-        """With `is_piped`, a child writes the file, so that a file size limit does not apply."""
         directory.mkdir(parents=True, exist_ok=True)
         # A restarted process must not append to a torn line, so the name includes the process id.
-        self._file = (directory / f"{name}.{os.getpid()}.jsonl").open("ab")
+        self._file: IO[bytes] = (directory / f"{name}.{os.getpid()}.jsonl").open("ab")
         if is_piped:
-            read_descriptor, write_descriptor = os.pipe()
-            with self._file:
-                subprocess.Popen(["cat"], stdin=read_descriptor, stdout=self._file)
-            os.close(read_descriptor)
-            self._file = os.fdopen(write_descriptor, "wb")
+            with self._file as file:
+                self._file = open_pipe(file)
         self.write_record(_Header(format_version=2))
 
     def write_record(self, record: Record) -> None:

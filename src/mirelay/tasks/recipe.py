@@ -12,6 +12,7 @@ from mirelay.tasks.task import (
     RecipeDefaultsTask,
     Task,
     TaskError,
+    convert_settings,
     create_default_optimizer,
 )
 
@@ -98,13 +99,7 @@ def create_recipe(
     fields = collect_settings(task, overrides or {}, is_pretrained)
     if fields["optimizer"] != "task":
         fields.setdefault("learning_rate", _UNFITTED_LEARNING_RATE)
-    try:
-        return msgspec.convert(fields, RecipeSettings)
-    except msgspec.ValidationError as error:
-        raise TaskError(
-            f"invalid recipe: {error}; the settings are "
-            f"{', '.join(RecipeSettings.__struct_fields__)}"
-        ) from error
+    return convert_settings("recipe", fields, RecipeSettings)
 
 
 def encode_recipe(recipe: RecipeSettings) -> str:

@@ -39,13 +39,17 @@ class EvidenceError(ValueError):
 def parse_options(
     task_name: str, options: Mapping[str, Any], options_type: type[_Options]
 ) -> _Options:
+    return convert_settings(f"option for task {task_name!r}", options, options_type)
+
+
+def convert_settings(
+    label: str, fields: Mapping[str, Any], settings_type: type[_Options]
+) -> _Options:
     try:
-        return msgspec.convert(options, options_type)
+        return msgspec.convert(fields, settings_type)
     except msgspec.ValidationError as error:
-        raise TaskError(
-            f"invalid option for task {task_name!r}: {error}; the options are "
-            f"{', '.join(options_type.__struct_fields__)}"
-        ) from error
+        names = ", ".join(settings_type.__struct_fields__)
+        raise TaskError(f"invalid {label}: {error}; the settings are {names}") from error
 
 
 def create_default_optimizer(parameters: list[nn.Parameter]) -> Optimizer:

@@ -25,7 +25,7 @@ from mirelay.tasks.registry import load_task
 async def run_actor(config: ActorConfig, history: HistoryWriter) -> None:
     invite = StateDirectory(Path(config.accounts[0].state_directory)).load_invite()
     if config.accounts[0].behavior not in (HONEST, VANISH):
-        # Opening a large dataset at the first cheater's release would delay her by many turns.
+        # Opening a large dataset at a cheater's release would delay its ticket by many turns.
         task = load_task(config.task.name, config.task.options)
         task.load_dataset(Path(config.accounts[0].data_path))
     async with asyncio.TaskGroup() as tasks, NetworkClient(invite, timeout_s=math.inf) as client:

@@ -11,7 +11,7 @@ gc.freeze()  # Otherwise the collection after each account scans all of torch, f
 
 
 class SharedBackendTrainer(Trainer):
-    """With turns of seconds, a selection for each account would cost as much CPU as her turn."""
+    """With turns of seconds, a selection for each account would cost as much CPU as its turn."""
 
     _backend: ClassVar[Backend | None] = None
 

@@ -9,9 +9,8 @@ from mirelay.simulation.history import History
 def check_assignments(ledger: LedgerView, history: History) -> Iterator[str]:
     """A turn locks the current deposit, which its account agreed to, in an open network."""
     event_types = ("turn_assigned", "deposit_agreed", "exclusion_changed", "network_closed")
-    events = [event for event_type in event_types for event in ledger.get_events(event_type)]
     latest: dict[tuple[str, str | None], Event] = {}
-    for event in sorted(events, key=lambda event: event.position):
+    for event in ledger.merge_events(*event_types):
         account_id = event.fields.get("account_id")
         latest[event["type"], account_id] = event
         if event["type"] != "turn_assigned":

@@ -118,10 +118,9 @@ def _is_awaited(ledger: LedgerView, closed: Event) -> bool:
     """Return whether another pending turn or a ticket existed when the turn closed."""
     exit_types = ("version_accepted", "turn_refused", "turn_closed")
     event_types = ("ticket_issued", "ticket_cancelled", "turn_assigned", *exit_types)
-    events = [event for event_type in event_types for event in ledger.get_events(event_type)]
     queued_ids: set[str] = set()
     pending_ids: set[int] = set()
-    for event in sorted(events, key=lambda event: event.position):
+    for event in ledger.merge_events(*event_types):
         if event.position > closed.position:
             break
         if event["type"] == "ticket_issued":

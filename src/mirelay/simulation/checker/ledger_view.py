@@ -1,9 +1,10 @@
 """Indexes of an exported ledger, built from plain JSON with none of the ledger's own code."""
 
 import bisect
+import heapq
 import json
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -72,6 +73,10 @@ class LedgerView:
 
     def get_events(self, event_type: str) -> list[Event]:
         return self._events[event_type]
+
+    def merge_events(self, *event_types: str) -> Iterable[Event]:
+        """Return the events of several types in ledger order."""
+        return heapq.merge(*map(self.get_events, event_types), key=lambda event: event.position)
 
     def get_turn_events(self, event_type: str, turn_id: int) -> list[Event]:
         return self._turn_events[event_type, turn_id]

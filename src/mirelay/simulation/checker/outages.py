@@ -1,4 +1,4 @@
-"""Promise 3: an outage costs an honest contributor nothing, unless her own machine failed."""
+"""Promise 3: an outage costs an honest contributor nothing, unless its own machine failed."""
 
 import math
 from collections import defaultdict
@@ -80,5 +80,5 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
 
 
 def _find_recovery_s(fault: FaultInjected, polls: list[Exchange]) -> float:
-    """A restarted contributor loads her trainer first, so her fault lasts until she polls."""
+    """A restarted contributor loads the trainer first, so `fault` lasts until the next poll."""
     return min((poll.received_s for poll in polls if poll.sent_s > fault.end_s), default=math.inf)

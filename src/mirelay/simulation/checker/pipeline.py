@@ -10,10 +10,9 @@ _EVENT_TYPES = ("turn_assigned", "role_changed", "turn_submitted", *_EXIT_TYPES)
 
 
 def check_roles(ledger: LedgerView, history: History) -> Iterator[str]:
-    events = [event for event_type in _EVENT_TYPES for event in ledger.get_events(event_type)]
     pending_ids: list[int] = []
     holder_id, head_version = None, 0
-    for event in sorted(events, key=lambda event: event.position):
+    for event in ledger.merge_events(*_EVENT_TYPES):
         turn_id = event["turn_id"]
         if event["type"] == "turn_assigned":
             pending_ids.append(turn_id)

@@ -38,17 +38,7 @@ def reserve_replicas(replica_count: int) -> Iterator[tuple[ReplicaSpecification,
 class LocalCluster:
     """A context manager. No child outlives it or this process, even after SIGKILL."""
 
-    def __init__(
-        self,
-        layout: NetworkLayout,
-        log_directory: Path | None = None,
-        validator_arguments: Sequence[str] = ("mirelay", "validator"),
-    ) -> None:
-        """A validator runs as `python -m`, then `validator_arguments`, then its config file."""
-        self._arguments = {
-            Role.REPLICA: ("mirelay", "replica"),
-            Role.VALIDATOR: validator_arguments,
-        }
+    def __init__(self, layout: NetworkLayout, log_directory: Path | None = None) -> None:
         self.layout = layout
         self.invite = layout.load_invite()
         self.log_directory = log_directory or layout.directory / "logs"
@@ -65,7 +55,7 @@ class LocalCluster:
 
     def get_command(self, role: Role, index: int) -> list[str]:
         config_path = self.layout.get_config_path(role, index)
-        return [sys.executable, "-m", *self._arguments[role], str(config_path)]
+        return [sys.executable, "-m", "mirelay", role.value, str(config_path)]
 
     def get_log_path(self, role: Role, index: int) -> Path:
         return self._get_process_log_path(f"{role}-{index}")

@@ -21,15 +21,18 @@ class RecordedCluster(LocalCluster):
     """Its validators have the scenario's threads, and record their exchanges in the history."""
 
     def __init__(self, scenario: Scenario, directory: Path) -> None:
-        super().__init__(
-            NetworkLayout(directory / NETWORK_DIRECTORY_NAME),
-            directory / LOG_DIRECTORY_NAME,
-            ("mirelay.cli.recorded_validator", str(directory / HISTORY_DIRECTORY_NAME)),
-        )
+        layout = NetworkLayout(directory / NETWORK_DIRECTORY_NAME)
+        super().__init__(layout, directory / LOG_DIRECTORY_NAME)
         self.scenario = scenario
         self.directory = directory
         self.config_directory = directory / "configs"
         self.client_names: list[str] = []  # Of the processes that no testbed restarts.
+
+    def get_command(self, role: Role, index: int) -> list[str]:
+        if role is Role.REPLICA:
+            return super().get_command(role, index)
+        paths = self.directory / HISTORY_DIRECTORY_NAME, self.layout.get_config_path(role, index)
+        return [sys.executable, "-m", "mirelay.cli.recorded_validator", *map(str, paths)]
 
     def start_command(
         self,

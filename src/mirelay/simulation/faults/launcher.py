@@ -9,7 +9,6 @@ import functools
 import os
 import runpy
 import sqlite3
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -17,6 +16,7 @@ from typing import Any, Literal
 
 from mirelay.simulation.faults.control import LauncherControl, open_control
 from mirelay.simulation.faults.sync_journal import SyncJournal
+from mirelay.simulation.history import open_pipe
 
 _BLOCKED_POLL_INTERVAL_S = 0.01
 
@@ -76,13 +76,9 @@ def _wrap_wall_clock(control: LauncherControl) -> None:
 
 
 def _redirect_output() -> None:
-    """Log through a pipe, to which the file size limit of a full disk does not apply."""
-    read_descriptor, write_descriptor = os.pipe()
-    subprocess.Popen(["cat"], stdin=read_descriptor)
-    for stream in (sys.stdout, sys.stderr):
-        os.dup2(write_descriptor, stream.fileno())
-    os.close(read_descriptor)
-    os.close(write_descriptor)
+    with open_pipe(sys.stdout) as pipe:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(pipe.fileno(), stream.fileno())
 
 
 def main() -> None:

@@ -68,7 +68,7 @@ _ROLES_BY_KIND = {
     FaultKind.INBOUND_PARTITION: _REPLICA_ROLE,
     FaultKind.CLIENT_PARTITION: _REPLICA_ROLE,
     FaultKind.CORRUPT_LOG: _REPLICA_ROLE,
-    # A contributor's directory has her key and the index that keeps her reads monotonic.
+    # A contributor's directory has the key and the index that keeps its reads monotonic.
     FaultKind.OLD_DISK: _OPERATOR_ROLES,
     FaultKind.EMPTY_DISK: _OPERATOR_ROLES,
     # The limit on file sizes would also stop a contributor's history file.

@@ -28,7 +28,7 @@ class Narrator:
         self._console = console
         self._start_s = time.monotonic()
         self._queue: asyncio.Queue[Event] = asyncio.Queue()
-        self._holder_turn_id: int | None = None  # The last holder, unless she was accepted.
+        self._holder_turn_id: int | None = None  # None after an acceptance.
 
     def print_line(self, text: str, style: str = "") -> None:
         prefix = f"{time.monotonic() - self._start_s:6.1f} s  "

@@ -12,7 +12,7 @@ _Rate = Annotated[float, Meta(ge=0.01, le=100_000)]
 
 
 class LinkSettings(Message, frozen=True, kw_only=True):
-    """The median link. One factor multiplies a contributor's rates and divides her round trip."""
+    """The median link. One factor multiplies a contributor's rates and divides its round trip."""
 
     downlink_mbit_s: _Rate = 100.0
     uplink_mbit_s: _Rate = 20.0

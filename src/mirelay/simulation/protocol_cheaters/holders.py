@@ -28,7 +28,7 @@ class UncheckedHolder(IdleMember):
 
 
 class AcceptedCopier(UncheckedHolder):
-    """Downloads the segments of the newest accepted turn, and uploads them as her own."""
+    """Downloads the segments of the newest accepted turn, and uploads them again."""
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         source = await self.fetch_source(turn)
