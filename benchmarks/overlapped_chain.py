@@ -23,7 +23,6 @@ import msgspec
 import numpy as np
 from offline import BITS_PER_PARAMETER
 
-from mirelay.operator.initial_training import InitialTrainer
 from mirelay.simulation.data.settings import DatasetSettings
 from mirelay.simulation.data.split import split_dataset
 from mirelay.simulation.data.subsets import create_subset
@@ -35,10 +34,11 @@ from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 
-INITIAL_TRAINING_TURN_COUNT = 40  # Of the ideal relay. `network init` trains 20 at twice its speed.
+WARMUP_SPEEDUP = 2  # Of the calibration's steps over the ideal relay's.
 DEFAULT_STEP_COUNT = 48  # Of the ideal relay's turn, for a scenario that sets none.
 IDEAL_EXPORT_VERSION_COUNT = 8
 TIMED_STEP_COUNT = 16
@@ -115,16 +115,18 @@ class Experiment:
         fields = scenario.get("recipe", {})
         recipe = fit_recipe(runner, training_data, fields, seed=seed, pretrained_weights=weights)
         # A fixed step count gives all runs of a scenario and seed the same version 0.
-        batch_size = self.ideal_runner.task.recipe.batch_size
-        example_count = INITIAL_TRAINING_TURN_COUNT * self.step_count * batch_size
-        secret_data = create_subset(self.dataset, self.split.secret)
-        trainer = InitialTrainer(runner, recipe, training_data, secret_data)
-        self.initial_weights, _ = trainer.train_weights(
-            weights or runner.create_initial_weights(seed),
-            np.arange(len(training_data)),
-            example_count // recipe.batch_size,
-            lambda _: None,
-        )
+        example_count = WARMUP_SPEEDUP * self.step_count * self.ideal_runner.task.recipe.batch_size
+        self.initial_weights = calibrate(
+            runner,
+            recipe,
+            training_data=training_data,
+            secret_data=create_subset(self.dataset, self.split.secret),
+            turn_seconds=math.inf,
+            bits_per_parameter=BITS_PER_PARAMETER,
+            seed=seed,
+            step_count=example_count // recipe.batch_size,
+            initial_weights=weights,
+        ).weights
         self.recipe = create_recipe(
             task, msgspec.to_builtins(recipe) | parse_settings(arguments.recipe)
         )
