@@ -8,7 +8,7 @@ CUDA ?= $(shell nvidia-smi --list-gpus >/dev/null 2>&1 && echo 1 || echo 0)
 CPU_TORCH := $(shell grep '^torch==' constraints.txt)+cpu
 CPU_TORCH_INDEX ?= https://download.pytorch.org/whl/cpu
 
-.PHONY: install demo test test-lower-bounds lint
+.PHONY: install demo test test-timm test-lower-bounds lint
 
 install: $(INSTALLED)
 
@@ -30,6 +30,12 @@ demo: $(INSTALLED)
 # Tests often wait for child processes, so four workers also suit a machine with two cores.
 test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses 4 --dist worksteal
+
+# Uses PyPI's builds of torch and torchvision, which match each other. On Linux they take 6 GB.
+test-timm:
+	$(PYTHON) -m venv .venv-timm
+	.venv-timm/bin/pip install --quiet --editable '.[dev,timm]'
+	.venv-timm/bin/pytest tests/tasks/test_backbones.py
 
 # Installs the lowest versions that pyproject.toml allows. The first checks precede the test tools,
 # whose own dependencies would hide a missing one.
