@@ -36,9 +36,9 @@ from mirelay.replica.serving.listeners import (
     serve_internal_port,
     serve_public_port,
 )
-from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.replica.workers.pool import WorkerPool
+from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import lock_directory
 from mirelay.storage.snapshots import SnapshotCache
@@ -85,10 +85,11 @@ async def run_replica(
         keeper = CheckpointKeeper(core, rebuilder, session)
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
-        pacer = BulkPacer()
-        probes = DelayProbes(core.peers, session, pacer.is_active)
-        connections = ConnectionTable(raise_file_descriptor_limit(), pacer.acquire_bytes)
-        workers = WorkerPool(config, connections, runtime)
+        state_descriptor = stack.enter_context(create_state_file())
+        pacer = map_shared_state(state_descriptor).pacer
+        probes = DelayProbes(core.peers, quotas.downloads.count_operations)
+        connections = ConnectionTable(raise_file_descriptor_limit(), pacer)
+        workers = WorkerPool(config, connections, runtime, state_descriptor)
         public_app, internal_app = create_applications(
             config, runtime, blobs, repair, keeper, files, quotas, session
         )
@@ -116,7 +117,7 @@ async def run_replica(
             connections.close_expired_connections(),
             workers.run(public_handler),
             probes.run(),
-            pacer.adapt_rate(probes.get_delay_s),
+            pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
         )
         await runtime.hand_over_on_cancellation(serving)
 

@@ -22,6 +22,7 @@ from mirelay.replica.serving import (
     http,
     listeners,
     pacing,
+    traffic,
 )
 from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
@@ -36,7 +37,8 @@ PING = format_request("POST", "/body")
 class Server:
     def __init__(self, directory):
         self.pacer = pacing.BulkPacer()
-        self.table = connections.ConnectionTable(CAPACITY, self.pacer.acquire_bytes)
+        self.pacer.set_rate(pacing.INITIAL_BYTES_PER_S, download_count=0)
+        self.table = connections.ConnectionTable(CAPACITY, self.pacer)
         self.download_ended = asyncio.Event()
         self._path = directory / "file"
         with self._path.open("wb") as file:
@@ -187,7 +189,7 @@ async def receive_first_byte(client):
 
 
 async def test_late_read_is_shed_unless_it_is_turn_traffic(server, monkeypatch):
-    monkeypatch.setattr(connections, "MAX_READ_DELAY_S", 0)
+    monkeypatch.setattr(traffic, "MAX_READ_DELAY_S", 0)
     read = format_request("GET", "/file", headers={"Range": "bytes=0-9"})
     assert (await server.endpoint.exchange(read)).outcome == "ok"
     monkeypatch.setattr(fair_queue, "MIN_BACKLOG_LENGTH", 0)
@@ -200,7 +202,7 @@ async def test_download_without_priority_is_paced_whatever_class_it_claims(serve
     read = format_request("GET", "/file", headers={"Range": "bytes=0-999999"})
     endpoints = (server.endpoint, server.turn_endpoint)
     assert [(await item.exchange(read)).outcome for item in endpoints] == ["ok", "ok"]
-    server.pacer.controller.bytes_per_s = 1
+    server.pacer.set_rate(1, download_count=2)
     paced = [asyncio.create_task(item.exchange(read)) for item in endpoints]
     with await server.connect(format_request("POST", "/priority")) as holder:
         for _ in range(3):

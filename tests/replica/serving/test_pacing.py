@@ -1,13 +1,16 @@
 """The rate of bulk downloads, on a fluid model of a link whose capacity the pacer is not told."""
 
-import asyncio
+import socket
 import statistics
+import sys
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 
-from mirelay.replica.serving import pacing
+from mirelay.replica.serving import delay_probes, pacing
 from mirelay.replica.serving.delay_probes import PathDelay
+from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 
 
 def simulate_link(controller, spare_bytes_per_s, step_count):
@@ -31,16 +34,40 @@ def test_rate_follows_the_spare_capacity_with_a_short_queue(mbit_per_s):
         assert max(delays_s[100:]) < 0.1
 
 
-async def test_concurrent_downloads_get_smaller_blocks_and_turn_traffic_does_not_wait():
-    pacer = pacing.BulkPacer()
-    blocks = [asyncio.create_task(pacer.acquire_bytes(1 << 17, True)) for _ in range(200)]
-    await asyncio.sleep(0)
-    assert await pacer.acquire_bytes(1 << 17, False) == 1 << 17
-    first_index = [block.done() for block in blocks].index(False)
-    blocks[first_index].cancel()  # It must not stop the queue.
-    assert await blocks[first_index + 1] < 1 << 15
-    for block in blocks:
-        block.cancel()
+@pytest.mark.parametrize("mbit_per_s", [200, 1000, 10_000])
+def test_mean_delay_on_a_fast_link_is_under_10_ms(mbit_per_s):
+    delays_s, _ = simulate_link(pacing.RateController(), mbit_per_s * 125_000, 900)
+    assert statistics.mean(delays_s[300:]) < 0.01
+
+
+def test_jitter_of_10_ms_does_not_stop_downloads():
+    controller = pacing.RateController()
+    for _ in range(6000):
+        controller.update_rate(0.01, controller.bytes_per_s)
+    assert controller.bytes_per_s >= pacing.INITIAL_BYTES_PER_S * 0.9
+
+
+async def test_processes_share_one_rate_and_concurrent_downloads_get_smaller_blocks(monkeypatch):
+    delays_s = []
+
+    async def record_delay(delay_s):
+        delays_s.append(delay_s)
+
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 100))
+    monkeypatch.setattr(pacing, "asyncio", SimpleNamespace(sleep=record_delay))
+    with create_state_file() as descriptor:
+        pacers = [map_shared_state(descriptor).pacer for _ in range(2)]
+    pacers[0].set_rate(8_000_000, download_count=200)
+    assert [await pacer.acquire_bytes(1 << 17) for pacer in pacers * 100] == [4000] * 200
+    assert delays_s[-1] - delays_s[0] == pytest.approx(199 * 4000 / 8_000_000)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="Needs TCP_INFO.")
+async def test_probe_excludes_the_time_in_both_processes(monkeypatch):
+    monkeypatch.setattr(delay_probes, "time", SimpleNamespace(monotonic=iter([0, 60]).__next__))
+    with socket.create_server(("127.0.0.1", 0)) as listener:  # It accepts nothing.
+        round_trip_s, _ = await delay_probes.measure_handshake(*listener.getsockname())
+    assert 0 < round_trip_s < 60
 
 
 def test_delay_includes_an_overdue_probe_and_forgets_a_shorter_route():

@@ -16,6 +16,7 @@ from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.channel import RelayedResponse
 from mirelay.replica.workers import read_cache
 from mirelay.replica.workers.pool import MIN_CONNECTION_COUNT, get_worker_count
+from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 from tests.replica.raw_http import Endpoint, format_request
 from tests.replica.workers import wait_for_workers
 from tests.support.waiting import wait_until
@@ -111,15 +112,14 @@ async def test_workers_are_current_and_end_with_the_main_process(start_network):
     await wait_until(lambda: asyncio.sleep(0, all(map(has_exited, [replacement, workers[1]]))))
 
 
-def test_cached_response_ends_with_the_next_entry_or_a_silence(tmp_path, monkeypatch):
-    (path := tmp_path / "index").write_bytes(bytes(read_cache.SHARED_INDEX_BYTES))
-    with path.open("r+b") as file:
-        written, read = (read_cache.SharedIndex(file.fileno()) for _ in range(2))
+def test_cached_response_ends_with_the_next_entry_or_a_silence(monkeypatch):
+    with create_state_file() as descriptor:
+        written, read = (map_shared_state(descriptor) for _ in range(2))
     cache, key = read_cache.ReadCache(read), ("/v1/head", None, None)
     response = RelayedResponse(200, {api.INDEX_HEADER: "7"}, b"{}", None, False, "", 0)
     cache.record_response(key, response)
     for index, max_silence_s, expected in [(7, 3600, response), (8, 3600, None), (7, -1, None)]:
-        written.set_value(index)
+        written.applied_index = index
         monkeypatch.setattr(read_cache, "MAX_SILENCE_S", max_silence_s)
         assert cache.find_response(key) is expected
 

@@ -72,17 +72,6 @@ class DownloadEnded(_Message):
     pass
 
 
-class BlockQuery(_Message):
-    """The reply is a `BlockGrant`."""
-
-    max_bytes: int
-    is_bulk: bool
-
-
-class BlockGrant(_Message):
-    size_bytes: int
-
-
 ChannelMessage = (
     WorkerReady
     | RelayedRequest
@@ -91,8 +80,6 @@ ChannelMessage = (
     | RelayedResponse
     | RequestShed
     | DownloadEnded
-    | BlockQuery
-    | BlockGrant
 )
 _Reply = TypeVar("_Reply", bound=_Message)
 _FRAME_DECODER = msgspec.msgpack.Decoder(list[tuple[int, ChannelMessage]])

@@ -8,20 +8,19 @@ import ssl
 import time
 from asyncio.sslproto import SSLProtocol
 from collections import OrderedDict, deque
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import cast
 
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.fair_queue import FairQueue
+from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
 # For reading a response and sending the next headers. Clients reuse a connection for 15 s.
 IDLE_TIMEOUT_S = 30.0
-# A read of the default class that was queued for longer is late. Its client would soon hedge.
-MAX_READ_DELAY_S = 0.25
 _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
@@ -75,7 +74,7 @@ class Connection(SSLProtocol):
     def is_overloaded(self) -> bool:
         """Whether the current request has waited too long behind other requests."""
         start_time = max(self._data_time, self._next_request_time)
-        return self._table.is_overdue(self._select_queue(), start_time)
+        return self._table.queues.is_overdue(self._select_queue(), start_time)
 
     def should_shed_read(self) -> bool:
         """A refusal costs as much TLS and HTTP as an answer. It only makes its client back off."""
@@ -98,8 +97,12 @@ class Connection(SSLProtocol):
 
     async def acquire_block(self, max_bytes: int) -> int:
         """Wait until a block of a download may be encrypted and sent, and return its size."""
-        size_bytes = await self._table.acquire_bytes(max_bytes, not self.has_priority)
-        await (self.wait_for_dispatch() if self.has_priority else self.wait_for_download_dispatch())
+        if self.has_priority:
+            self._table.pacer.record_priority_block()
+            await self.wait_for_dispatch()
+            return max_bytes
+        size_bytes = await self._table.pacer.acquire_bytes(max_bytes)
+        await self.wait_for_download_dispatch()
         return size_bytes
 
     @contextmanager
@@ -170,10 +173,9 @@ class Connection(SSLProtocol):
 class ConnectionTable:
     """A full table evicts instead of refusing, so that idle connections cannot lock anyone out."""
 
-    def __init__(self, capacity: int, acquire_bytes: Callable[[int, bool], Awaitable[int]]) -> None:
-        """`acquire_bytes` is `BulkPacer.acquire_bytes`, in a worker through its channel."""
+    def __init__(self, capacity: int, pacer: BulkPacer) -> None:
         self.queues = TrafficQueues()
-        self.acquire_bytes = acquire_bytes
+        self.pacer = pacer
         self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
         self.late_read_counter = itertools.count()
@@ -199,13 +201,6 @@ class ConnectionTable:
     def record_activity(self, connection: Connection) -> None:
         if connection in self._sources.get(connection.source, ()):
             self._sources[connection.source].move_to_end(connection)
-
-    def is_overdue(self, queue: FairQueue, start_time: float) -> bool:
-        return (
-            queue is self.queues.requests
-            and queue.has_backlog
-            and time.monotonic() - start_time > MAX_READ_DELAY_S
-        )
 
     def has_priority(self, connection: Connection) -> bool:
         return connection in self._priority_connections.get(connection.account_id, ())

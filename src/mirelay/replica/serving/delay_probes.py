@@ -1,19 +1,29 @@
-"""Measures the queueing delay that consensus has on this replica's link."""
+"""Measures the queueing delay that consensus has on this replica's link.
+
+A probe is a TCP handshake with a peer. Kernels answer and time it, so neither replica's event loop
+adds to the result (journal/bulk-pacing.md).
+"""
 
 import asyncio
-import contextlib
+import socket
 import statistics
+import struct
+import sys
 import time
 from collections import deque
+from collections.abc import Callable
 
-import aiohttp
+from yarl import URL
 
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.replica.serving.pacing import UPDATE_INTERVAL_S
 
 _IDLE_INTERVAL_S = 2.0
-_TIMEOUT = aiohttp.ClientTimeout(total=5)
+_TIMEOUT_S = 5.0
 _BASE_WINDOW_S = 60.0  # A longer route counts as congestion for at most this time.
+_OVERDUE_MARGIN_S = 0.1  # A busy event loop may not have noticed yet that a probe has ended.
+_TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` in Linux's `struct tcp_info`, in microseconds.
+_NO_LINGER = struct.pack("ii", 1, 0)  # Closing resets the connection, and leaves no TIME_WAIT.
 
 
 class PathDelay:
@@ -39,18 +49,15 @@ class PathDelay:
 
 
 class DelayProbes:
-    def __init__(
-        self, peers: PeerDirectory, session: aiohttp.ClientSession, is_active: asyncio.Event
-    ) -> None:
+    def __init__(self, peers: PeerDirectory, count_downloads: Callable[[], int]) -> None:
         self._peers = peers
-        self._session = session
-        self._is_active = is_active
+        self._count_downloads = count_downloads
         self._reachable_paths: set[PathDelay] = set()
 
     def get_delay_s(self) -> float | None:
         """The median ignores a minority of congested peers, and a peer on the same switch."""
-        now = time.monotonic()
-        delays_s = [path.get_delay_s(now) for path in self._reachable_paths]
+        overdue_time = time.monotonic() - _OVERDUE_MARGIN_S
+        delays_s = [path.get_delay_s(overdue_time) for path in self._reachable_paths]
         return statistics.median_low(delays_s) if delays_s else None
 
     async def run(self) -> None:
@@ -61,19 +68,43 @@ class DelayProbes:
     async def _probe_peer(self, peer_id: int) -> None:
         path = PathDelay()
         while True:
-            url = self._peers.get_peer(peer_id).internal_url + "/v1/replica"
-            start_time = path.probe_start_time = time.monotonic()
             try:
-                async with self._session.get(url, timeout=_TIMEOUT) as response:
-                    await response.read()
-            except (aiohttp.ClientError, OSError):
+                await self._probe_until_replaced(peer_id, path)
+            except OSError:
                 self._reachable_paths.discard(path)
                 await asyncio.sleep(_IDLE_INTERVAL_S)
-                continue
-            now, path.probe_start_time = time.monotonic(), None
-            path.record_round_trip(now, now - start_time)
+
+    async def _probe_until_replaced(self, peer_id: int, path: PathDelay) -> None:
+        peer = self._peers.get_peer(peer_id)
+        url = URL(peer.internal_url)
+        host = url.raw_host or ""
+        while self._peers.get_peer(peer_id) == peer:
+            start_time = path.probe_start_time = time.monotonic()
+            round_trip_s, host = await measure_handshake(host, url.port or 0)
+            path.probe_start_time = None
+            path.record_round_trip(time.monotonic(), round_trip_s)
             self._reachable_paths.add(path)
-            await asyncio.sleep(start_time + UPDATE_INTERVAL_S - now)
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_IDLE_INTERVAL_S):
-                    await self._is_active.wait()
+            await asyncio.sleep(start_time + UPDATE_INTERVAL_S - time.monotonic())
+            for _ in range(round(_IDLE_INTERVAL_S / UPDATE_INTERVAL_S)):
+                if self._count_downloads():
+                    break
+                await asyncio.sleep(UPDATE_INTERVAL_S)
+
+
+async def measure_handshake(host: str, port: int) -> tuple[float, str]:
+    """Return the round trip in seconds, and the address of `host`, which saves the next lookup."""
+    start_time = time.monotonic()
+    async with asyncio.timeout(_TIMEOUT_S):
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+    try:
+        client: socket.socket = transport.get_extra_info("socket")
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        round_trip_s = time.monotonic() - start_time
+        if sys.platform == "linux":
+            info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
+            # It is 0 after a retransmission, if TCP timestamps are disabled.
+            round_trip_s = _TCP_INFO_RTT.unpack(info)[0] / 1e6 or round_trip_s
+        return round_trip_s, client.getpeername()[0]
+    finally:
+        transport.abort()

@@ -14,8 +14,9 @@ from aiohttp.http_exceptions import HttpProcessingError
 
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.admission import Admission, SocketHandover
-from mirelay.replica.serving.connections import MAX_READ_DELAY_S, Connection, ConnectionTable
+from mirelay.replica.serving.connections import Connection, ConnectionTable
 from mirelay.replica.serving.http import CONNECTION, create_error_response
+from mirelay.replica.serving.traffic import MAX_READ_DELAY_S
 
 # With twice as many, a full garbage collection or a reset of all connections takes as long as an
 # election timeout (journal/input-limits.md).

@@ -6,31 +6,31 @@ grows with the number of connections (journal/bulk-pacing.md).
 """
 
 import asyncio
+import ctypes
 import math
 import time
-from collections import deque
 from collections.abc import Callable
 from typing import NoReturn
 
 UPDATE_INTERVAL_S = 0.1
-TARGET_DELAY_S = 0.025
 INITIAL_BYTES_PER_S = 8_000_000
 MIN_BYTES_PER_S = 500_000  # Each of 256 downloads still gets a block before its client hedges.
 _MIN_BLOCK_BYTES = 1024
-_ROUND_S = 0.2  # Blocks shrink, so that each waiting download gets one within this time.
-_BURST_S = 0.02
-_MIN_GRANT_INTERVAL_S = 0.004
+_MAX_BLOCK_S = 0.005  # The time for which one block, or one burst, may occupy the link.
+# The target falls with the root of the rate, so a path's jitter lowers the rate only to a point.
+_MAX_TARGET_DELAY_S = 0.04
+_MIN_TARGET_DELAY_S = 0.004
 # The controller's gains apply to the logarithm of the rate, so they suit every capacity.
 _PROPORTIONAL_GAIN = 3.0  # For each second of delay.
-_INTEGRAL_GAIN = 0.3  # For each second between the delay and its target, at each update.
+_INTEGRAL_GAIN = 0.4  # For each second between the delay and its target, at each update.
 _MIN_STEP = -0.1
-_MAX_STEP = 0.06
-_MAX_SEARCH_DELAY_S = 0.02  # Below this, the queue counts as empty.
-_SEARCH_PAUSE_COUNT = 10  # Updates without a queue, after which the steps start to grow.
-_SEARCH_ACCELERATION = 0.002
+_MAX_STEP = 0.08
+_SEARCH_PAUSE_COUNT = 10  # Updates below the target, after which the steps start to grow.
+_SEARCH_ACCELERATION = 0.001
 _MIN_USED_SHARE = 0.7
-_TURN_ACTIVITY_S = 1.0  # A turn's download counts as in progress across such a gap.
-_BLIND_SHARE = 1 / 3  # Of the rate, during a turn's download if no delay can be measured.
+_LOOP_DELAY_WEIGHT = 0.1  # A late event loop counts as delay, so downloads yield the CPU too.
+_PRIORITY_ACTIVITY_S = 1.0  # A download with priority counts as in progress across such a gap.
+_UNMEASURED_SHARE = 1 / 3  # Of the rate, during such a download if no peer is reachable.
 
 
 class RateController:
@@ -43,8 +43,10 @@ class RateController:
 
     def update_rate(self, delay_s: float, sent_bytes_per_s: float) -> None:
         """Call it every `UPDATE_INTERVAL_S`, with the queueing delay."""
-        step = _INTEGRAL_GAIN * (TARGET_DELAY_S - delay_s)
-        if delay_s > _MAX_SEARCH_DELAY_S:
+        target_s = _MAX_TARGET_DELAY_S * math.sqrt(MIN_BYTES_PER_S / self._base_bytes_per_s)
+        target_s = max(target_s, _MIN_TARGET_DELAY_S)
+        step = _INTEGRAL_GAIN * (target_s - delay_s)
+        if delay_s > 2 * target_s:
             self._search_count = -_SEARCH_PAUSE_COUNT
         if sent_bytes_per_s < _MIN_USED_SHARE * self.bytes_per_s:
             step = min(step, 0.0)  # An unused rate says nothing about the link.
@@ -57,56 +59,54 @@ class RateController:
         self.bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)
 
 
-class BulkPacer:
-    """One token bucket for the main process and all workers."""
+class BulkPacer(ctypes.Structure):
+    """One token bucket in memory that the main process and all workers share.
 
-    def __init__(self) -> None:
-        self.is_active = asyncio.Event()  # Set while there is bulk traffic.
-        self.controller = RateController()
-        self._waiters: deque[tuple[int, asyncio.Future[int]]] = deque()
-        self._next_block_time = 0.0
-        self._turn_download_time = -math.inf
-        self._sent_bytes = 0
-        self._is_delay_known = False
+    It has no lock, which a paused worker could hold. A lost update only sends a few blocks early.
+    """
 
-    async def acquire_bytes(self, max_bytes: int, is_bulk: bool) -> int:
+    _fields_ = (
+        ("bytes_per_s", ctypes.c_double),
+        ("_block_bytes", ctypes.c_int64),
+        ("_sent_bytes", ctypes.c_int64),
+        ("_next_block_time", ctypes.c_double),
+        ("_priority_end_time", ctypes.c_double),
+    )
+    _block_bytes: int
+    _sent_bytes: int
+    _next_block_time: float
+
+    def set_rate(self, bytes_per_s: float, download_count: int) -> None:
+        """Blocks shrink, so that each download sends one in every update interval."""
+        block_s = min(UPDATE_INTERVAL_S / max(download_count, 1), _MAX_BLOCK_S)
+        self.bytes_per_s = bytes_per_s
+        self._block_bytes = max(int(bytes_per_s * block_s), _MIN_BLOCK_BYTES)
+
+    def record_priority_block(self) -> None:
+        self._priority_end_time = time.monotonic() + _PRIORITY_ACTIVITY_S
+
+    async def acquire_bytes(self, max_bytes: int) -> int:
         """Return how many bytes, from 1 to `max_bytes`, may be sent now."""
-        if not is_bulk:
-            self._turn_download_time = time.monotonic()
-            return max_bytes
-        self.is_active.set()
-        future: asyncio.Future[int] = asyncio.Future()
-        self._waiters.append((max_bytes, future))
-        if len(self._waiters) == 1:  # Otherwise a timer is pending.
-            self._grant_blocks()
-        return await future
+        now, size_bytes = time.monotonic(), min(max_bytes, self._block_bytes)
+        start_time = max(self._next_block_time, now - _MAX_BLOCK_S)
+        self._next_block_time = start_time + size_bytes / self.bytes_per_s
+        await asyncio.sleep(start_time - now)
+        self._sent_bytes += size_bytes
+        return size_bytes
 
-    async def adapt_rate(self, get_delay_s: Callable[[], float | None]) -> NoReturn:
+    async def adapt_rate(
+        self, get_delay_s: Callable[[], float | None], count_downloads: Callable[[], int]
+    ) -> NoReturn:
+        """Run in the main process."""
+        controller = RateController()
         while True:
-            await self.is_active.wait()
-            start_time = time.monotonic()
+            start_time, self._sent_bytes = time.monotonic(), 0
             await asyncio.sleep(UPDATE_INTERVAL_S)
-            delay_s, sent_bytes, self._sent_bytes = get_delay_s(), self._sent_bytes, 0
-            self._is_delay_known = delay_s is not None
-            if sent_bytes or self._waiters:
-                sent_bytes_per_s = sent_bytes / (time.monotonic() - start_time)
-                self.controller.update_rate(delay_s or 0.0, sent_bytes_per_s)
-            else:
-                self.is_active.clear()
-
-    def _grant_blocks(self) -> None:
-        now, bytes_per_s = time.monotonic(), self.controller.bytes_per_s
-        if not self._is_delay_known and now - self._turn_download_time < _TURN_ACTIVITY_S:
-            bytes_per_s *= _BLIND_SHARE
-        share_bytes = bytes_per_s * min(_ROUND_S / len(self._waiters), _BURST_S)
-        self._next_block_time = max(self._next_block_time, now - _BURST_S)
-        while self._waiters and self._next_block_time <= now:
-            max_bytes, future = self._waiters.popleft()
-            if not future.done():
-                size_bytes = min(max_bytes, max(int(share_bytes), _MIN_BLOCK_BYTES))
-                self._next_block_time += size_bytes / bytes_per_s
-                self._sent_bytes += size_bytes
-                future.set_result(size_bytes)
-        if self._waiters:
-            delay_s = max(self._next_block_time - now, _MIN_GRANT_INTERVAL_S)
-            asyncio.get_running_loop().call_later(delay_s, self._grant_blocks)
+            if not self._sent_bytes:
+                continue
+            delay_s, elapsed_s = get_delay_s(), time.monotonic() - start_time
+            loop_delay_s = _LOOP_DELAY_WEIGHT * (elapsed_s - UPDATE_INTERVAL_S)
+            controller.update_rate(max(delay_s or 0.0, loop_delay_s), self._sent_bytes / elapsed_s)
+            is_reduced = delay_s is None and time.monotonic() < self._priority_end_time
+            share = _UNMEASURED_SHARE if is_reduced else 1
+            self.set_rate(share * controller.bytes_per_s, count_downloads())

@@ -49,6 +49,9 @@ class ConcurrencyLimit:
         self._counts: dict[str, int] = {}
         self._total_count = 0
 
+    def count_operations(self) -> int:
+        return self._total_count
+
     @contextmanager
     def acquire(self, key: str, *, has_priority: bool = False) -> Iterator[None]:
         """Raise `rate_limited` at the key's limit, and `overloaded` at the total.

@@ -1,6 +1,6 @@
 """What a route's handler sees of a connection that a worker process owns."""
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import RequestError
 from mirelay.replica.serving.channel import (
@@ -27,6 +27,8 @@ class RelayedConnection:
         self.is_overloaded = request.is_overloaded
         self.is_answered = False
         self.queue = queues.select_queue(request.claimed_class, request.has_priority)
+        if self.queue is queues.requests and request.method == hdrs.METH_GET:
+            self.queue = queues.relayed_reads
         self._download_queue = queues.downloads
         self._channel = channel
         self._exchange_id = exchange_id

@@ -1,7 +1,12 @@
 """The classes of traffic on the public port. Each has its own queue for the event loop."""
 
+import time
+
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.fair_queue import FairQueue
+
+# A request of the default class that was queued for longer is late. Its client would soon hedge.
+MAX_READ_DELAY_S = 0.25
 
 
 def find_claimed_class(client_hello: bytes) -> TrafficClass:
@@ -21,8 +26,16 @@ class TrafficQueues:
             TrafficClass.DRAW: FairQueue(12, 0.002),
         }
         self.requests = FairQueue(16, 0.002)  # This and the following are for the default class.
+        self.relayed_reads = FairQueue(32, 0.002)  # They cost a tenth of a write.
         self.handshakes = FairQueue(2, 0.001)  # One would use up a batch of `requests`.
         self.downloads = FairQueue(1, 0.001)
 
     def select_queue(self, claimed_class: TrafficClass, has_priority: bool) -> FairQueue:
         return self.priority if has_priority else self.claimed.get(claimed_class, self.requests)
+
+    def is_overdue(self, queue: FairQueue, start_time: float) -> bool:
+        return (
+            queue in (self.requests, self.relayed_reads)
+            and queue.has_backlog
+            and time.monotonic() - start_time > MAX_READ_DELAY_S
+        )

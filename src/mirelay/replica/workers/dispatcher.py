@@ -6,7 +6,6 @@ Workers have no ledger. Every answer, checkpoint and quota is decided here, so t
 import asyncio
 import logging
 import time
-from collections.abc import Coroutine
 from functools import partial
 from types import SimpleNamespace
 from typing import Any
@@ -18,18 +17,16 @@ from yarl import URL
 
 from mirelay.protocol.check_cache import add_passed_checks
 from mirelay.replica.serving.channel import (
-    BlockGrant,
-    BlockQuery,
     Channel,
     ChannelClosedError,
     ChannelMessage,
     RelayedRequest,
     RequestShed,
 )
-from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.http import CONNECTION
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.serving.relayed_connection import RelayedConnection
+from mirelay.replica.serving.traffic import TrafficQueues
 from mirelay.replica.signed_messages import REQUESTS_PATH
 
 # A relayed request has no socket in this process. `web.Request` reads only these attributes.
@@ -41,33 +38,23 @@ _logger = logging.getLogger(__name__)
 
 
 class Dispatcher:
-    def __init__(self, handler: RequestHandler, table: ConnectionTable) -> None:
+    def __init__(self, handler: RequestHandler, queues: TrafficQueues) -> None:
         self._loop = asyncio.get_running_loop()
         self._handler = handler
-        self._table = table
+        self._queues = queues
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start_exchange(self, channel: Channel, exchange_id: int, message: ChannelMessage) -> None:
-        if isinstance(message, RelayedRequest):
-            connection = RelayedConnection(channel, exchange_id, message, self._table.queues)
-            arguments = (channel, exchange_id, connection, message, time.monotonic())
-            # A read does not wait behind the writes of its address, which take longer.
-            key = f"{message.method} {message.quota_key}"
-            connection.queue.enqueue(key, partial(self._start_request, *arguments))
-        elif isinstance(message, BlockQuery):
-            self._start_task(self._grant_block(channel, exchange_id, message))
-        else:
+        if not isinstance(message, RelayedRequest):
             raise TypeError(f"A {type(message).__name__} cannot start an exchange.")
+        connection = RelayedConnection(channel, exchange_id, message, self._queues)
+        arguments = (channel, exchange_id, connection, message, time.monotonic())
+        connection.queue.enqueue(message.quota_key, partial(self._start_request, *arguments))
 
     async def cancel_requests(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        task = self._loop.create_task(coroutine)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.remove)
 
     def _start_request(
         self,
@@ -78,12 +65,14 @@ class Dispatcher:
         arrival_time: float,
     ) -> bool:
         """Return False for a shed request, which is too cheap to count toward a batch."""
-        is_overdue = self._table.is_overdue(connection.queue, arrival_time)
+        is_overdue = self._queues.is_overdue(connection.queue, arrival_time)
         connection.is_overloaded |= is_overdue
         if is_overdue and (message.method == hdrs.METH_GET or message.path == _WRITE_PATH):
             channel.send_message(exchange_id, RequestShed())
             return False
-        self._start_task(self._answer_request(connection, message))
+        task = self._loop.create_task(self._answer_request(connection, message))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.remove)
         return True
 
     async def _answer_request(self, connection: RelayedConnection, message: RelayedRequest) -> None:
@@ -100,10 +89,6 @@ class Dispatcher:
             response = web.Response(status=web.HTTPInternalServerError.status_code)
         if not connection.is_answered:
             await connection.send_response(request, response)
-
-    async def _grant_block(self, channel: Channel, exchange_id: int, query: BlockQuery) -> None:
-        size_bytes = await self._table.acquire_bytes(query.max_bytes, query.is_bulk)
-        channel.send_message(exchange_id, BlockGrant(size_bytes))
 
 
 def _create_request_head(message: RelayedRequest) -> RawRequestMessage:

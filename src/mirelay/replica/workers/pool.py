@@ -6,7 +6,6 @@ import logging
 import os
 import socket
 import sys
-import tempfile
 from collections import deque
 
 import msgspec
@@ -18,7 +17,7 @@ from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.workers.dispatcher import Dispatcher
 from mirelay.replica.workers.process import WorkerArguments
-from mirelay.replica.workers.read_cache import SHARED_INDEX_BYTES, SharedIndex
+from mirelay.replica.workers.shared_state import map_shared_state
 
 # Below this, the main process serves everyone, and a small network needs no further memory.
 MIN_CONNECTION_COUNT = 32
@@ -36,11 +35,17 @@ def get_worker_count() -> int:
 
 class WorkerPool:
     def __init__(
-        self, config: ReplicaConfig, table: ConnectionTable, runtime: ReplicaRuntime
+        self,
+        config: ReplicaConfig,
+        table: ConnectionTable,
+        runtime: ReplicaRuntime,
+        state_descriptor: int,
     ) -> None:
         self._runtime = runtime
         self._config = config
         self._table = table
+        self._state_descriptor = state_descriptor
+        self._shared_state = map_shared_state(state_descriptor)
         self._is_needed = asyncio.Event()
         self._worker_count = get_worker_count()
         if config.worker_count is not None:
@@ -61,7 +66,9 @@ class WorkerPool:
 
     async def run(self, handler: RequestHandler) -> None:
         await self._is_needed.wait()
-        dispatcher = Dispatcher(handler, self._table)
+        self._publish_index()
+        self._runtime.entry_observers.append(self._publish_index)
+        dispatcher = Dispatcher(handler, self._table.queues)
         try:
             async with asyncio.TaskGroup() as tasks:
                 for index in range(self._worker_count):
@@ -69,17 +76,8 @@ class WorkerPool:
         finally:
             await dispatcher.cancel_requests()
 
-    def _share_index(self, stack: contextlib.ExitStack) -> int:
-        """In a mapped file on a disk, a write could block or fail with SIGBUS."""
-        directory = "/dev/shm" if sys.platform == "linux" else None
-        file = stack.enter_context(tempfile.TemporaryFile(buffering=0, dir=directory))  # noqa: SIM115
-        file.write(bytes(SHARED_INDEX_BYTES))
-        index = SharedIndex(file.fileno())
-        index.set_value(self._runtime.core.applied_index)
-        observers = self._runtime.entry_observers
-        observers.append(lambda entries: index.set_value(entries[-1].index))
-        stack.callback(observers.remove, observers[-1])
-        return file.fileno()
+    def _publish_index(self, entries: object = ()) -> None:
+        self._shared_state.applied_index = self._runtime.core.applied_index
 
     async def _supervise_worker(self, index: int, dispatcher: Dispatcher) -> None:
         while True:
@@ -104,7 +102,7 @@ class WorkerPool:
             handover.setblocking(False)
             with worker_channel, worker_handover:
                 process = await self._start_process(
-                    worker_channel.fileno(), worker_handover.fileno(), self._share_index(stack)
+                    worker_channel.fileno(), worker_handover.fileno(), self._state_descriptor
                 )
             try:
                 _, channel = await asyncio.get_running_loop().connect_accepted_socket(

@@ -26,7 +26,8 @@ from mirelay.replica.serving.downloads import Download
 from mirelay.replica.serving.http import CONNECTION, read_body
 from mirelay.replica.serving.listeners import create_admission, create_overload_response
 from mirelay.replica.signed_messages import precheck_message
-from mirelay.replica.workers.read_cache import ReadCache, SharedIndex, get_read_key
+from mirelay.replica.workers.read_cache import ReadCache, get_read_key
+from mirelay.replica.workers.shared_state import map_shared_state
 
 _NICENESS_INCREMENT = 5  # The main process gets three quarters of a core that it shares.
 
@@ -38,7 +39,7 @@ class WorkerArguments(msgspec.Struct, frozen=True):
     max_connection_count: int
     channel_descriptor: int
     handover_descriptor: int  # Receives one byte with each client's socket.
-    index_descriptor: int
+    state_descriptor: int
 
 
 async def _run_worker(arguments: WorkerArguments) -> None:
@@ -50,8 +51,9 @@ async def _run_worker(arguments: WorkerArguments) -> None:
         lambda: Channel(lambda channel, *_: channel.close()),  # Only a worker starts exchanges.
         socket.socket(fileno=arguments.channel_descriptor),
     )
-    table = ConnectionTable(arguments.max_connection_count, partial(_acquire_bytes, channel))
-    cache = ReadCache(SharedIndex(arguments.index_descriptor))
+    shared_state = map_shared_state(arguments.state_descriptor)
+    table = ConnectionTable(arguments.max_connection_count, shared_state.pacer)
+    cache = ReadCache(shared_state)
     server = web.Server(partial(_relay_request, channel, cache, arguments.network_id))
     admission = create_admission(server, context, table)
     handover = socket.socket(fileno=arguments.handover_descriptor)
@@ -72,12 +74,6 @@ def _receive_sockets(handover: socket.socket, admission: Admission) -> None:
             return
         for descriptor in descriptors:
             admission.adopt_socket(socket.socket(fileno=descriptor))
-
-
-async def _acquire_bytes(channel: Channel, max_bytes: int, is_bulk: bool) -> int:
-    query = messages.BlockQuery(max_bytes, is_bulk)
-    grant = await channel.fetch_reply(next(channel.exchange_ids), query, messages.BlockGrant)
-    return grant.size_bytes
 
 
 async def _relay_request(

@@ -1,6 +1,5 @@
 """Lets a worker repeat an answer for exactly as long as the main process would give the same."""
 
-import mmap
 import time
 
 from aiohttp import hdrs, web
@@ -8,8 +7,8 @@ from aiohttp import hdrs, web
 from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
 from mirelay.replica.serving.channel import RelayedResponse
+from mirelay.replica.workers.shared_state import SharedState
 
-SHARED_INDEX_BYTES = 8
 # An older answer would still be true, but clients must notice a main process that is paused.
 MAX_SILENCE_S = 0.1
 _MAX_SIZE_BYTES = 4 * 1024 * 1024
@@ -18,19 +17,6 @@ _RESPONSE_OVERHEAD_BYTES = 1024
 _PATH_PREFIXES = ("/v1/accounts/", "/v1/head", "/v1/network", "/v1/status", "/v1/versions")
 
 ReadKey = tuple[str, str | None, str | None]
-
-
-class SharedIndex:
-    """The main process's applied index, which it writes before any client can learn it."""
-
-    def __init__(self, descriptor: int) -> None:
-        self._view = memoryview(mmap.mmap(descriptor, SHARED_INDEX_BYTES)).cast("Q")
-
-    def get_value(self) -> int:
-        return self._view[0]
-
-    def set_value(self, index: int) -> None:
-        self._view[0] = index
 
 
 def get_read_key(request: web.BaseRequest) -> ReadKey | None:
@@ -42,8 +28,8 @@ def get_read_key(request: web.BaseRequest) -> ReadKey | None:
 
 
 class ReadCache:
-    def __init__(self, applied_index: SharedIndex) -> None:
-        self._applied_index = applied_index
+    def __init__(self, shared_state: SharedState) -> None:
+        self._shared_state = shared_state
         self._responses: dict[ReadKey, RelayedResponse] = {}
         self._index = 0  # Of all `_responses`.
         self._size_bytes = 0
@@ -51,7 +37,7 @@ class ReadCache:
 
     def find_response(self, key: ReadKey) -> RelayedResponse | None:
         is_silent = time.monotonic() - self._contact_time > MAX_SILENCE_S
-        if is_silent or self._index != self._applied_index.get_value():
+        if is_silent or self._index != self._shared_state.applied_index:
             return None
         return self._responses.get(key)
 
