@@ -7,7 +7,7 @@ from aiohttp import web
 from mirelay.client import failover, transfers
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
-from mirelay.protocol.api import INDEX_HEADER
+from mirelay.protocol.api import INDEX_HEADER, PresenceReply, QueueState
 from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.signing import SigningKey
 from tests.client.mock_network import REPLICA_ID, withhold_response
@@ -48,6 +48,30 @@ async def test_damaged_local_file_is_downloaded_again(mock, client, tmp_path, na
     (tmp_path / name).write_bytes(content)
     assert await download_blob(client, mock.add_blob(DATA), tmp_path / "blob") == DATA
     assert (tmp_path / "blob").read_bytes() == DATA
+
+
+async def test_consecutive_downloads_use_one_replica(mock, client, tmp_path, monkeypatch):
+    monkeypatch.setattr(failover, "HEDGE_DELAY_S", 3600)
+    for size_bytes in range(1, 5):
+        await download_blob(client, mock.add_blob(DATA[:size_bytes]), tmp_path / str(size_bytes))
+    assert len({request.replica_id for request in mock.requests}) == 1
+
+
+@pytest.mark.parametrize("nearest_id", range(3))
+async def test_called_device_downloads_from_the_first_replica_to_answer(
+    mock, client, tmp_path, monkeypatch, nearest_id
+):
+    monkeypatch.setattr(failover, "HEDGE_DELAY_S", 3600)
+    reply = PresenceReply(QueueState.CALLED, 1000, 0, 0, "", priority_token="token")
+    client.retry_policy.record_presence_reply(reply)
+    mock.intercept_all(withhold_response)
+    del mock.interceptors[nearest_id]
+    await client.get_versions(0)
+    for size_bytes in range(1, 5):
+        await download_blob(client, mock.add_blob(DATA[:size_bytes]), tmp_path / str(size_bytes))
+        await client.get_network()
+    later_requests = mock.list_requests("/blobs") + mock.list_requests("/network")
+    assert [request.replica_id for request in later_requests] == [nearest_id] * 8
 
 
 async def test_download_continues_elsewhere_when_a_replica_stops_mid_body(

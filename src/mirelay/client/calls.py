@@ -37,6 +37,7 @@ class Call(Generic[T]):
     # client's index. Without this, heartbeats would starve every slow download.
     is_immutable: bool = False
     is_local: bool = False  # The response describes one replica, so no index applies.
+    is_download: bool = False
     preferred_replica_id: int | None = None
     extra_retry_codes: frozenset[ErrorCode] = frozenset()
     max_response_bytes: int = MAX_RESPONSE_BYTES

@@ -17,7 +17,7 @@ from typing import Any, Generic
 
 from mirelay.client.calls import Call, create_json_decoder
 from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.replica_selector import ReplicaSelector
+from mirelay.client.replica_selector import NEAR_MARGIN_S, ReplicaSelector
 from mirelay.client.transport import AttemptError, Transport
 from mirelay.protocol.api import MAX_WAIT_MS, UNREACHABLE_HEADER, ReplicaStatus
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -50,13 +50,23 @@ class CallExecution(Generic[T]):
         self._shedding_ids: set[int] = set()
         self._confirmation_count = 0
         self._is_redirected = False  # Whether the last response named another leader.
-        self._preferred_id = call.preferred_replica_id
+        if self._policy.priority_token is None:
+            selector.nearest_id = None  # The device may move before its next call.
+        self._preferred_id = self._find_preferred_id()
+        # The first read of a called device goes to all replicas, to find the nearest one.
+        self._is_broadcast = (
+            self._policy.priority_token is not None
+            and self._preferred_id is None
+            and not (call.needs_leader or call.is_download or call.min_index)
+        )
         self._silence_timeout_s = SILENCE_TIMEOUT_S
         self._start_time = self._next_attempt_time = self._progress_time = time.monotonic()
 
     async def run(self, timeout_s: float) -> T:
         """Return the first usable response. `timeout_s` counts from the last received data."""
         try:
+            if self._is_broadcast:
+                self._start_broadcast()
             while True:
                 if time.monotonic() >= self._next_attempt_time:
                     self._start_attempt()
@@ -76,6 +86,12 @@ class CallExecution(Generic[T]):
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _find_preferred_id(self) -> int | None:
+        call, selector = self._call, self._selector
+        last_id = selector.last_download_id if call.is_download else None
+        replica_ids = (call.preferred_replica_id, selector.nearest_id, last_id)
+        return next((item for item in replica_ids if item is not None), None)
+
     def _get_tasks(self) -> list[asyncio.Task[Any]]:
         return [*self._attempts, *self._probes]
 
@@ -85,6 +101,19 @@ class CallExecution(Generic[T]):
             await asyncio.wait(tasks, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
         else:
             await asyncio.sleep(delay_s)
+
+    def _start_broadcast(self) -> None:
+        async def send_attempt(replica_id: int) -> T:
+            if replica_id == self._selector.leader_id:
+                await asyncio.sleep(NEAR_MARGIN_S)  # A follower that is as near is less busy.
+            on_progress = functools.partial(self._record_progress, replica_id)
+            return await self._transport.send_attempt(
+                self._call, replica_id, self._silence_timeout_s, on_progress
+            )
+
+        for replica_id in range(self._selector.replica_count):
+            self._attempts[asyncio.create_task(send_attempt(replica_id))] = replica_id
+        self._next_attempt_time = time.monotonic() + HEDGE_DELAY_S
 
     def _start_attempt(self) -> None:
         call, selector = self._call, self._selector
@@ -182,12 +211,17 @@ class CallExecution(Generic[T]):
                 self._selector.record_leader(replica_id)  # Asking the others would only add load.
             self._follow_hint(replica_id, error.body.leader_id)
             return False
+        if self._is_broadcast:
+            self._selector.nearest_id = replica_id
+            return True
         for slower_id in slower_ids:
             self._selector.record_failure(slower_id)
         self._selector.record_success(replica_id)
         if self._call.needs_leader:
             self._selector.record_leader(replica_id)
-        elif not (self._failures or slower_ids or self._call.headers):
+        elif self._call.is_download:
+            self._selector.last_download_id = replica_id
+        elif not (self._failures or slower_ids):
             self._selector.record_latency(replica_id, time.monotonic() - self._start_time)
         return True
 

@@ -186,6 +186,7 @@ class NetworkClient(BaseClient):
             decode,
             headers={"Range": f"bytes={offset}-{offset + byte_count - 1}"},
             is_immutable=True,
+            is_download=True,
             preferred_replica_id=preferred_replica_id,
             # A replica that is repairing its disk lacks blobs that the others have.
             extra_retry_codes=frozenset({ErrorCode.NOT_FOUND}),

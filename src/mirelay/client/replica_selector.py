@@ -19,6 +19,9 @@ class ReplicaSelector:
     def __init__(self, replica_count: int) -> None:
         self.replica_count = replica_count
         self.leader_id: int | None = None
+        # Each further replica would cost a download a handshake and a TCP slow start.
+        self.last_download_id: int | None = None
+        self.nearest_id: int | None = None  # It answered the first read of a called device.
         self.failure_event = asyncio.Event()
         self._next_replica_id = random.randrange(replica_count)
         self._suspicion_end_times = [0.0] * replica_count
@@ -85,6 +88,8 @@ class ReplicaSelector:
     def record_failure(self, replica_id: int) -> None:
         self._suspicion_end_times[replica_id] = time.monotonic() + SUSPICION_S
         self.failure_event.set()
+        if replica_id in (self.last_download_id, self.nearest_id):
+            self.last_download_id = self.nearest_id = None
 
     def _is_far(self, replica_id: int) -> bool:
         """A replica may have been only busy, so it is measured again, ever more rarely."""
