@@ -1,6 +1,7 @@
 """Bounds the share of the event loop that one class of the public port's work takes."""
 
 import asyncio
+import math
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
@@ -16,10 +17,11 @@ class FairQueue:
     """
 
     def __init__(self, max_batch_length: int, max_batch_duration_s: float) -> None:
-        self._max_batch_length = max_batch_length
+        self._batch_length = self._max_batch_length = max_batch_length
         self._max_batch_duration_s = max_batch_duration_s
         self._queues: OrderedDict[str, deque[Callable[[], object]]] = OrderedDict()
         self.length = 0
+        self._measurement_start_time = 0.0
         self._is_batch_scheduled = False
 
     def __contains__(self, key: str) -> bool:
@@ -47,16 +49,30 @@ class FairQueue:
             asyncio.get_running_loop().call_soon(self._run_batch)
 
     def _run_batch(self) -> None:
-        end_time = time.monotonic() + self._max_batch_duration_s
+        loop, end_time = asyncio.get_running_loop(), time.monotonic() + self._max_batch_duration_s
+        loop.call_soon(self._start_measurement)
+        run_count = 0
         try:
-            remaining_count = self._max_batch_length
-            while self._queues and remaining_count and time.monotonic() <= end_time:
+            while self._queues and run_count < self._batch_length and time.monotonic() <= end_time:
                 key, queue = self._queues.popitem(last=False)
                 callback = queue.popleft()
                 self.length -= 1
                 if queue:
                     self._queues[key] = queue
-                remaining_count -= callback() is not False
+                run_count += callback() is not False
         finally:
+            loop.call_soon(self._adapt_batch_length, run_count)
             self._is_batch_scheduled = False
             self._schedule_batch()
+
+    def _start_measurement(self) -> None:
+        self._measurement_start_time = time.perf_counter()
+
+    def _adapt_batch_length(self, run_count: int) -> None:
+        """Fit the next batch to the time of the tasks that the last one started or resumed.
+
+        The loop runs callbacks in order, so exactly those have run since `_start_measurement`.
+        """
+        if run_count and (duration_s := time.perf_counter() - self._measurement_start_time):
+            length = math.ceil(run_count * self._max_batch_duration_s / duration_s)
+            self._batch_length = min(length, 2 * self._batch_length, self._max_batch_length)
