@@ -96,7 +96,8 @@ async def run_arrivals(clients, phase, share):
                 await measure_download(client, results)
 
     results, count, download_count = defaultdict(list), phase.arguments[0], phase.arguments[-1]
-    indices = range(0 if phase.kind == "joins" else FRONT_COUNT, count)[share]
+    indices = list(range(0 if phase.kind == "joins" else FRONT_COUNT, count)[share])
+    random.shuffle(indices)  # A process needs seconds to start them, and downloaders are the last.
     await sleep_until(phase.start_time)
     await run_until(
         phase.end_time, [connect_account(i, i >= count - download_count) for i in indices]

@@ -1,5 +1,6 @@
 """The rate of bulk downloads, on a fluid model of a link whose capacity the pacer is not told."""
 
+import random
 import socket
 import statistics
 import sys
@@ -40,7 +41,14 @@ def test_mean_delay_on_a_fast_link_is_under_10_ms(mbit_per_s):
     assert statistics.mean(delays_s[300:]) < 0.01
 
 
-def test_jitter_of_10_ms_does_not_stop_downloads():
+def test_random_jitter_with_a_mean_of_6_ms_does_not_limit_the_rate():
+    controller, generator = pacing.RateController(), random.Random(0)
+    for _ in range(100):
+        controller.update_rate(generator.expovariate(1 / 0.006), controller.bytes_per_s)
+    assert controller.bytes_per_s > 125_000_000
+
+
+def test_constant_delay_of_10_ms_does_not_stop_downloads():
     controller = pacing.RateController()
     for _ in range(6000):
         controller.update_rate(0.01, controller.bytes_per_s)

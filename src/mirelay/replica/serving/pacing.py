@@ -9,6 +9,7 @@ import asyncio
 import ctypes
 import math
 import time
+from collections import deque
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -20,15 +21,18 @@ _MAX_BLOCK_S = 0.005  # The time for which one block, or one burst, may occupy t
 # The target falls with the root of the rate, so a path's jitter lowers the rate only to a point.
 _MAX_TARGET_DELAY_S = 0.04
 _MIN_TARGET_DELAY_S = 0.004
+# Jitter affects single samples, and a queue affects all, so the minimum of this many counts.
+_FILTER_LENGTH = 4
+_MAX_JITTER_S = 0.025  # The part of a sample above this counts at once.
 # The controller's gains apply to the logarithm of the rate, so they suit every capacity.
 _PROPORTIONAL_GAIN = 3.0  # For each second of delay.
-_INTEGRAL_GAIN = 0.4  # For each second between the delay and its target, at each update.
+_INTEGRAL_GAIN = 0.8  # For each second between the delay and its target, at each update.
 _MIN_STEP = -0.1
 _MAX_STEP = 0.08
 _SEARCH_PAUSE_COUNT = 10  # Updates below the target, after which the steps start to grow.
 _SEARCH_ACCELERATION = 0.001
 _MIN_USED_SHARE = 0.7
-_LOOP_DELAY_WEIGHT = 0.1  # A late event loop counts as delay, so downloads yield the CPU too.
+_LOOP_DELAY_WEIGHT = 0.5  # A late event loop counts as delay, so downloads yield the CPU too.
 _PRIORITY_ACTIVITY_S = 1.0  # A download with priority counts as in progress across such a gap.
 _UNMEASURED_SHARE = 1 / 3  # Of the rate, during such a download if no peer is reachable.
 
@@ -40,13 +44,16 @@ class RateController:
         self.bytes_per_s: float = INITIAL_BYTES_PER_S
         self._base_bytes_per_s: float = INITIAL_BYTES_PER_S  # The integral term.
         self._search_count = round(_MAX_STEP / _SEARCH_ACCELERATION)
+        self._delays_s: deque[float] = deque(maxlen=_FILTER_LENGTH)
 
     def update_rate(self, delay_s: float, sent_bytes_per_s: float) -> None:
         """Call it every `UPDATE_INTERVAL_S`, with the queueing delay."""
         target_s = _MAX_TARGET_DELAY_S * math.sqrt(MIN_BYTES_PER_S / self._base_bytes_per_s)
         target_s = max(target_s, _MIN_TARGET_DELAY_S)
-        step = _INTEGRAL_GAIN * (target_s - delay_s)
-        if delay_s > 2 * target_s:
+        self._delays_s.append(delay_s)
+        queue_s = max(min(self._delays_s), delay_s - _MAX_JITTER_S)
+        step = _INTEGRAL_GAIN * (target_s - queue_s)
+        if queue_s > 2 * target_s:
             self._search_count = -_SEARCH_PAUSE_COUNT
         if sent_bytes_per_s < _MIN_USED_SHARE * self.bytes_per_s:
             step = min(step, 0.0)  # An unused rate says nothing about the link.
