@@ -81,7 +81,7 @@ async def host(tmp_path, monkeypatch):
     async with TestServer(app) as server, aiohttp.ClientSession() as session:
         host.peers = PeerDirectory(0, [Peer(""), Peer(str(server.make_url("")))])
         host.repair = BlobRepair(host, host.store, session)
-        task = asyncio.create_task(host.repair.run())
+        task = asyncio.create_task(host.repair.run(is_protected=lambda blob_hash: False))
         yield host
         assert not task.done(), task.exception()
         task.cancel()

@@ -21,7 +21,7 @@ class BlobRepair:
         self._runtime = runtime
         self._store = store
 
-    async def run(self, is_protected: Callable[[str], bool] = lambda blob_hash: False) -> None:
+    async def run(self, is_protected: Callable[[str], bool]) -> None:
         """`is_protected` postpones the deletion of a released blob."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.fetcher.run())

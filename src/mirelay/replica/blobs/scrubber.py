@@ -53,14 +53,14 @@ class BlobScrubber:
             blobs.rotate(random.randint(0, len(blobs)))
             self.progress = replace(self.progress, checked_count=0, total_count=len(blobs))
             for blob in blobs:
-                started_s = time.monotonic()
+                start_time = time.monotonic()
                 is_damaged = await self._scrub_blob(blob)
                 self.progress = replace(
                     self.progress,
                     checked_count=self.progress.checked_count + 1,
                     damaged_count=self.progress.damaged_count + is_damaged,
                 )
-                idle_s = _SCRUB_IDLE_FACTOR * (time.monotonic() - started_s)
+                idle_s = _SCRUB_IDLE_FACTOR * (time.monotonic() - start_time)
                 await asyncio.sleep(min(idle_s, _MAX_SCRUB_IDLE_S))
             self.progress = replace(self.progress, pass_count=self.progress.pass_count + 1)
             await asyncio.sleep(_SCRUB_INTERVAL_S)

@@ -8,6 +8,7 @@ twentieth of the cost of a handshake (journal/overload.md).
 import asyncio
 import contextlib
 import socket
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -23,7 +24,7 @@ MAX_WAIT_S = 1.0
 ACCEPTS_PER_ITERATION = 64
 _LISTEN_BACKLOG = 4096
 _HELLO_BYTES = 4096
-_HELLO_DELAY_S = 0.02  # The first packet follows the TCP handshake at once.
+_HELLO_TIMEOUT_S = 1
 _ACCEPT_RETRY_S = 0.1
 
 # Takes a socket and the number of waiting ones. Returns whether another process serves it.
@@ -49,19 +50,19 @@ class Admission:
         """Take ownership of a bound socket."""
         self._listeners.append(listener)
         listener.setblocking(False)
+        if sys.platform == "linux":  # The ClientHello, with its class, then precedes `accept`.
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _HELLO_TIMEOUT_S)
         listener.listen(_LISTEN_BACKLOG)
         self._resume_accepting(listener)
 
     def adopt_socket(self, client: socket.socket) -> None:
         """Take ownership of a socket that another process has accepted."""
         try:
-            source = get_source(client.getpeername()[0])
+            host = client.getpeername()[0]
         except OSError:  # The client has reset it.
             client.close()
-            return
-        client.setblocking(False)
-        self._waiting_sockets.add(client)
-        self._enqueue_socket(client, source, _peek_hello(client))
+        else:
+            self._enqueue_socket(client, host)
 
     def close(self) -> None:
         for item in (*self._listeners, *self._waiting_sockets):
@@ -84,26 +85,12 @@ class Admission:
                 self._loop.remove_reader(listener)
                 self._loop.call_later(_ACCEPT_RETRY_S, self._resume_accepting, listener)
                 return
-            client.setblocking(False)
-            self._waiting_sockets.add(client)
-            source, hello = get_source(address[0]), _peek_hello(client)
-            if hello:
-                self._enqueue_socket(client, source, hello)
-            else:
-                self._wait_for_hello(client, source)
+            self._enqueue_socket(client, address[0])
 
-    def _wait_for_hello(self, client: socket.socket, source: str) -> None:
-        def finish_waiting() -> None:
-            timer.cancel()
-            if client in self._waiting_sockets:
-                self._loop.remove_reader(client.fileno())
-                self._enqueue_socket(client, source, _peek_hello(client))
-
-        timer = self._loop.call_later(_HELLO_DELAY_S, finish_waiting)
-        self._loop.add_reader(client.fileno(), finish_waiting)
-
-    def _enqueue_socket(self, client: socket.socket, source: str, hello: bytes) -> None:
-        claimed_class = find_claimed_class(hello)
+    def _enqueue_socket(self, client: socket.socket, host: str) -> None:
+        client.setblocking(False)
+        self._waiting_sockets.add(client)
+        source, claimed_class = get_source(host), find_claimed_class(_peek_hello(client))
         hand_over = None if claimed_class is TrafficClass.TURN else self._hand_over_socket
         if hand_over and hand_over(client, len(self._waiting_sockets)):
             self._close_socket(client)
