@@ -36,6 +36,14 @@ WORKLOADS = {
         f"new-half-{name}": Workload({"newcomer": 200}, newcomer_shares={"honest": 1, name: 1})
         for name in ("vanish", "cheat", "liar")
     },
+    **{
+        f"new-half-liar-{latency_s}s": Workload(
+            {"newcomer": 200},
+            liar_latency_ms=1000 * latency_s,
+            newcomer_shares={"honest": 1, "liar": 1},
+        )
+        for latency_s in (13, 45)
+    },
     "new-half-liar-heavy-tail": Workload(
         {"newcomer": 200}, link_sigma=1, newcomer_shares={"honest": 1, "liar": 1}
     ),
@@ -71,6 +79,9 @@ def measure_workload(name, seed, hour_count):
         "lineage_share": sum(map(measure_training_s, accepted_turns))
         / sum(map(measure_training_s, honest_turns)),
         "slow_share": 4 * statistics.fmean(turn.account_id in slow_ids for turn in accepted_turns),
+        "byte_share": statistics.fmean(
+            model.devices[turn.account_id].byte_share for turn in accepted_turns
+        ),
         "late_count": sum(
             2 * turn.submission.time_ms > turn.due_ms + turn.deadline_ms for turn in accepted_turns
         ),

@@ -5,7 +5,12 @@ from msgspec.structs import replace
 
 from mirelay.contributor import effects
 from mirelay.contributor.core import ContributorCore
-from mirelay.contributor.pacing import MIN_BYTE_SHARE, MIN_STEP_COUNT, TurnBudget
+from mirelay.contributor.pacing import (
+    MIN_BYTE_SHARE,
+    MIN_STEP_COUNT,
+    TurnBudget,
+    estimate_latency_ms,
+)
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.protocol.api import PresenceReply, QueueState
@@ -21,7 +26,7 @@ RESULT = EncodedTurn(1, "hash 0", (b"segment",), "child", b"")
 class Device:
     """Only steps take time. An effect without an entry in `results` does not finish."""
 
-    def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6):
+    def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6, data_share=1):
         self.core, self.now_ms, self._step_ms = ContributorCore(), 0, step_ms
         self.step_versions, self._held_version, self._base_version = [], None, None
         self.results = {
@@ -35,8 +40,9 @@ class Device:
                 byte_count=BYTE_COUNT,
                 step_ms=step_ms,
                 encode_ms=0,
+                uplink_bytes_per_s=uplink_bytes_per_s,
+                data_share=data_share,
             ),
-            effects.MeasureUplink: uplink_bytes_per_s,
             effects.RebaseSession: None,
             effects.RunStep: None,
         }
@@ -85,8 +91,8 @@ class Device:
     [
         (1000, 1000, [41, 40, 40, 19]),
         (250, 1000, [161, 160, 160, 79]),
-        (1000, 18, [0, 1, 7, 10]),
-        (1000, 60, [1, 10, 39, 10]),
+        (1000, 18, [0, 1, 16, 1]),
+        (1000, 60, [12, 24, 23, 1]),
     ],
 )
 def test_steps_fill_the_time_and_scarce_steps_run_last(step_ms, max_step_count, expected):
@@ -107,6 +113,48 @@ def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
     device.run_effects()
     assert len(device.step_versions) == MIN_STEP_COUNT
     assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("data_share", "bytes_per_s", "expected"),
+    [(0.1, 2.5e6, 0.25), (0.6, 2.5e6, 0.6), (0.1, 1e7, 1)],
+)
+def test_small_collection_sends_fewer_bytes_unless_the_upload_is_short(
+    data_share, bytes_per_s, expected
+):
+    device = Device(max_step_count=4, uplink_bytes_per_s=bytes_per_s, data_share=data_share)
+    device.become_holder()
+    device.run_effects()
+    assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
+
+
+def test_next_holder_starts_no_long_step_that_would_delay_its_step_on_the_head():
+    device = Device(step_ms=INTERVAL_MS)
+    device.follow_version(0, position=1)
+    assert device.step_versions == []
+    device.become_holder(1, due_in_ms=INTERVAL_MS // 2)
+    device.run_effects(2 * INTERVAL_MS)
+    assert device.step_versions == [1]
+    assert device.find_effect(effects.EncodeResult)
+
+
+@pytest.mark.parametrize(
+    ("downlink_bytes_per_s", "uplink_bytes_per_s", "expected_ms"),
+    [(1e7, 2e6, 5000 + 1500 + 5000), (1e7, 1e5, 5000 + 1500 + 60_000), (1e6, 5e7, 130_500)],
+)
+def test_latency_includes_the_smallest_upload_and_the_backlog_of_a_slow_downlink(
+    downlink_bytes_per_s, uplink_bytes_per_s, expected_ms
+):
+    budget = TurnBudget(
+        interval_ms=INTERVAL_MS,
+        pipeline_depth=4,
+        byte_count=BYTE_COUNT,
+        step_ms=1000,
+        encode_ms=500,
+        downlink_bytes_per_s=downlink_bytes_per_s,
+        uplink_bytes_per_s=uplink_bytes_per_s,
+    )
+    assert estimate_latency_ms(budget) == expected_ms
 
 
 def test_minimum_step_count_leaves_time_for_the_upload_before_a_short_deadline():

@@ -133,10 +133,10 @@ class LedgerDriver:
         voucher = self.create_voucher(amount, is_sponsored=is_sponsored)
         return self.send(key, voucher.create_request(key.public_key))
 
-    def assign_turn(self, key):
+    def assign_turn(self, key, latency_ms=500):
         if key.public_key not in self.state.tickets:
             self.send(key, commands.JoinQueue())
-        return self.apply(commands.AssignTurn(key.public_key, self.state.head.version))
+        return self.apply(commands.AssignTurn(key.public_key, self.state.head.version, latency_ms))
 
     def submit_turn(self, key, turn_id, size_bytes=100):
         return self.send(key, create_submission(turn_id, size_bytes))

@@ -45,7 +45,7 @@ def test_time_as_a_successor_is_free():
     driver.send(keys[0], commands.WithdrawTurn(1))
     driver.advance_time(300)
     driver.send(keys[1], commands.WithdrawTurn(2))
-    assert [driver.get_settlement(turn_id)[3] for turn_id in (1, 2, 3)] == [75, 20, 10]
+    assert [driver.get_settlement(turn_id)[3] for turn_id in (1, 2, 3)] == [75, 15, 10]
 
 
 def test_disrupted_turn_cannot_expire_for_a_fee(driver):

@@ -20,13 +20,13 @@ class FullPipeline(LedgerDriver):
     """Turn N belongs to `keys[N]`."""
 
     @classmethod
-    def create(cls, slack_ms=500):
+    def create(cls, slack_ms=500, latency_ms=500):
         driver = cls.create_funded(
             pipeline_depth=4, turn_duration_ms=4000, turn_timeout_ms=4000 + slack_ms
         )
         driver.keys = {turn_id: driver.add_account() for turn_id in range(1, 6)}
         for key in driver.keys.values():
-            driver.start_turn(key)
+            driver.assign_turn(key, latency_ms)
         return driver
 
     def finish_turn(self, turn_id, decision=GateDecision.ACCEPT, *, gate_ms=0):
@@ -71,23 +71,36 @@ def test_holder_who_enters_an_empty_pipeline_gets_a_whole_interval():
 
 
 def test_holder_who_has_trained_for_the_turn_duration_is_due_before_the_cadence(driver):
-    driver.apply(commands.ExpireTurn(1, ()), elapsed_ms=3300)
+    driver.apply(commands.VoidTurn(1, ()), elapsed_ms=3300)
     assert driver.state.turns[2].due_ms == 4000
     driver.advance_time(700)
     driver.finish_turn(2)
     assert driver.state.turns[3].due_ms == 4500
 
 
+def get_holding_times_ms(turn):
+    return turn.due_ms - turn.promoted_ms, turn.deadline_ms - turn.promoted_ms
+
+
 @pytest.mark.parametrize(
-    ("slack_ms", "stall_ms", "expected_slack_ms"),
-    [(1000, 1249, 1000), (1000, 1250, 500), (3000, 4000, 1500), (400, 1400, 400)],
+    ("latency_ms", "expected"), [(200, (500, 1000)), (800, (500, 1300)), (9000, (500, 1500))]
 )
-def test_deadline_after_a_stall_has_no_time_for_a_download(slack_ms, stall_ms, expected_slack_ms):
-    driver = FullPipeline.create(slack_ms)
+def test_holder_of_a_late_chain_gets_its_latency_up_to_one_interval(latency_ms, expected):
+    driver = FullPipeline.create(latency_ms=latency_ms)
+    driver.finish_turn(1, gate_ms=1900)
+    assert get_holding_times_ms(driver.state.turns[2]) == expected
+
+
+@pytest.mark.parametrize(
+    ("latency_ms", "stall_ms", "expected"),
+    [(200, 1500, (1000, 2000)), (200, 1600, (200, 700)), (800, 1700, (800, 1600))],
+)
+def test_only_the_holder_after_a_stall_gets_a_short_deadline(latency_ms, stall_ms, expected):
+    driver = FullPipeline.create(1000, latency_ms)
     driver.apply(commands.ExpireTurn(1, ()), elapsed_ms=stall_ms)
     driver.finish_turn(2)
-    turns = driver.state.turns[2], driver.state.turns[3]
-    assert [turn.deadline_ms - turn.due_ms for turn in turns] == [expected_slack_ms, slack_ms]
+    assert get_holding_times_ms(driver.state.turns[2]) == expected
+    assert driver.state.turns[3].deadline_ms - driver.state.turns[3].due_ms == 1000
 
 
 def test_each_failure_promotes_the_next_turn_in_the_same_entry(driver):

@@ -5,6 +5,7 @@ import itertools
 import random
 from dataclasses import dataclass, field
 
+from mirelay.contributor.pacing import Pacer, TurnBudget, estimate_latency_ms
 from mirelay.protocol import commands
 from mirelay.protocol.api import QueueState
 from mirelay.protocol.commands import GateDecision
@@ -14,7 +15,7 @@ from tests.scheduling.harness import Harness
 
 TURN_MS, GATE_MS, STEP_MS = 180_000, 15_000, 500
 MIN_HEAD_TRAINING_MS, ENCODING_MS = 2000, 1500
-SNAPSHOT_MBIT, DELTA_MBIT, MIN_DELTA_SHARE = 6400, 448, 0.12
+SNAPSHOT_MBIT, DELTA_MBIT = 6400, 448
 
 
 @dataclass(frozen=True)
@@ -28,6 +29,7 @@ class Workload:
 
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
+    liar_latency_ms: int | None = None  # What a `liar` reports, instead of an honest estimate.
     parameters: dict[str, int] = field(default_factory=dict)
     newcomer_shares: dict[str, int] = field(
         default_factory=lambda: {"honest": 85, "vanish": 5, "cheat": 10}
@@ -95,6 +97,17 @@ class Device:
         self.behavior = behavior
         scale = generator.lognormvariate(0, model.workload.link_sigma)
         self.downlink_mbit_s = (10 if behavior == "slow" else 100) * scale
+        bytes_per_s = 125_000 * self.downlink_mbit_s
+        self._budget = TurnBudget(
+            interval_ms=model.state.parameters.interval_ms,
+            pipeline_depth=model.state.parameters.pipeline_depth,
+            byte_count=125_000 * DELTA_MBIT,
+            step_ms=MIN_HEAD_TRAINING_MS,
+            encode_ms=ENCODING_MS,
+            downlink_bytes_per_s=bytes_per_s,
+            uplink_bytes_per_s=bytes_per_s / 5,
+        )
+        self._latency_ms = estimate_latency_ms(self._budget)
         self._version = None  # Of its weights.
         self._download = None  # The version, and the time of its arrival.
 
@@ -117,10 +130,11 @@ class Device:
             if self.behavior != "vanish" or now_ms < vanish_ms:
                 self._poll_leader()
             if submit_ms is None and turn.due_ms and self._version == turn.parent_version:
-                upload_ms = 1000 * MIN_DELTA_SHARE * DELTA_MBIT / (self.downlink_mbit_s / 5)
-                submit_ms = max(
-                    turn.due_ms, now_ms + MIN_HEAD_TRAINING_MS + ENCODING_MS + upload_ms
+                encoded_ms = now_ms + MIN_HEAD_TRAINING_MS + ENCODING_MS
+                self.byte_share = Pacer(self._budget).compute_byte_share(
+                    turn.due_ms - now_ms - MIN_HEAD_TRAINING_MS, turn.deadline_ms - turn.due_ms
                 )
+                submit_ms = max(turn.due_ms, encoded_ms + self.byte_share * self._budget.upload_ms)
                 vanish_ms = min(vanish_ms, submit_ms)
             is_due = submit_ms is not None and submit_ms <= now_ms <= turn.deadline_ms
             if (
@@ -137,7 +151,11 @@ class Device:
             self._version, self._download = self._download[0], None
         has_weights = self._version is not None
         weights_hash = model.state.versions[self._version].weights_hash if has_weights else None
-        model.presence_fields[self.account_id] = {"weights_hash": weights_hash}
+        latency_ms = self._latency_ms if has_weights else 0
+        if self.behavior == "liar":
+            latency_ms = model.workload.liar_latency_ms or latency_ms
+        fields = {"weights_hash": weights_hash, "latency_ms": latency_ms}
+        model.presence_fields[self.account_id] = fields
         reply = model.poll_presence(self.account_id)
         if reply.head and reply.head_version != self._version and not self._download:
             self._start_download(reply.head_version)

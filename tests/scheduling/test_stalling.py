@@ -1,5 +1,7 @@
 """Contributors who use calls or turns to delay the chain."""
 
+import statistics
+
 import pytest
 
 from mirelay.protocol import commands
@@ -21,20 +23,38 @@ def test_hundred_devices_that_never_download_only_delay_the_start():
     assert model.state.head.version >= 10
 
 
-def test_consecutive_stallers_cost_under_two_intervals_each_and_then_yield_to_a_proven_account():
-    harness = Harness(DRAW_SIZE + 20, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
-    honest, *stallers = harness.accounts
-    harness.accept_turn(harness.assign_turn(honest))
-    harness.run_for(500, stallers)
-    harness.apply_request(honest, commands.JoinQueue())
-    while harness.state.find_pending_turn(honest) is None:
-        assert len(harness.state.turns) < 7
-        harness.run_for(100, harness.accounts)
-        harness.run_for(400)
-    for staller_turn in (harness.state.turns[2], harness.state.turns[3]):
-        assert staller_turn.deadline_ms - staller_turn.promoted_ms <= 4000
-        assert staller_turn.settlement.forfeited >= 75
-        assert harness.scheduler.presence.is_deferred(staller_turn.account_id)
+def test_stalling_first_time_accounts_cost_two_intervals_at_most_and_usually_under_one():
+    workload = Workload({"newcomer": 12}, newcomer_shares={"honest": 1, "liar": 1})
+    model = RelayModel(workload, seed=0)
+    interval_ms = model.state.parameters.interval_ms
+    model.run_until(20 * interval_ms)
+    stalls = [turn for turn in model.state.turns.values() if turn.settlement and not turn.version]
+    durations_ms = [turn.deadline_ms - turn.promoted_ms for turn in stalls]
+    assert max(durations_ms) <= 2 * interval_ms
+    assert statistics.median(durations_ms) < 0.7 * interval_ms
+    assert {turn.settlement.forfeited for turn in stalls} == {100}
+    assert all(model.scheduler.presence.is_deferred(turn.account_id) for turn in stalls[:2])
+
+
+@pytest.mark.parametrize(
+    ("stall_count", "latency_ms", "is_assigned"),
+    [(0, 3000, True), (0, 3001, False), (3, 1600, True), (3, 1601, False)],
+)
+def test_device_that_needs_too_much_time_waits_for_an_empty_pipeline_at_no_cost(
+    stall_count, latency_ms, is_assigned
+):
+    harness = Harness(5, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
+    holder, slow, *stallers = harness.accounts
+    for staller in stallers[:stall_count]:
+        harness.run_for(4300, [staller])
+    turn = harness.assign_turn(holder)
+    harness.presence_fields[slow] = {"latency_ms": latency_ms}
+    harness.run_for(500, [holder, slow])
+    assert (harness.state.find_pending_turn(slow) is not None) == is_assigned
+    harness.accept_turn(turn)
+    harness.run_for(500, [slow])
+    slow_turn = harness.state.find_pending_turn(slow)
+    assert (slow_turn.ticket_number, slow_turn.latency_ms) == (2, latency_ms)
 
 
 @pytest.mark.parametrize(("held_ms", "is_deferred"), [(2500, False), (4900, True)])

@@ -164,6 +164,8 @@ class ContributorCore:
 
     def _handle_reply(self, now_ms: float, reply: PresenceReply) -> None:
         previous, turn = self.turn, reply.turn
+        if self._is_called and reply.state is QueueState.WAITING:
+            self._is_prepared = False  # The next call measures the link again.
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping

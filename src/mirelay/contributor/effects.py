@@ -30,7 +30,7 @@ class RequestTicket(Effect):
 
 
 class PrepareTraining(Effect):
-    """Load the task and select the examples. Raise if this machine cannot complete a turn."""
+    """Load the task and the examples, and measure the device. Raise if no turn can succeed."""
 
 
 class ObtainVersion(Effect):
@@ -63,12 +63,6 @@ class LoadResult(TurnEffect):
 
 class StartSession(TurnEffect):
     """Start from the held version. Result: the `TurnBudget`."""
-
-
-class MeasureUplink(TurnEffect):
-    """Result: bytes per second, or None if the probe was refused."""
-
-    max_bytes: int
 
 
 class RunStep(TurnEffect):

@@ -2,10 +2,13 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
+
+from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
@@ -15,7 +18,7 @@ from mirelay.contributor.check.link_probe import measure_uplink
 from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
-from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.pacing import TurnBudget, estimate_latency_ms
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, join_queue
@@ -103,7 +106,11 @@ class Contributor(Worker):
         return self.core.estimate_time_ms(1000 * time.monotonic())
 
     def create_presence(self) -> Presence:
-        return self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
+        presence = self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
+        if presence.weights_hash is None:
+            return presence
+        budget = self._add_measurements(self.practice_budget)
+        return replace(presence, latency_ms=estimate_latency_ms(budget))
 
     async def send_poll(self) -> PresenceReply:
         reply, delay_s = self.core.reply, None
@@ -123,7 +130,8 @@ class Contributor(Worker):
     async def start_session(self, turn: Turn) -> TurnBudget:
         terms, head = await fetch_terms(self.client, turn), self.follower.head
         _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
-        return await self.run_computation(lambda: self.trainer.start_session(head, terms))
+        budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
+        return self._add_measurements(budget)
 
     async def run_step(self) -> None:
         await self.run_computation(self.trainer.run_step)
@@ -172,7 +180,6 @@ class Contributor(Worker):
             effects.ReportSettlement: lambda: self._report_settlement(effect.turn_id),
             effects.LoadResult: lambda: self._load_result(effect.turn),
             effects.StartSession: lambda: self.start_session(effect.turn),
-            effects.MeasureUplink: lambda: self._measure_uplink(effect.max_bytes),
             effects.RunStep: self.run_step,
             effects.RebaseSession: self.rebase_session,
             effects.EncodeResult: lambda: self.encode_result(effect.turn, effect.byte_share),
@@ -194,6 +201,18 @@ class Contributor(Worker):
     async def _prepare_training(self) -> None:
         await require_resources(self.client, self.device.directory)
         await self.load_trainer()
+        probe_bytes = self.practice_budget.byte_count // 2
+        await measure_uplink(self.client, self.client.leader_id or 0, probe_bytes)
+
+    def _add_measurements(self, budget: TurnBudget) -> TurnBudget:
+        link = self.client.link
+        return dataclasses.replace(
+            budget,
+            step_ms=self.practice_budget.step_ms,
+            encode_ms=self.practice_budget.encode_ms,
+            downlink_bytes_per_s=link.downlink.bytes_per_s,
+            uplink_bytes_per_s=link.uplink.bytes_per_s,
+        )
 
     async def _replace_head(self, version: int) -> str:
         await self.obtain_version(version)
@@ -202,10 +221,6 @@ class Contributor(Worker):
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:
         path = self.device.directory.submission_path
         return await asyncio.to_thread(load_encoded_turn, path, turn.turn_id, turn.parent_hash)
-
-    async def _measure_uplink(self, max_bytes: int) -> float | None:
-        await measure_uplink(self.client, self.client.leader_id or 0, max_bytes)
-        return self.client.link.uplink.bytes_per_s
 
     async def _check_and_save(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         def save_result() -> None:

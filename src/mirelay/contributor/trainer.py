@@ -1,5 +1,6 @@
 """The task and the private dataset. Importing this module imports torch, and every call blocks."""
 
+import dataclasses
 import logging
 import time
 from pathlib import Path
@@ -28,6 +29,7 @@ from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
+from mirelay.weights.rate_control import estimate_norm_share
 from mirelay.weights.segment import get_turn_byte_budget
 
 _logger = logging.getLogger(__name__)
@@ -53,7 +55,6 @@ class Trainer:
         self._data_path = data_path
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
-        self._step_ms = self._encode_ms = 0.0
         self._bits_per_parameter = 0.0
 
     def pack_copied_ids(self, used_ids: ExampleIds, signatures_path: Path) -> bytes:
@@ -75,18 +76,23 @@ class Trainer:
     def select_backend(self, weights: Weights) -> None:
         select_training_backend(self.runner, weights, self.dataset)
 
-    def warm_up(self, terms: TurnTerms) -> None:
+    def warm_up(self, terms: TurnTerms) -> TurnBudget:
         """Select the backend, and time a step and an encoding, before a deposit is locked."""
         weights = self.runner.create_initial_weights(0)
         self.select_backend(weights)
-        self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+        budget = self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
+        self.run_step()  # The first step also creates the optimizer's state.
         start_time = time.monotonic()
         self.run_step()
         step_end_time = time.monotonic()
         self.encode_result(0, self.finish_session(), byte_share=1.0)
-        self._step_ms = 1000 * (step_end_time - start_time)
-        self._encode_ms = 1000 * (time.monotonic() - step_end_time)
+        budget = dataclasses.replace(
+            budget,
+            step_ms=1000 * (step_end_time - start_time),
+            encode_ms=1000 * (time.monotonic() - step_end_time),
+        )
         self.discard_turn()
+        return budget
 
     def start_session(self, head: HeldVersion, terms: TurnTerms) -> TurnBudget:
         self.discard_turn()
@@ -105,11 +111,11 @@ class Trainer:
             seed=int(self._random_generator.integers(1 << 62)),
         )
         return TurnBudget(
+            pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
             max_step_count=step_count,
+            data_share=step_count / self.calibration.step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
-            step_ms=self._step_ms,
-            encode_ms=self._encode_ms,
         )
 
     def run_step(self) -> None:
@@ -127,6 +133,14 @@ class Trainer:
             return self.session.get_live_weights()
 
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
+        """With a `byte_share` below 1, it overwrites `trained`."""
+        if byte_share < 1:
+            # Fewer bits shrink the decoded delta, and this restores its norm.
+            bits = self._bits_per_parameter
+            factor = estimate_norm_share(bits) / estimate_norm_share(byte_share * bits)
+            trained.parameters -= self.base.weights.parameters
+            trained.parameters *= factor
+            trained.parameters += self.base.weights.parameters
         self._bits_per_parameter *= byte_share
         result, self._child = create_encoded_turn(
             turn_id,

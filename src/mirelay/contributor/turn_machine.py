@@ -100,9 +100,6 @@ class TurnMachine:
                 self.phase = Phase.TRAINING if result is None else Phase.DELIVERING
             case effects.StartSession():
                 self.pacer = Pacer(result)
-                self._running.start_effect(effects.MeasureUplink(self.turn, result.byte_count // 2))
-            case effects.MeasureUplink() if self.pacer and result:
-                self.pacer.record_uplink_rate(result)
             case effects.RunStep() if self.pacer:
                 self.pacer.record_step(now_ms - self._step_start_ms)
                 self._trained_version = self._base_version
@@ -168,7 +165,6 @@ class TurnMachine:
             )
             if not should_train:
                 self.phase = Phase.ENCODING
-                running.cancel_effects(effects.MeasureUplink)
                 byte_share = pacer.compute_byte_share(due_in_ms, slack_ms)
                 running.start_effect(effects.EncodeResult(turn, byte_share))
         if should_train:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
+from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
@@ -38,6 +39,7 @@ class Worker:
             client, device.directory.weights_directory, options.max_cache_bytes
         )
         self.has_trainer = False
+        self.practice_budget = TurnBudget()  # Timed by `load_trainer`.
         # One thread, so that a cancelled computation ends before the next one starts.
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
@@ -62,7 +64,7 @@ class Worker:
             self.used_examples.add_ids(ids)
         await self._select_examples()
         terms = await fetch_terms(self.client)
-        await self.run_computation(lambda: self.trainer.warm_up(terms))
+        self.practice_budget = await self.run_computation(lambda: self.trainer.warm_up(terms))
         self.has_trainer = True
 
     async def run_computation(self, function: Callable[[], T]) -> T:

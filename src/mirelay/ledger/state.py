@@ -347,6 +347,7 @@ class LedgerState(Struct, kw_only=True):
             sponsored_deposit=event.sponsored_deposit,
             ticket_number=self.tickets.pop(event.account_id).number,
             assigned_ms=self.time_ms,
+            latency_ms=event.latency_ms,
             parameters_revision=self.parameters_revision,
             recipe_revision=self.recipe_revision,
             rules_version=self.rules_version,

@@ -180,6 +180,7 @@ class Presence(Message, frozen=True):
     client_version: Positive = MIN_CLIENT_VERSION
     is_available: bool = True  # If false, the device counts as offline, so it misses no call.
     seen_time_ms: Natural = 0  # The `time_ms` of the last reply, which acknowledges its delivery.
+    latency_ms: Natural = 0  # The time that it needs from promotion to submission.
 
 
 class QueueState(StrEnum):

@@ -280,6 +280,7 @@ class CreateNetwork(Message, frozen=True, tag="create_network"):
 class AssignTurn(Message, frozen=True, tag="assign_turn"):
     account_id: PublicKey
     parent_version: Natural
+    latency_ms: Natural = 0  # From the device's last `Presence`.
 
 
 class ExpireTurn(Message, frozen=True, tag="expire_turn"):

@@ -130,6 +130,7 @@ class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
     parent_hash: str
     deposit: int
     sponsored_deposit: int
+    latency_ms: int = 0
 
 
 class RoleChanged(Message, frozen=True, tag="role_changed"):

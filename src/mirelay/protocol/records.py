@@ -102,6 +102,7 @@ class Turn(Message, frozen=True):
     assigned_ms: int
     state: TurnState = TurnState.TRAINING
     role: TurnRole = TurnRole.SUCCESSOR
+    latency_ms: int = 0  # The device's estimate from promotion to submission.
     promoted_ms: int | None = None  # When it became the holder, which also sets the next two.
     due_ms: int | None = None  # When the submission should arrive.
     deadline_ms: int | None = None  # When the turn expires without one.

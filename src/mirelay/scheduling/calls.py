@@ -4,13 +4,14 @@ Nothing waits for a call. One that is not ready for its vacancy is skipped, cont
 room for two others (journal/overlapped-relay.md).
 """
 
+import math
 import random
-from collections import deque
 from dataclasses import dataclass
 
+from mirelay.ledger.rules.timing import compute_max_latency_ms
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.api import DRAW_SIZE
-from mirelay.protocol.commands import RequeueTicket
+from mirelay.protocol.api import DRAW_SIZE, Presence
+from mirelay.protocol.commands import AssignTurn, RequeueTicket
 from mirelay.protocol.records import Outcome, Turn
 from mirelay.scheduling.presence import PresenceTable
 
@@ -21,19 +22,12 @@ _MAX_VOIDED_COUNT = 2
 _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
-# While unproven holders fail frequently, proven accounts come first, except for every eighth
-# vacancy. An account is proven if its last turn was accepted.
-_FREQUENT_FAILURE_SHARE = 1 / 4
-_FAILURE_COUNT_MARGIN = 2
-_UNPROVEN_HISTORY_LENGTH = 32
-_OPEN_VACANCY_PERIOD = 8
 
 
 @dataclass(slots=True)
 class _Call:
     called_ms: int
     skipped_ms: int | None = None  # When it first missed a vacancy.
-    is_preferred: bool = False
 
 
 class CallList:
@@ -43,9 +37,9 @@ class CallList:
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
         # These three are as of the last update.
-        self._skipped_count = self._preferred_count = 0
+        self._skipped_count = 0
+        self._max_latency_ms = math.inf
         self._pending_ids: list[int] = []
-        self._unproven_failures: deque[bool] = deque(maxlen=_UNPROVEN_HISTORY_LENGTH)
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -57,7 +51,7 @@ class CallList:
 
     def count_missing_calls(self) -> int:
         target_count = self._state.parameters.call_count + 2 * self._skipped_count
-        return max(min(target_count, _MAX_CALL_COUNT) + self._preferred_count - len(self._calls), 0)
+        return max(min(target_count, _MAX_CALL_COUNT) - len(self._calls), 0)
 
     def record_poll(self, account_id: str, time_ms: int) -> None:
         """With a priority ticket or a short queue, the reply to this poll already has the call."""
@@ -78,12 +72,15 @@ class CallList:
         for turn_id in previous_ids:
             if turn_id not in self._pending_ids:
                 self._record_result(state.turns[turn_id], time_ms)
+        if self._pending_ids != previous_ids:
+            self._max_latency_ms = compute_max_latency_ms(state)
         commands = []
         expired_ms = time_ms - state.parameters.call_timeout_ms
         for account_id, call in list(self._calls.items()):
+            device = self._presence.find_online_device(account_id, time_ms)
             if account_id not in state.tickets:
                 del self._calls[account_id]
-            elif self._presence.find_online_device(account_id, time_ms) is None:
+            elif device is None or device.presence.latency_ms > self._max_latency_ms:
                 del self._calls[account_id]
                 self._presence.record_failures(account_id, 1)
             elif (
@@ -95,42 +92,44 @@ class CallList:
                 self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT)
                 commands.append(RequeueTicket(account_id))
         self._skipped_count = sum(call.skipped_ms is not None for call in self._calls.values())
-        self._preferred_count = sum(call.is_preferred for call in self._calls.values())
         # A ticket that is about to be requeued must not be drawn with its old seniority.
         if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
             self._drawn_ms = time_ms
-            failures = self._unproven_failures
-            if sum(failures) >= _FREQUENT_FAILURE_SHARE * len(failures) + _FAILURE_COUNT_MARGIN:
-                self._call_proven_accounts(time_ms)
             self._draw_calls(time_ms)
         return commands
 
-    def select_account(self, time_ms: int, vacancy_start_ms: int) -> str | None:
-        """Return the first called account that holds the head, and skip the calls before it."""
+    def plan_assignment(self, time_ms: int, vacancy_start_ms: int) -> AssignTurn | None:
+        """Assign the first called account that is ready, and skip the calls before it."""
         interval_ms = self._state.parameters.interval_ms
         account_ids = [item for item in self._calls if item in self._state.tickets]
-        selected_id, earlier_calls = None, []
+        command, earlier_calls = None, []
         for account_id in sorted(account_ids, key=self._compute_precedence):
-            if self.holds_head(account_id, time_ms):
-                selected_id = account_id
+            if (command := self._create_assignment(account_id, time_ms)) is not None:
                 break
             if self._is_catching_up(account_id, time_ms):
                 return None
             earlier_calls.append(self._calls[account_id])
-        if selected_id is not None or time_ms - vacancy_start_ms >= interval_ms:
+        if command is not None or time_ms - vacancy_start_ms >= interval_ms:
             for call in earlier_calls:
                 if call.skipped_ms is None and time_ms - call.called_ms >= interval_ms:
                     call.skipped_ms = time_ms
-        return selected_id
+        return command
 
     def holds_head(self, account_id: str, time_ms: int) -> bool:
         return self._find_weights_hash(account_id, time_ms) == self._state.head.weights_hash
 
+    def _create_assignment(self, account_id: str, time_ms: int) -> AssignTurn | None:
+        """Return None unless the device holds the head, and is fast enough for its deadline."""
+        head, presence = self._state.head, self._find_recent_presence(account_id, time_ms)
+        if presence is None or presence.weights_hash != head.weights_hash:
+            return None
+        if presence.latency_ms > self._max_latency_ms:
+            return None
+        return AssignTurn(account_id, head.version, presence.latency_ms)
+
     def _record_result(self, turn: Turn, time_ms: int) -> None:
         """`turn` has left the pipeline. Only a holder's failure has delayed the chain."""
         account_id = turn.account_id
-        if turn.promoted_ms is not None and not _is_voided(turn) and not self._was_proven(turn):
-            self._unproven_failures.append(turn.version is None)
         if turn.version is not None:
             self._presence.record_success(account_id)
         elif _is_voided(turn):
@@ -142,35 +141,8 @@ class CallList:
             is_stall = 2 * end_ms > turn.due_ms + turn.deadline_ms
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
-    def _compute_precedence(self, account_id: str) -> tuple[bool, bool, bool]:
-        is_open = len(self._state.turns) % _OPEN_VACANCY_PERIOD == 0
-        return (
-            not self._has_priority(account_id),
-            self._calls[account_id].is_preferred == is_open,
-            self._presence.is_deferred(account_id),
-        )
-
-    def _call_proven_accounts(self, time_ms: int) -> None:
-        """Call the authors of recent versions, beside the draw and in the order of their turns."""
-        state = self._state
-        for version in state.versions[max(len(state.versions) - DRAW_SIZE, 0) :]:
-            if self._preferred_count >= state.parameters.call_count:
-                return
-            if version.turn_id is None:
-                continue
-            account_id = state.turns[version.turn_id].account_id
-            if (
-                account_id not in self._calls
-                and account_id in state.tickets
-                and state.account_turn_ids[account_id][-1] == version.turn_id
-                and self._presence.find_online_device(account_id, time_ms)
-            ):
-                self._calls[account_id] = _Call(time_ms, is_preferred=True)
-                self._preferred_count += 1
-
-    def _was_proven(self, turn: Turn) -> bool:
-        turns = self._state.list_recent_turns(turn.account_id, 2)
-        return turns[0].turn_id < turn.turn_id and turns[0].version is not None
+    def _compute_precedence(self, account_id: str) -> tuple[bool, bool]:
+        return not self._has_priority(account_id), self._presence.is_deferred(account_id)
 
     def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
         """Without a grace period after each version, the fastest link would get every vacancy."""
@@ -193,11 +165,15 @@ class CallList:
         return sum(map(_is_voided, recent_turns)) < _MAX_VOIDED_COUNT
 
     def _find_weights_hash(self, account_id: str, time_ms: int) -> str | None:
+        presence = self._find_recent_presence(account_id, time_ms)
+        return None if presence is None else presence.weights_hash
+
+    def _find_recent_presence(self, account_id: str, time_ms: int) -> Presence | None:
         device = self._presence.find_online_device(account_id, time_ms)
         # An assignment locks a deposit, so it needs recent evidence that the device is there.
         max_age_ms = 2 * self._state.parameters.heartbeat_interval_ms
         is_recent = device is not None and time_ms - device.last_poll_ms <= max_age_ms
-        return device.presence.weights_hash if device is not None and is_recent else None
+        return device.presence if device is not None and is_recent else None
 
     def _draw_calls(self, time_ms: int) -> None:
         """Deferred accounts are drawn only if the chain would otherwise be idle."""

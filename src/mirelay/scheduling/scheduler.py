@@ -16,7 +16,7 @@ from mirelay.protocol.api import (
     QueueState,
     UploadDeclaration,
 )
-from mirelay.protocol.commands import AssignTurn, LeaderCommand
+from mirelay.protocol.commands import LeaderCommand
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Turn
 from mirelay.scheduling.calls import CallList
@@ -119,10 +119,10 @@ class Scheduler:
             return commands
         if self._vacancy_start_ms is None:
             self._vacancy_start_ms = time_ms
-        if (account_id := self.calls.select_account(time_ms, self._vacancy_start_ms)) is None:
+        if (command := self.calls.plan_assignment(time_ms, self._vacancy_start_ms)) is None:
             return []
-        self._assigning_id = account_id
-        return [AssignTurn(account_id, self._state.head.version)]
+        self._assigning_id = command.account_id
+        return [command]
 
     def _has_vacancy(self) -> bool:
         state = self._state

@@ -3,11 +3,12 @@
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_deposit
 from mirelay.ledger.rules.tickets import require_ticket
+from mirelay.ledger.rules.timing import compute_due_and_deadline_ms
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import Turn, TurnRole
+from mirelay.protocol.records import TurnRole
 
 
 def find_assignment_blocker(state: LedgerState) -> str | None:
@@ -56,6 +57,7 @@ def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]
             parent_hash=state.head.weights_hash,
             deposit=parameters.deposit,
             sponsored_deposit=sponsored_deposit,
+            latency_ms=command.latency_ms,
         ),
         *books.create_transfers(
             (sponsored_account, deposit_account, sponsored_deposit),
@@ -70,34 +72,7 @@ def promote_successor(state: LedgerState) -> list[Event]:
     turn = next(iter(state.pending_turns), None)
     if turn is None or turn.role is TurnRole.HOLDER:
         return []
-    due_ms = _compute_due_ms(state, turn)
-    deadline_ms = _compute_deadline_ms(state, turn, due_ms)
+    due_ms, deadline_ms = compute_due_and_deadline_ms(state, turn)
     return [
         events.RoleChanged(turn.turn_id, TurnRole.HOLDER, state.head.version, due_ms, deadline_ms)
     ]
-
-
-def _compute_due_ms(state: LedgerState, turn: Turn) -> int:
-    """One interval after the head's `due_ms`, so that the gate's time does not slow the chain.
-
-    Successors train during a delay, so the limit of `turn_duration_ms` recovers a part of it.
-    """
-    terms, head = state.get_terms(turn), state.head
-    due_ms = min(state.time_ms + terms.interval_ms, turn.assigned_ms + terms.turn_duration_ms)
-    if head.turn_id is not None and (head_due_ms := state.turns[head.turn_id].due_ms) is not None:
-        due_ms = min(due_ms, head_due_ms + terms.interval_ms)
-    return max(due_ms, state.time_ms + terms.interval_ms // 2, turn.assigned_ms + terms.interval_ms)
-
-
-def _compute_deadline_ms(state: LedgerState, turn: Turn, due_ms: int) -> int:
-    """The slack covers the head's download, which a member has finished during a stall.
-
-    Its second half, the smallest upload on the slowest supported link, always remains.
-    """
-    terms, head = state.get_terms(turn), state.head
-    accepted_ms = 0 if head.turn_id is None else state.turns[head.turn_id].accepted_ms or 0
-    download_ms = state.time_ms - max(accepted_ms, turn.assigned_ms)
-    deadline_ms = due_ms + terms.slack_ms
-    if download_ms < terms.interval_ms + terms.slack_ms // 4:
-        return deadline_ms
-    return min(deadline_ms, max(due_ms, state.time_ms + terms.slack_ms // 2) + terms.lease_ms)

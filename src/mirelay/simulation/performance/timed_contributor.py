@@ -50,13 +50,18 @@ class TimedContributor(ActorContributor):
         speed = self._cpu_speed if self.has_trainer else 1.0
         return await super().run_computation(lambda: run_throttled(run_measured, speed))
 
+    async def load_trainer(self) -> None:
+        speed = 1.0 if self.has_trainer else self._cpu_speed
+        await super().load_trainer()
+        budget = self.practice_budget
+        self.practice_budget = dataclasses.replace(
+            budget, step_ms=budget.step_ms / speed, encode_ms=budget.encode_ms / speed
+        )
+
     async def start_session(self, turn: Turn) -> TurnBudget:
         self._write_steps()
         self._turn_id, self._session_start_s = turn.turn_id, time.monotonic()
-        budget, speed = await super().start_session(turn), self._cpu_speed
-        return dataclasses.replace(
-            budget, step_ms=budget.step_ms / speed, encode_ms=budget.encode_ms / speed
-        )
+        return await super().start_session(turn)
 
     async def run_step(self) -> None:
         start_s = time.monotonic()

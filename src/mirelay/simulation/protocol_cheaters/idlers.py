@@ -25,6 +25,12 @@ async def _wait_for_cancellation() -> NoReturn:
 class IdleMember(Contributor):
     """Follows the head, and sends heartbeats until her turn expires."""
 
+    def create_presence(self) -> Presence:
+        """Claim half a lease, which is always admitted, to get an honest holder's time."""
+        reply = self.core.reply
+        latency_ms = 2 * reply.poll_interval_ms if reply and reply.head else 0
+        return replace(super().create_presence(), latency_ms=latency_ms)
+
     async def load_trainer(self) -> None:
         pass
 
