@@ -211,9 +211,7 @@ class Process:
             if core.inventory.is_stored(blob):
                 self.verify_blob(blob.hash)
         unused_hashes = set(core.inventory.unnamed_hashes if core.is_serving else ())
-        unused_hashes -= {blob.hash for blob in core.held_blobs} | self._fetch_queues.keys()
-        if core.proposer is not None:
-            unused_hashes -= core.proposer.scheduler.leases.reserved_hashes
+        unused_hashes -= core.list_reserved_hashes() | self._fetch_queues.keys()
         for blob_hash in sorted(unused_hashes & self._unused_hashes):
             self.world.record_event("disk", "collected_blob", self.machine)
             self.world.checker.snapshots.check_collected_blob(self.machine, core, blob_hash)

@@ -137,6 +137,7 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
     assert process.outstanding_write is first_write
     names = core.get_applied_state().retention.iterate_names(network.genesis)
     assert SEGMENT in [name.blob for name in names]
+    assert SEGMENT.hash not in set(core.inventory.unnamed_hashes) - core.list_reserved_hashes()
 
 
 @pytest.mark.parametrize("is_submission", [True, False])

@@ -116,6 +116,10 @@ class RaftNode:
         return self._state.commit_index
 
     @property
+    def durable_index(self) -> int:
+        return self._state.log.durable_index
+
+    @property
     def last_index(self) -> int:
         return self._state.log.last_index
 

@@ -36,7 +36,7 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
-from mirelay.replica.blobs.retention import BlobRetention
+from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.replica.handover import Handover, HandoverPolicy
 from mirelay.replica.health_monitor import HealthMonitor
@@ -118,6 +118,20 @@ class ReplicaCore:
     def held_blobs(self) -> list[BlobReference]:
         """The blobs of entries that wait to enter the log."""
         return self._append_filter.held_blobs
+
+    def list_reserved_hashes(self) -> set[str]:
+        """Return the blobs and partials that must stay although the inventory may not name them.
+
+        The inventory learns of an entry only when its write starts, which a slow disk delays.
+        """
+        hashes, node = {blob.hash for blob in self.held_blobs}, self.node
+        index = node.durable_index
+        while entries := node.get_entries(index + 1, node.last_index + 1):
+            hashes.update(name.blob.hash for entry in entries for name in list_entry_names(entry))
+            index = entries[-1].index
+        if self.proposer is not None:
+            hashes |= self.proposer.scheduler.leases.reserved_hashes
+        return hashes
 
     @property
     def has_needed_blobs(self) -> bool:

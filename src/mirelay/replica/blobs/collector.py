@@ -6,7 +6,6 @@ from collections.abc import Callable
 from typing import NoReturn
 
 from mirelay.replica.blobs.fetcher import BlobFetcher
-from mirelay.replica.core import ReplicaCore
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobStore
 
@@ -29,7 +28,8 @@ async def collect_garbage(
         if not core.is_serving:
             continue
         unnamed_hashes = set(core.inventory.unnamed_hashes)
-        unused_names = unnamed_hashes.union(partial_names) - _list_used_names(core, fetcher)
+        used_names = core.list_reserved_hashes() | fetcher.pending_hashes
+        unused_names = unnamed_hashes.union(partial_names) - used_names
         # No await from here on: nothing may start to use a blob before it is deleted.
         deadline = time.monotonic() + _MAX_DELETION_S
         for name in unused_names & previous_unused_names:
@@ -45,11 +45,3 @@ async def collect_garbage(
                     runtime.record_lost_blob(name)
                     store.delete(name)
         previous_unused_names = unused_names
-
-
-def _list_used_names(core: ReplicaCore, fetcher: BlobFetcher) -> set[str]:
-    """Return the hashes of blobs and the names of partials."""
-    names = {blob.hash for blob in core.held_blobs} | fetcher.pending_hashes
-    if core.proposer is not None:
-        names |= core.proposer.scheduler.leases.reserved_hashes
-    return names
