@@ -42,8 +42,11 @@ WORKLOADS = {
             liar_latency_ms=1000 * latency_s,
             newcomer_shares={"honest": 1, "liar": 1},
         )
-        for latency_s in (13, 45)
+        for latency_s in (17, 45)
     },
+    "new-half-liar-fast-gate": Workload(
+        {"newcomer": 200}, gate_ms=6000, newcomer_shares={"honest": 1, "liar": 1}
+    ),
     "new-half-liar-heavy-tail": Workload(
         {"newcomer": 200}, link_sigma=1, newcomer_shares={"honest": 1, "liar": 1}
     ),

@@ -26,7 +26,9 @@ RESULT = EncodedTurn(1, "hash 0", (b"segment",), "child", b"")
 class Device:
     """Only steps take time. An effect without an entry in `results` does not finish."""
 
-    def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6, data_share=1):
+    def __init__(
+        self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6, has_few_examples=False
+    ):
         self.core, self.now_ms, self._step_ms = ContributorCore(), 0, step_ms
         self.step_versions, self._held_version, self._base_version = [], None, None
         self.results = {
@@ -41,7 +43,7 @@ class Device:
                 step_ms=step_ms,
                 encode_ms=0,
                 uplink_bytes_per_s=uplink_bytes_per_s,
-                data_share=data_share,
+                has_few_examples=has_few_examples,
             ),
             effects.RebaseSession: None,
             effects.RunStep: None,
@@ -116,13 +118,15 @@ def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
 
 
 @pytest.mark.parametrize(
-    ("data_share", "bytes_per_s", "expected"),
-    [(0.1, 2.5e6, 0.25), (0.6, 2.5e6, 0.6), (0.1, 1e7, 1)],
+    ("has_few_examples", "bytes_per_s", "expected"),
+    [(True, 2.5e6, 0.5), (False, 2.5e6, 1), (True, 1e7, 1)],
 )
 def test_small_collection_sends_fewer_bytes_unless_the_upload_is_short(
-    data_share, bytes_per_s, expected
+    has_few_examples, bytes_per_s, expected
 ):
-    device = Device(max_step_count=4, uplink_bytes_per_s=bytes_per_s, data_share=data_share)
+    device = Device(
+        max_step_count=4, uplink_bytes_per_s=bytes_per_s, has_few_examples=has_few_examples
+    )
     device.become_holder()
     device.run_effects()
     assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)

@@ -34,12 +34,15 @@ class Host:
         self.peer_uploads = []
         self.are_blobs_needed = asyncio.Event()
         self.node = SimpleNamespace(leader_id=1, is_leader=False)
-        self.is_serving, self.proposer, self.has_needed_blobs = True, None, True
+        self.is_serving, self.has_needed_blobs = True, True
         self.record_stored_blob = self.inventory.record_stored
         self.record_lost_blob = self.inventory.record_lost
 
     def record_failed_fetch(self, blob):
         pass
+
+    def list_reserved_hashes(self):
+        return {blob.hash for blob in self.held_blobs}
 
     def is_blob_needed(self, blob):
         return not self.inventory.is_stored(blob)

@@ -13,7 +13,7 @@ from mirelay.protocol.records import TurnState
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
-TURN_MS, GATE_MS, STEP_MS = 180_000, 15_000, 500
+TURN_MS, STEP_MS = 180_000, 500
 MIN_HEAD_TRAINING_MS, ENCODING_MS = 2000, 1500
 SNAPSHOT_MBIT, DELTA_MBIT = 6400, 448
 
@@ -29,6 +29,7 @@ class Workload:
 
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
+    gate_ms: int = 15_000
     liar_latency_ms: int | None = None  # What a `liar` reports, instead of an honest estimate.
     parameters: dict[str, int] = field(default_factory=dict)
     newcomer_shares: dict[str, int] = field(
@@ -76,8 +77,9 @@ class RelayModel(Harness):
 
     def _run_validator(self):
         self.scheduler.jobs.record_poll(0, None, self.clock.time_ms)
+        gate_ms = self.workload.gate_ms
         for turn in self.state.pending_turns[:1]:
-            if turn.submission and self.clock.time_ms >= turn.submission.time_ms + GATE_MS:
+            if turn.submission and self.clock.time_ms >= turn.submission.time_ms + gate_ms:
                 if self.devices[turn.account_id].behavior == "cheat":
                     self.report_gate(turn, GateDecision.REJECT)
                 else:

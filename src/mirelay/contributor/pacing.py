@@ -24,7 +24,7 @@ class TurnBudget:
     interval_ms: int = 1
     pipeline_depth: int = 1
     max_step_count: int = 1
-    data_share: float = 1  # The steps that the examples allow, over those of a typical turn.
+    has_few_examples: bool = False  # They allow under half of the steps of a typical turn.
     byte_count: int = 1
     step_ms: float = 0
     encode_ms: float = 0
@@ -67,8 +67,11 @@ class Pacer:
     def _max_byte_share(self) -> float:
         """A small collection's delta is worth less than the time that all bytes would take."""
         budget = self.budget
-        short_share = _MIN_UPLOAD_SHARE * budget.interval_ms / budget.upload_ms
-        return min(max(budget.data_share, short_share, MIN_BYTE_SHARE), 1.0)
+        if not budget.has_few_examples:
+            return 1.0
+        return min(
+            max(_MIN_UPLOAD_SHARE * budget.interval_ms / budget.upload_ms, MIN_BYTE_SHARE), 1
+        )
 
     def record_step(self, duration_ms: float) -> None:
         self.step_count += 1

@@ -114,7 +114,7 @@ class Trainer:
             pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
             max_step_count=step_count,
-            data_share=step_count / self.calibration.step_count,
+            has_few_examples=2 * step_count < self.calibration.step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
         )
 
