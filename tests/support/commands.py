@@ -2,12 +2,14 @@
 
 import asyncio
 import json
-import subprocess
-import sys
+import os
+import tempfile
+from pathlib import Path
 
 from click.testing import CliRunner
 
 from mirelay.cli.main import main
+from tests.support.fork_server import ForkedProcess
 from tests.support.waiting import TIMEOUT_S
 
 
@@ -18,11 +20,14 @@ def run_mirelay(*arguments):
 
 async def run_mirelay_process(*arguments):
     """Return the exit code, standard output and standard error of a child process."""
-    command = [sys.executable, "-m", "mirelay", *map(str, arguments)]
-    result = await asyncio.to_thread(
-        subprocess.run, command, capture_output=True, text=True, timeout=TIMEOUT_S
-    )
-    return result.returncode, result.stdout, result.stderr
+    with tempfile.TemporaryDirectory() as directory:
+        paths = Path(directory, "stdout"), Path(directory, "stderr")
+        process = ForkedProcess(list(map(str, arguments)), paths, dict(os.environ), os.getpgrp())
+        try:
+            exit_code = await asyncio.to_thread(process.wait, TIMEOUT_S)
+        finally:
+            process.kill()
+        return exit_code, *(path.read_text() for path in paths)
 
 
 def run_mirelay_json(*arguments):

@@ -1,4 +1,4 @@
-"""Forks replicas from a process that has imported their modules (journal/test-time.md)."""
+"""Forks commands from a process that has imported their modules (journal/test-time.md)."""
 
 import gc
 import multiprocessing.connection
@@ -28,16 +28,19 @@ class ForkingProcessGroup(ProcessGroup):
         log_path.parent.mkdir(parents=True, exist_ok=True)
         log_path.touch()
         environment = {**os.environ, **(environment or {})}
-        child = _ForkedProcess(command[3:], log_path, environment, self._watchdog.pid)
+        child = ForkedProcess(command[3:], (log_path, log_path), environment, self._watchdog.pid)
         self._children.append(child)
         return child
 
 
-class _ForkedProcess:
+class ForkedProcess:
     """The interface of `subprocess.Popen`, for a child of the fork server."""
 
-    def __init__(self, *arguments):
-        self._process = _CONTEXT.Process(target=_run_command, args=arguments)
+    def __init__(self, arguments, output_paths, environment, process_group_id):
+        self.args = arguments
+        self._process = _CONTEXT.Process(
+            target=_run_command, args=(arguments, output_paths, environment, process_group_id)
+        )
         with _EXIT_CODE_LOCK:
             self._process.start()
         self.pid = self._process.pid
@@ -50,7 +53,7 @@ class _ForkedProcess:
 
     def wait(self, timeout=None):
         if not multiprocessing.connection.wait([self._process.sentinel], timeout):
-            raise subprocess.TimeoutExpired(_REPLICA_COMMAND, timeout)
+            raise subprocess.TimeoutExpired(self.args, timeout)
         return self.poll()
 
     def send_signal(self, signal_number):
@@ -65,12 +68,12 @@ class _ForkedProcess:
         self.send_signal(signal.SIGKILL)
 
 
-def _run_command(arguments, log_path, environment, process_group_id):
+def _run_command(arguments, output_paths, environment, process_group_id):
     gc.freeze()  # A collection would copy every page that the fork shares.
     os.setpgid(0, process_group_id)
     os.environ.clear()
     os.environ.update(environment)
-    with log_path.open("ab") as log_file:
-        for stream in (sys.stdout, sys.stderr):
-            os.dup2(log_file.fileno(), stream.fileno())
+    for stream, path in zip((sys.stdout, sys.stderr), output_paths, strict=True):
+        with path.open("ab") as file:
+            os.dup2(file.fileno(), stream.fileno())
     main(arguments, prog_name="mirelay")
