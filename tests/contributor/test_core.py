@@ -38,6 +38,7 @@ class Device:
             effects.ObtainVersion: "hash",
             effects.StartSession: TurnBudget(
                 interval_ms=INTERVAL_MS,
+                pipeline_depth=4,
                 max_step_count=max_step_count,
                 byte_count=BYTE_COUNT,
                 step_ms=step_ms,

@@ -10,6 +10,7 @@ LATE_TRAINING_SHARE = 1 / 2
 
 _STEP_SMOOTHING = 0.25
 _DELIVERY_MARGIN = 1.5  # A factor on the estimated time of the encoding and the smallest upload.
+_SMALL_TURN_UPLOAD_SHARE = 1 / 16  # Of the turn duration. A home link sends half of the bytes.
 # Shares of the interval.
 _MIN_GAP_SHARE = 0.6  # Between two versions, if their authors finish before they are due.
 _ASSUMED_UPLOAD_SHARE = 1 / 2  # All bytes on an unmeasured uplink, as on the target home link.
@@ -69,9 +70,8 @@ class Pacer:
         budget = self.budget
         if not budget.has_few_examples:
             return 1.0
-        return min(
-            max(_MIN_UPLOAD_SHARE * budget.interval_ms / budget.upload_ms, MIN_BYTE_SHARE), 1
-        )
+        upload_ms = _SMALL_TURN_UPLOAD_SHARE * budget.pipeline_depth * budget.interval_ms
+        return min(max(upload_ms / budget.upload_ms, MIN_BYTE_SHARE), 1.0)
 
     def record_step(self, duration_ms: float) -> None:
         self.step_count += 1
