@@ -45,10 +45,10 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
             task="photo-classes",
             task_options=OPTIONS,
             checkpoint=save_model(tmp_path / "resnet", "transformers", "resnet"),
-            training_data=write_examples(tmp_path / "training", 0, 512),
+            training_data=write_examples(tmp_path / "training", 0, 2048),
             secret_data=write_examples(tmp_path / "secret", 1, 1024),
             step_count=6,
-            recipe={"learning_rate": 0.01},
+            recipe={"learning_rate": 0.004},
         )
         staged = stack.enter_context(stage_inputs(specification))
         shutil.rmtree(specification.checkpoint)
@@ -60,7 +60,7 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
             options = ScriptedOptions(data_path=write_examples(tmp_path / "private", 2, 256))
             await network.contribute(await network.create_account(), options)
             turn = await network.wait_for_turn(1)
-            assert (turn.version, turn.settlement.outcome) == (1, "paid")
+            assert (turn.version, turn.settlement.outcome) == (1, "paid"), turn.settlement
             for version in "01":
                 await asyncio.to_thread(
                     run_mirelay_json,
@@ -77,4 +77,4 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
         losses.append(model(pixels, labels=torch.from_numpy(labels)).loss)
         batch_counts.append(model.resnet.embedder.embedder.normalization.num_batches_tracked)
     assert losses[1] < losses[0]
-    assert batch_counts[1] > batch_counts[0]
+    assert batch_counts == [1, 1]  # The pretrained statistics are kept.

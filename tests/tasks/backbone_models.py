@@ -53,7 +53,11 @@ def _save_transformers_model(transformers, directory, architecture, class_count)
         "resnet": {"embedding_size": 8, "hidden_sizes": [8], "depths": [1], "layer_type": "basic"},
     }[architecture]
     config = transformers.AutoConfig.for_model(architecture, num_labels=class_count, **fields)
-    transformers.AutoModelForImageClassification.from_config(config).save_pretrained(directory)
+    model = transformers.AutoModelForImageClassification.from_config(config)
+    # As in a pretrained model, the statistics of BatchNorm match its inputs.
+    colors = torch.randn(64, 3, 1, 1)
+    torch.optim.swa_utils.update_bn([colors + 0.3 * torch.randn(64, 3, 8, 8)], model)
+    model.save_pretrained(directory)
     transformers.CLIPImageProcessorPil(
         size=NATIVE_IMAGE_SIZE, crop_size=NATIVE_IMAGE_SIZE, image_mean=MEAN, image_std=STD
     ).save_pretrained(directory)

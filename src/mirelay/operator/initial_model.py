@@ -100,6 +100,7 @@ def train_initial_model(
     from mirelay.validation.calibrator import calibrate
 
     parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
+    on_progress(0)
     recipe = fit_recipe(
         runner, training_data, specification.recipe, seed=seed, pretrained_weights=pretrained
     )

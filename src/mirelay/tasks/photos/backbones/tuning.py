@@ -11,6 +11,9 @@ from mirelay.tasks.task import TaskError
 
 def configure_tuning(model: nn.Module, options: PhotoClassOptions) -> nn.Module:
     """Return `model` with the other parameters frozen, or its `PeftModel`. The head is trained."""
+    for module in model.modules():
+        if isinstance(module, nn.modules.batchnorm._BatchNorm):
+            module.register_forward_pre_hook(_use_running_statistics)
     selected = _select_modules(model, options.trainable_modules)
     layers = {name: item for name, item in model.named_modules() if _is_dense_layer(item)}
     head_name, head = layers.popitem()
@@ -33,6 +36,11 @@ def configure_tuning(model: nn.Module, options: PhotoClassOptions) -> nn.Module:
     )
     adapted_model: nn.Module = peft.get_peft_model(model, config)
     return adapted_model
+
+
+def _use_running_statistics(module: nn.Module, inputs: object) -> None:
+    """A skewed batch's statistics would lower the accuracy (journal/pretrained-models.md)."""
+    module.eval()
 
 
 def _is_dense_layer(module: nn.Module) -> bool:
