@@ -166,6 +166,11 @@ class ContributorCore:
         previous, turn = self.turn, reply.turn
         if self._is_called and reply.state is QueueState.WAITING:
             self._is_prepared = False  # The next call measures the link again.
+            if self._announcement.ready_hash is not None:
+                _logger.warning(
+                    "The call has ended without a turn, at no cost. If this repeats, run "
+                    "`mirelay check`: the machine or its link may be too slow."
+                )
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping
