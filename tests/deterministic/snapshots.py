@@ -63,7 +63,7 @@ class SnapshotHost:
             self._snapshots = state_snapshots.StateSnapshots(path=None, log_path=None)
         self.restored_state = self._snapshots.restored_state
         if self.restored_state is not None:
-            index = self.restored_state.last_entry.index
+            index = self.restored_state.ledger_state.index
             world.record_event("snapshot", "restored", f"{machine} at index {index}")
 
     def advance(self, core, entries):

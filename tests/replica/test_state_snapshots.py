@@ -76,7 +76,7 @@ def load_state(database):
 
 
 def create_applied_state(ledger):
-    return AppliedState(ledger.state, ledger.last_entry, 1, BlobRetention())
+    return AppliedState(ledger.state, BlobRetention())
 
 
 class RestartingMachine(LedgerMachine):
@@ -97,7 +97,7 @@ class RestartingMachine(LedgerMachine):
         save_state(self._database, self._tables, state)
         if ledger.state.index % 3 == 0:
             state, self._tables = load_state(self._database)
-            self._ledger = Ledger.restore(state.ledger_state, state.last_entry)
+            self._ledger = Ledger.restore(state.ledger_state, ledger.last_entry)
 
     def teardown(self):
         with closing(self._database):

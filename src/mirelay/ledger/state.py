@@ -223,7 +223,19 @@ class LedgerState(Struct, kw_only=True):
             )
 
     def apply_event(self, event: events.Event) -> None:
-        match event:
+        match event:  # Cases are tried in order, so the most frequent events come first.
+            case events.RequestApplied():
+                self.receipts[event.request_id] = Receipt(event.request_id, self.index)
+            case events.Transfer():
+                self.balances.apply_transfer(event)
+            case events.VoucherRedeemed():
+                self.account_turn_ids.setdefault(event.account_id, ())
+                self.redeemed_serials[event.serial] = None
+            case events.DepositAgreed():
+                self.agreed_deposits[event.account_id] = event.max_deposit
+            case events.TicketIssued():
+                self.tickets[event.account_id] = event.ticket
+                self.last_ticket_number = max(self.last_ticket_number, event.ticket.number)
             case events.NetworkCreated():
                 raise LedgerInvariantError(f"Entry {self.index} creates a second network.")
             case events.RulesActivated():
@@ -245,24 +257,14 @@ class LedgerState(Struct, kw_only=True):
                 self.payout_batches.append(event.batch)
             case events.PayoutHoldChanged():
                 self.are_payouts_held = event.is_held
-            case events.DepositAgreed():
-                self.agreed_deposits[event.account_id] = event.max_deposit
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
             case events.MirrorsChanged():
                 self.mirror_urls = event.urls
             case events.VersionsArchived():
                 self.archive = event.archive
-            case events.Transfer():
-                self.balances.apply_transfer(event)
-            case events.VoucherRedeemed():
-                self.account_turn_ids.setdefault(event.account_id, ())
-                self.redeemed_serials[event.serial] = None
             case events.CreditsWithdrawn():
                 self.withdrawals.append(Withdrawal(**asdict(event), ledger_index=self.index))
-            case events.TicketIssued():
-                self.tickets[event.account_id] = event.ticket
-                self.last_ticket_number = max(self.last_ticket_number, event.ticket.number)
             case events.TicketCancelled():
                 del self.tickets[event.account_id]
             case events.TurnAssigned():
@@ -294,8 +296,6 @@ class LedgerState(Struct, kw_only=True):
                 self._close_challenge(event)
             case events.TurnClosed():
                 self._close_turn(event)
-            case events.RequestApplied():
-                self.receipts[event.request_id] = Receipt(event.request_id, self.index)
             case events.CommandRefused():
                 self._record_refusal(event)
             case _:

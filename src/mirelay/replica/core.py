@@ -28,7 +28,7 @@ from mirelay.ledger.machine import Ledger
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.protocol import rules_versions
-from mirelay.protocol.entries import LedgerEntry, encode_entry_json
+from mirelay.protocol.entries import LedgerEntry, decode_body, encode_entry_json
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
@@ -46,7 +46,7 @@ from mirelay.replica.log_entries import (
 from mirelay.replica.proposer import Proposer, RequestOutcome
 
 # Bounds the time of one `advance`, so that a long replay does not delay consensus messages.
-_MAX_APPLIED_COMMANDS = 256
+_MAX_APPLIED_COMMANDS = 64
 # Under older rules, a peer may run a release that closes the connection after an unknown message.
 _HANDOVER_RULES_VERSION = 2
 _MAX_ENTRY_PAGE_BYTES = 1024 * 1024
@@ -62,11 +62,9 @@ class Effects:
 
 
 class AppliedState(msgspec.Struct):
-    """Everything that a replica derives from the log through `last_entry`."""
+    """Everything that a replica derives from the log through `ledger_state.index`."""
 
     ledger_state: LedgerState
-    last_entry: LedgerEntry
-    last_term: int
     retention: BlobRetention
     entry_hashes: AppendOnlyList[str] = msgspec.field(default_factory=AppendOnlyList)
     # By index, the bodies that the log does not store: those of format 1, and of each `Rejoin`.
@@ -157,14 +155,7 @@ class ReplicaCore:
         """The result shares its collections with this core, so it is valid until `advance`."""
         if (ledger := self._ledger) is None:
             raise LedgerInvariantError("No entry has been applied.")
-        return AppliedState(
-            ledger.state,
-            ledger.last_entry,
-            self._applied_term,
-            self._retention,
-            self._entry_hashes,
-            self._derived_bodies,
-        )
+        return AppliedState(ledger.state, self._retention, self._entry_hashes, self._derived_bodies)
 
     def get_entry_hash(self, index: int) -> str:
         """`index` must be from 1 to `applied_index`."""
@@ -176,8 +167,7 @@ class ReplicaCore:
         items: list[bytes] = []
         size_bytes = 0
         for entry in self.node.get_entries(min(start_index, stop_index), stop_index):
-            body = self._derived_bodies.get(entry.index) or cast(bytes, entry.payload)
-            size_bytes += len(item := encode_entry_json(body)) + 1
+            size_bytes += len(item := encode_entry_json(self._get_body(entry))) + 1
             if items and size_bytes > _MAX_ENTRY_PAGE_BYTES:
                 break
             items.append(item)
@@ -292,14 +282,19 @@ class ReplicaCore:
         return message
 
     def _restore_state(self, restored: AppliedState) -> None:
-        self._set_ledger(Ledger.restore(restored.ledger_state, restored.last_entry))
-        self._applied_term, self._retention = restored.last_term, restored.retention
         self._entry_hashes, self._derived_bodies = restored.entry_hashes, restored.derived_bodies
+        index = restored.ledger_state.index
+        (entry,) = self.node.get_entries(index, index + 1)
+        self._set_ledger(Ledger.restore(restored.ledger_state, decode_body(self._get_body(entry))))
+        self._applied_term, self._retention = entry.term, restored.retention
         names = self._retention.iterate_names(restored.ledger_state.genesis)
         self.inventory.restore_names(self.applied_index, names)
         for member in restored.ledger_state.members.values():
             self._update_peer(member)
         self._update_acknowledgment_limit()
+
+    def _get_body(self, applied_entry: Entry) -> bytes:
+        return self._derived_bodies.get(applied_entry.index) or cast(bytes, applied_entry.payload)
 
     def _set_ledger(self, ledger: Ledger) -> None:
         if ledger.state.network_id != self.network_id:

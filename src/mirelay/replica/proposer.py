@@ -26,8 +26,8 @@ MAX_QUEUE_LENGTH = 2048
 _MAX_URGENT_REQUESTS_PER_SIGNER = 16
 # The next three bound what a crowd adds to the chain's commits (journal/write-throughput.md).
 _MAX_UNCOMMITTED_REQUESTS = 512
-_BATCH_INTERVAL_MS = 40  # Between proposals, unless the log is committed or the chain waits.
-_MAX_BATCH_CHARACTERS = MAX_PAYLOAD_BYTES // 4  # Of payloads. A larger batch rarely fits an entry.
+_MAX_BATCH_LENGTH = 64
+_BATCH_INTERVAL_MS = 40  # Before a shorter batch, unless the log is committed or the chain waits.
 _MAX_FORK_ENTRY_COUNT = 128  # A fork keeps all its changes in memory, so it is replaced.
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
@@ -206,7 +206,9 @@ class Proposer:
             return bool(self._queue)
         elapsed_ms = now_ms - self._proposed_entries[-1].proposed_ms
         first_request = next(iter(self._queue.values()))
-        return elapsed_ms >= _BATCH_INTERVAL_MS or self._is_awaited(first_request.signer)
+        is_ready = elapsed_ms >= _BATCH_INTERVAL_MS or len(self._queue) >= _MAX_BATCH_LENGTH
+        has_capacity = len(self._proposed_ids) + _MAX_BATCH_LENGTH <= _MAX_UNCOMMITTED_REQUESTS
+        return (is_ready and has_capacity) or self._is_awaited(first_request.signer)
 
     def _is_awaited(self, signer: str) -> bool:
         state = self._state
@@ -238,11 +240,10 @@ class Proposer:
         batch: list[SignedMessage] = []
         refusals: list[RequestOutcome] = []
         signers = set(self._proposed_ids)
-        character_count = 0
         for request_id, message in list(self._queue.items()):
             if message.signer in signers:
                 continue
-            if character_count > _MAX_BATCH_CHARACTERS or (
+            if len(batch) == _MAX_BATCH_LENGTH or (
                 len(signers) >= _MAX_UNCOMMITTED_REQUESTS and not self._is_awaited(message.signer)
             ):
                 break
@@ -254,7 +255,6 @@ class Proposer:
                 continue
             batch.append(message)
             signers.add(message.signer)
-            character_count += len(message.payload)
         return batch, refusals
 
     def _is_tick_due(self) -> bool:

@@ -96,7 +96,7 @@ class StateSnapshots:
 
     def _encode_changes(self, state: AppliedState) -> _PendingWrite:
         self._tables = self._tables or attach_tables(self._database, state)
-        write = _PendingWrite(state.last_entry.index, encode_root(state), {})
+        write = _PendingWrite(state.ledger_state.index, encode_root(state), {})
         for table in self._tables:
             write.values |= table.encode_changes()
         return write

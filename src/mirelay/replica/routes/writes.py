@@ -78,17 +78,17 @@ class WriteApi:
             if message.compute_id() in self._state.receipts:
                 decide_command(self._state, message)
             return await self._forwarder.forward_signed(leader_id, request, message.signer, body)
-        if (
-            isinstance(operation, commands.RedeemVoucher | commands.JoinQueue)
-            and len(body) <= batches.MAX_ITEM_BYTES // 2
-            and batches.is_batchable(self._core, request)
-            and (item := self._verify_request(message))
-        ):
-            return await self._forward_in_batch(item, operation)
-        await _wait_for_outcomes([future := self._enqueue_request(message, operation)])
-        if isinstance(outcome := _get_outcome(future), RequestError):
-            raise RequestError.from_body(outcome.body)
-        return create_json_response(outcome)
+        if not isinstance(operation, commands.RedeemVoucher | commands.JoinQueue):
+            return await self._commit_request(message, operation)
+        # The sum over all replicas is below the leader's queue, and takes it under a second.
+        with self._quotas.join_requests.acquire(_get_quota_key(message, operation)):
+            if (
+                len(body) <= batches.MAX_ITEM_BYTES // 2
+                and batches.is_batchable(self._core, request)
+                and (item := self._verify_request(message))
+            ):
+                return await self._forward_in_batch(item)
+            return await self._commit_request(message, operation)
 
     async def post_batch(self, request: web.Request) -> web.Response:
         """The caller must be a replica, since the signatures are not verified again."""
@@ -113,12 +113,17 @@ class WriteApi:
             return _VerifiedRequest(message, passed_checks)
         return None
 
-    async def _forward_in_batch(
-        self, item: _VerifiedRequest, request: commands.Request
+    async def _commit_request(
+        self, message: SignedMessage, request: commands.Request
     ) -> web.Response:
-        with self._quotas.batched_requests.acquire(_get_quota_key(item.message, request)):
-            if (response := await self._batcher.forward_item(item)) is not None:
-                return response
+        await _wait_for_outcomes([future := self._enqueue_request(message, request)])
+        if isinstance(outcome := _get_outcome(future), RequestError):
+            raise RequestError.from_body(outcome.body)
+        return create_json_response(outcome)
+
+    async def _forward_in_batch(self, item: _VerifiedRequest) -> web.Response:
+        if (response := await self._batcher.forward_item(item)) is not None:
+            return response
         raise RequestError(
             ErrorCode.OUTCOME_UNKNOWN,
             "No leader answered the forwarded request. Send it again.",

@@ -97,5 +97,5 @@ class Quotas:
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
         self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
-        self.batched_requests = ConcurrencyLimit("batched requests", per_key=4, total=384)
+        self.join_requests = ConcurrencyLimit("registrations and tickets", per_key=4, total=256)
         self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)
