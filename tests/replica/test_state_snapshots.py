@@ -68,6 +68,7 @@ def save_state(database, tables, state):
     database.write_values({b"root": encode_root(state), **values})
     for table in tables:
         table.complete_write()
+        table.trim_cache()
 
 
 def load_state(database):

@@ -8,7 +8,7 @@ import msgspec
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 
-_LOGGED_EVENTS = (
+_LOGGED_EVENTS = {
     events.TurnAssigned,
     events.VersionAccepted,
     events.TurnClosed,
@@ -23,7 +23,7 @@ _LOGGED_EVENTS = (
     events.SecretRotated,
     events.MirrorsChanged,
     events.VersionsArchived,
-)
+}
 _SUMMARY_FIELDS = (
     "turn_id",
     "version",
@@ -40,7 +40,7 @@ _logger = logging.getLogger(__name__)
 def log_entries(entries: Sequence[LedgerEntry]) -> None:
     for entry in entries:
         for event in entry.events:
-            if isinstance(event, _LOGGED_EVENTS):
+            if type(event) in _LOGGED_EVENTS:
                 fields = msgspec.to_builtins(event)
                 if isinstance(event, events.ExplainedEvent):
                     fields["explanation"] = event.explanation

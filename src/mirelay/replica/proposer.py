@@ -36,7 +36,7 @@ _COMMIT_STALL_MS = 1000
 _TICKS_PER_WINDOW = 8
 
 # The scheduler can plan while these are uncommitted: they change no turn, version or setting.
-_ACCOUNT_EVENTS = (
+_ACCOUNT_EVENTS = {
     events.RequestApplied,
     events.VoucherRedeemed,
     events.Transfer,
@@ -44,7 +44,7 @@ _ACCOUNT_EVENTS = (
     events.TicketIssued,
     events.TicketCancelled,
     events.CreditsWithdrawn,
-)
+}
 
 RequestOutcome = tuple[str, Receipt | RequestError]
 
@@ -188,7 +188,7 @@ class Proposer:
         self._node.propose(entry.body)
         self._proposed_entries.append(proposed)
         self._proposed_ids |= {message.signer: message.compute_id() for message in requests}
-        has_only_account_events = all(isinstance(item, _ACCOUNT_EVENTS) for item in entry.events)
+        has_only_account_events = _ACCOUNT_EVENTS.issuperset(map(type, entry.events))
         if len(entry.commands) > len(requests) or not has_only_account_events:
             self._barrier_index = entry.index
             operations = [decode_operation(message.payload) for message in requests]

@@ -9,7 +9,7 @@ from mirelay.ledger.tables import ABSENT, AppendOnlyList, Table
 from mirelay.replica.core import AppliedState
 from mirelay.replica.disk.snapshot_database import SnapshotDatabase
 
-MAX_CACHED_ITEM_COUNT = 4096  # Of each table, after each write.
+MAX_CACHED_ITEM_COUNT = 4096  # Of each table, after `trim_cache`.
 
 
 def describe_type(annotation: Any) -> str:
@@ -54,7 +54,7 @@ class StoredTable:
         table.base = self
 
     def find_item(self, key: str | int) -> Any:
-        """Only a write evicts items, so a rule that reads one twice gets the same object."""
+        """Only `trim_cache` evicts items, so two reads by a rule give the same object."""
         if key in self._cached_items:
             return self._cached_items[key]
         if key in self._absent_keys:
@@ -86,6 +86,8 @@ class StoredTable:
         self._table.discard_changes(self._encoded_changes)
         self._absent_keys.difference_update(self._encoded_changes)
         self._cached_items |= self._encoded_changes
+
+    def trim_cache(self) -> None:
         if len(self._cached_items) > MAX_CACHED_ITEM_COUNT:
             self._cached_items.clear()
 

@@ -93,6 +93,8 @@ class StateSnapshots:
             self._unsaved_count = 0
         if (write := self._pending_write) and self._unsaved_count >= write.retry_threshold:
             self._attempt_write(write)
+        for table in self._tables:
+            table.trim_cache()
 
     def _encode_changes(self, state: AppliedState) -> _PendingWrite:
         self._tables = self._tables or attach_tables(self._database, state)
