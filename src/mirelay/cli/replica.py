@@ -1,5 +1,6 @@
 """The `replica` command."""
 
+import gc
 import logging
 from pathlib import Path
 
@@ -13,6 +14,9 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.server import run_replica
+
+# With the default of 700, the objects of one entry survive several collections.
+_GC_THRESHOLD = 20_000
 
 _logger = logging.getLogger(__name__)
 
@@ -39,6 +43,7 @@ def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_for
     """Run the replica that the file CONFIG describes, until SIGINT or SIGTERM."""
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
+    gc.set_threshold(_GC_THRESHOLD)
     while True:
         try:
             run_command(
