@@ -6,9 +6,7 @@ from mirelay.consensus.log import (
     HardState,
     LogWrite,
     check_index_range,
-    check_truncation,
     check_write,
-    create_truncated_state,
     take_prefix,
 )
 from mirelay.consensus.messages import Entry
@@ -51,11 +49,6 @@ class MemoryLogStore:
         if write.entries:
             self._entries[write.entries[0].index - 1 :] = write.entries
         self._hard_state = write.hard_state
-
-    def truncate(self, last_index: int) -> None:
-        check_truncation(self._hard_state, last_index)
-        del self._entries[last_index:]
-        self._hard_state = create_truncated_state(self._hard_state, last_index)
 
     def close(self) -> None:
         """Do nothing: the store holds no resources."""

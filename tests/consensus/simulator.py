@@ -8,6 +8,7 @@ import multiprocessing
 import sys
 from collections import Counter
 from functools import partial
+from unittest.mock import patch
 
 import click
 
@@ -32,7 +33,6 @@ class Simulation:
             node_type=node_type,
             tick_interval_ms=50,
             election_timeout_ms=ELECTION_TIMEOUT_MS,
-            max_batch_entries=(1, 3, 64)[seed % 3],
         )
         self.random = random = cluster.random
         self._loss_probability = random.choice([0, 0.02, 0.15])
@@ -218,7 +218,8 @@ class Simulation:
 def run_seed(seed, node_type=RaftNode):
     """Return `seed`, the kind of violation or None, its description, and the statistics."""
     try:
-        return seed, None, "", Simulation(seed, node_type).run_phases()
+        with patch("mirelay.consensus.leader.MAX_BATCH_ENTRIES", (1, 3, 64)[seed % 3]):
+            return seed, None, "", Simulation(seed, node_type).run_phases()
     except ViolationError as error:
         return seed, error.kind, str(error), Counter()
     except InvariantError as error:

@@ -99,12 +99,11 @@ def test_indexes_outside_the_log_are_refused(store):
         store.write(LogWrite(HARD_STATE, (Entry(62, 9, b""),)))
 
 
-def test_truncation_keeps_commits_and_removes_write_ids(store):
-    with pytest.raises(ValueError, match="index 20 are committed"):
-        store.truncate(19)
-    store.truncate(30)
-    assert read_all_entries(store) == ENTRIES[:30]
-    assert store.load_hard_state() == HardState(9, HARD_STATE.voted_for, 20)
+def test_removal_of_write_ids_keeps_entries_and_commits(log_path):
+    with closing(SqliteLogStore(log_path)) as store:
+        store.remove_write_ids()
+        assert read_all_entries(store) == ENTRIES
+        assert store.load_hard_state() == HardState(9, HARD_STATE.voted_for, 20)
 
 
 def test_damaged_file_is_kept_and_its_valid_prefix_is_salvaged(log_path):

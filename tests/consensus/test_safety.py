@@ -1,5 +1,7 @@
 """Directed schedules that random ones rarely reach. Each also runs against a mutant."""
 
+from unittest.mock import patch
+
 import pytest
 
 from mirelay.consensus.messages import AppendRequest, Rejoin, VoteRequest
@@ -122,9 +124,10 @@ def run_successive_disk_losses(node_type):
     heal_cluster(cluster)
 
 
+@patch("mirelay.consensus.leader.MAX_BATCH_ENTRIES", 1)
 def run_figure_8(node_type):
     """An entry of an earlier term is on a majority of disks, and is still overwritten."""
-    cluster = start_cluster(3, node_type, max_batch_entries=1)
+    cluster = start_cluster(3, node_type)
 
     def drop_rejoin_entries(message):
         entries = message.entries if isinstance(message, AppendRequest) else ()

@@ -39,6 +39,9 @@ def test_only_the_recorded_write_and_its_successor_are_current(
     counter_path, hard_state, is_current
 ):
     assert WriteCounter(counter_path).is_disk_current(hard_state) == is_current
+    assert WriteCounter(counter_path).has_lost_writes(hard_state) != is_current
+    counter_path.unlink()  # As in a reboot.
+    assert not WriteCounter(counter_path).has_lost_writes(hard_state)
 
 
 def test_cleared_counter_trusts_no_disk(counter_path):

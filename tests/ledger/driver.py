@@ -110,7 +110,9 @@ class LedgerDriver:
         return driver
 
     def apply(self, *command_list, elapsed_ms=0):
-        entry = self.ledger.decide_entry(Proposal(self.state.time_ms + elapsed_ms, command_list))
+        entry = self.ledger.fork().apply_proposal(
+            Proposal(self.state.time_ms + elapsed_ms, command_list)
+        )
         self.ledger.apply_entry(entry)
         self.entries.append(entry)
         return entry

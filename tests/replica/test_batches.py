@@ -1,7 +1,6 @@
 """How many waiting requests the leader puts into one entry, and when it proposes the next."""
 
 import sys
-from collections import Counter
 
 import pytest
 from msgspec.structs import replace
@@ -25,6 +24,13 @@ def _accept_simulated_signatures():
         yield
 
 
+def create_distant_network():
+    network = Network()
+    for machine in network.followers:
+        machine.send_delay_ms = 300
+    return network
+
+
 def create_registration():
     return commands.RedeemVoucher(create_message(OPERATOR_KEY, commands.Voucher(1000)))
 
@@ -33,18 +39,41 @@ def register_account(network, index):
     return network.post_request(compute_hash(f"account {index}"), create_registration())
 
 
-def test_small_requests_share_one_entry_and_large_ones_are_split():
-    def count_entries(create_request):
-        signers = [compute_hash(f"account {index}") for index in range(400)]
+def test_small_requests_share_one_round_trip_and_large_ones_are_split():
+    def commit_requests(create_request):
+        """Return the numbers of entries that were proposed before the first commit, and in all."""
+        index, signers = node.last_index, [compute_hash(f"account {i}") for i in range(400)]
         outcomes = [network.post_request(signer, create_request()) for signer in signers]
+        network.run_for(250)
+        network.leader.process.schedule_advance()
+        network.run_for(1)
+        assert node.commit_index == index
+        proposed_count = node.last_index - index
         network.run_until(lambda: all(outcomes))
         assert all(receipt.refusal is None for (receipt,) in outcomes)
-        return len(Counter(receipt.ledger_index for (receipt,) in outcomes))
+        network.run_until(lambda: node.commit_index == node.last_index)
+        return proposed_count, max(receipt.ledger_index for (receipt,) in outcomes) - index
 
-    network = Network(replica_count=1)
-    assert count_entries(create_registration) == 1
-    assert count_entries(commands.JoinQueue) == 1
-    assert count_entries(lambda: commands.WithdrawCredits(1, "\0" * 1000)) > 4
+    network = create_distant_network()
+    node = network.leader.process.node
+    network.commit_request(HOLDER, commands.WithdrawTurn(1))  # An open turn causes more entries.
+    network.run_until(network.has_converged)
+    assert commit_requests(create_registration) == (7, 7)
+    assert commit_requests(commands.JoinQueue) == (7, 7)
+    assert commit_requests(lambda: commands.WithdrawCredits(1, "\0" * 1000))[1] > 4
+
+
+def test_uncommitted_requests_are_bounded_except_those_of_the_chain():
+    network = create_distant_network()
+    core = network.leader.process.core
+    outcomes = [register_account(network, index) for index in range(600)]
+    network.run_for(200)
+    withdrawal = network.post_request(HOLDER, commands.WithdrawTurn(1))
+    network.run_for(10)
+    last_index = core.node.last_index
+    network.run_until(lambda: all(outcomes) and network.has_converged())
+    assert withdrawal[0].ledger_index == last_index
+    assert sum(receipt.ledger_index <= last_index for (receipt,) in outcomes) == 512
 
 
 def list_proposed_sizes(network, start_index):
@@ -84,11 +113,9 @@ def test_turns_that_are_due_at_once_are_paid_in_entries_that_fit():
 
 
 def test_chain_does_not_wait_for_uncommitted_registrations_and_others_wait_for_it():
-    network = Network()
+    network = create_distant_network()
     node, outcomes = network.leader.process.node, []
     index = node.last_index
-    for machine in network.followers:
-        machine.send_delay_ms = 300
     for post_request, proposed_count in [
         (lambda: register_account(network, 0), 1),
         (lambda: register_account(network, 1), 2),
@@ -103,11 +130,9 @@ def test_chain_does_not_wait_for_uncommitted_registrations_and_others_wait_for_i
 
 
 def test_uncommitted_request_is_neither_repeated_nor_the_cause_of_a_refusal():
-    network = Network()
+    network = create_distant_network()
     node = network.leader.process.node
     index, request = node.last_index, commands.WithdrawCredits(60_000, "")
-    for machine in network.followers:
-        machine.send_delay_ms = 300
     first = network.post_request(HOLDER, request)
     network.run_for(50)
     repeated = network.post_request(HOLDER, request)
@@ -117,3 +142,13 @@ def test_uncommitted_request_is_neither_repeated_nor_the_cause_of_a_refusal():
     network.run_until(lambda: conflicting)
     assert (first, first[0].ledger_index) == (repeated, index + 1)
     assert conflicting[0].code == "insufficient_funds"
+
+
+def test_replaced_fork_includes_the_uncommitted_entries(monkeypatch):
+    monkeypatch.setattr(proposer, "_MAX_FORK_ENTRY_COUNT", 2)
+    network, outcomes = create_distant_network(), []
+    for index in range(5):
+        outcomes.append(register_account(network, index))
+        network.run_for(50)
+    network.run_until(lambda: all(outcomes) and network.has_converged())
+    assert len({receipt.ledger_index for (receipt,) in outcomes}) == 5

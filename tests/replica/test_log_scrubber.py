@@ -43,6 +43,17 @@ async def test_damaged_entry_is_found_without_a_read_by_consensus(store, index):
         await asyncio.wait_for(log_scrubber.scrub_log(store), 60)
 
 
+async def test_damaged_structure_is_found_although_every_entry_is_intact(store):
+    store.checkpoint()
+    await log_scrubber.scrub_structure(store)
+    with store.path.open("r+b") as file:
+        file.seek(36)  # The number of free pages (sqlite.org/fileformat.html).
+        file.write((3).to_bytes(4))
+    assert verify_log_batch(store.path, 1) == MAX_BATCH_ENTRIES + 1
+    with pytest.raises(LogCorruptionError, match="structure"):
+        await log_scrubber.scrub_structure(store)
+
+
 async def test_deleted_log_is_found(store):
     store.path.unlink()
     with pytest.raises(LogCorruptionError, match="was deleted"):

@@ -28,8 +28,10 @@ from mirelay.ledger.machine import Ledger
 from mirelay.ledger.tables import AppendOnlyList
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
+from mirelay.protocol.config_files import load_config
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.replica.blobs.retention import BlobRetention
 from mirelay.replica.core import AppliedState
@@ -46,6 +48,7 @@ from mirelay.replica.disk.snapshot_database import (
     UnusableSnapshotError,
     remove_snapshot,
 )
+from mirelay.replica.disk.trust import open_write_counter
 from mirelay.simulation.faults.disks import flip_bits
 from mirelay.storage.blobs import get_blob_path
 from tests.ledger.driver import LedgerDriver
@@ -286,3 +289,18 @@ async def test_replica_restarts_from_its_snapshot_and_replaces_an_unusable_one(
         log = cluster.get_log_path(Role.REPLICA, 0).read_text()
         assert message in log if message else "state snapshot" not in log
         await wait_until(lambda: asyncio.to_thread(blob_path.exists))
+
+    # After a reboot, the start skips old entries, so a read is the first to find their damage.
+    await wait_for_snapshot(network, directory)
+    cluster.kill_node(Role.REPLICA, 0)
+    config = load_config(cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    open_write_counter(config).clear()
+    execute_statement(directory.log_path, "UPDATE entries SET data = x'00' WHERE id = 3")
+    process = cluster.start_node(Role.REPLICA, 0)
+    await cluster.wait_until_serving()
+    with suppress(aiohttp.ClientError):
+        assert (await network.send_raw(0, "GET", paths[-1], {})).status == 503
+    await wait_until(lambda: asyncio.to_thread(process.poll))
+    cluster.start_node(Role.REPLICA, 0)
+    await cluster.wait_until_serving()
+    assert [await fetch_across_restart(network, path) for path in paths] == expected

@@ -4,7 +4,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from mirelay.consensus.errors import InvalidMessageError
-from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Rejoin, TransferRequest
+from mirelay.consensus.messages import (
+    MAX_BATCH_ENTRIES,
+    AppendReply,
+    AppendRequest,
+    Entry,
+    Rejoin,
+    TransferRequest,
+)
 from mirelay.consensus.progress import Progress
 from mirelay.consensus.quorum import get_quorum_value
 from mirelay.consensus.state import NodeState
@@ -25,11 +32,9 @@ class Leader:
         quorum_contact_ms: int,
         is_cold_start: bool,
         heartbeat_interval_ms: int,
-        max_batch_entries: int,
     ) -> None:
         self._state = state
         self._heartbeat_interval_ms = heartbeat_interval_ms
-        self._max_batch_entries = max_batch_entries
         self._rejoins: set[Rejoin] = set()
         self.transfer: Transfer | None = None
         self.elected_ms = state.now_ms
@@ -81,7 +86,7 @@ class Leader:
         for peer_id, progress in self._progress.items():
             while progress.next_index <= state.log.last_index and progress.can_send_entries:
                 start_index = progress.next_index
-                stop_index = min(start_index + self._max_batch_entries, state.log.last_index + 1)
+                stop_index = min(start_index + MAX_BATCH_ENTRIES, state.log.last_index + 1)
                 entries = tuple(state.log.get_entries(start_index, stop_index))
                 progress.record_batch(entries, state.now_ms)
                 requests.append(self._create_request(peer_id, start_index - 1, entries))

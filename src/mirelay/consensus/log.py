@@ -90,21 +90,3 @@ def take_prefix(entries: Iterable[Entry], max_bytes: int) -> list[Entry]:
             break
         prefix.append(entry)
     return prefix
-
-
-def create_truncated_state(hard_state: HardState, last_index: int) -> HardState:
-    """Return the state of a log that lost its entries after `last_index`.
-
-    It has no write ids, so no `WriteCounter` accepts it as current.
-    """
-    return HardState(
-        hard_state.term, hard_state.voted_for, min(hard_state.commit_index, last_index)
-    )
-
-
-def check_truncation(hard_state: HardState, last_index: int) -> None:
-    if last_index < hard_state.commit_index:
-        raise ValueError(
-            f"cannot truncate to last_index {last_index}: "
-            f"entries through index {hard_state.commit_index} are committed"
-        )

@@ -9,6 +9,7 @@ from contextlib import closing
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from mirelay.consensus import log_format
 from mirelay.consensus.errors import LogCorruptionError, LogWriteError
@@ -16,9 +17,7 @@ from mirelay.consensus.log import (
     HardState,
     LogWrite,
     check_index_range,
-    check_truncation,
     check_write,
-    create_truncated_state,
     take_prefix,
 )
 from mirelay.consensus.log_files import (
@@ -123,27 +122,6 @@ class SqliteLogStore:
         """Store `write` in one transaction, and return when it is durable."""
         check_write(write, self._last_index)
         retained_index = write.entries[0].index - 1 if write.entries else self._last_index
-        self._replace_suffix(retained_index, write)
-
-    def truncate(self, last_index: int) -> None:
-        """Delete the uncommitted entries after `last_index`. No node may be using the store.
-
-        The result is equivalent to an old disk, so the next start is untrusted.
-        """
-        check_truncation(self._hard_state, last_index)
-        write = LogWrite(create_truncated_state(self._hard_state, last_index), ())
-        self._replace_suffix(min(last_index, self._last_index), write)
-
-    def checkpoint(self) -> None:
-        """Run `checkpoint_log` between two writes. Any thread may call this."""
-        with self._write_lock:
-            checkpoint_log(self.path)
-
-    def close(self) -> None:
-        self._reader.close()
-        self._writer.close()
-
-    def _replace_suffix(self, retained_index: int, write: LogWrite) -> None:
         try:
             with self._write_lock, self._writer as connection:
                 connection.execute("BEGIN IMMEDIATE")
@@ -155,6 +133,19 @@ class SqliteLogStore:
             raise LogWriteError(f"cannot write log {self.path}: {error}") from error
         self._index_terms(retained_index, write.entries)
         self._hard_state = write.hard_state
+
+    def remove_write_ids(self) -> None:
+        """No `WriteCounter` then accepts the log as current. No node may be using the store."""
+        self.write(LogWrite(replace(self._hard_state, write_id=None, previous_write_id=None), ()))
+
+    def checkpoint(self) -> None:
+        """Run `checkpoint_log` between two writes. Any thread may call this."""
+        with self._write_lock:
+            checkpoint_log(self.path)
+
+    def close(self) -> None:
+        self._reader.close()
+        self._writer.close()
 
     def _index_terms(self, retained_index: int, entries: Iterable[Entry]) -> None:
         term_starts = [start for start in self._term_starts if start[0] <= retained_index]

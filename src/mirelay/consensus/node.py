@@ -40,7 +40,6 @@ class RaftConfig:
     replica_count: int
     heartbeat_interval_ms: int = 100
     election_timeout_ms: int = 700
-    max_batch_entries: int = MAX_BATCH_ENTRIES
 
     def __post_init__(self) -> None:
         if self.replica_count not in REPLICA_COUNTS:
@@ -48,7 +47,6 @@ class RaftConfig:
         for name, value, minimum, maximum in (
             ("replica_id", self.replica_id, 0, self.replica_count - 1),
             ("heartbeat_interval_ms", self.heartbeat_interval_ms, 1, self.election_timeout_ms // 2),
-            ("max_batch_entries", self.max_batch_entries, 1, MAX_BATCH_ENTRIES),
         ):
             if not minimum <= value <= maximum:
                 raise ValueError(f"{name} is {value}, expected {minimum} to {maximum}")
@@ -463,7 +461,6 @@ class RaftNode:
             quorum_contact_ms=quorum_contact_ms,
             is_cold_start=is_cold_start,
             heartbeat_interval_ms=self._config.heartbeat_interval_ms,
-            max_batch_entries=self._config.max_batch_entries,
         )
 
     def _reset_election_timer(self) -> None:

@@ -56,7 +56,7 @@ class Balances(Struct):
         return self.get_amount(account_id) + self.get_amount(get_sponsored_account(account_id))
 
     def get_net_inflow(self, account_id: str, category: str) -> int:
-        """Return what the contributor received from accounts of `category`, less what she sent."""
+        """Return what `account_id` received from accounts of `category`, less what it sent."""
         return self._net_inflows.get(f"{category}:{account_id}", 0)
 
     def apply_transfer(self, transfer: Transfer) -> None:

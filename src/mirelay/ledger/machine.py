@@ -85,10 +85,6 @@ class Ledger:
         """Return a copy, which is valid while this ledger applies only the copy's entries."""
         return self.restore(fork_value(self.state), self.last_entry)
 
-    def decide_entry(self, proposal: Proposal) -> LedgerEntry:
-        """Return the next entry without applying it, because it may never be committed."""
-        return self.fork().apply_proposal(proposal)
-
     def apply_proposal(self, proposal: Proposal) -> LedgerEntry:
         """Decide the next entry, and apply it."""
         events = self._run_rules(proposal)

@@ -127,7 +127,7 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def pending_turns(self) -> list[Turn]:
-        """The holder, then her successors. Every other open turn is older than these."""
+        """The holder, then its successors. Every other open turn is older than these."""
         newest_turns = map(self.turns.__getitem__, reversed(self._open_turn_ids))
         return list(takewhile(_is_pending, newest_turns))[::-1]
 

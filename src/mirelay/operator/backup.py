@@ -135,7 +135,7 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             blobs, checkpoint_hashes = _replay_log(log_path, backup)
             _copy_checkpoints(checkpoint_hashes, backup, target)
             with closing(SqliteLogStore(log_path)) as log:
-                log.truncate(content.last_entry.index)  # This removes only the write ids.
+                log.remove_write_ids()
             open_write_counter(config).clear()
             return content.create_summary(blobs, _copy_blobs(blobs, backup, target))
 

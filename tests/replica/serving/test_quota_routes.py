@@ -106,3 +106,15 @@ async def test_held_presence_polls_are_limited(network):
 
     reply = await wait_until(send_poll, lambda reply: reply.outcome != "ok")
     assert "presence polls" in reply.error.message
+
+
+async def test_registrations_and_tickets_are_limited_but_other_requests_are_not(network):
+    (endpoint,), key = network.endpoints, (await network.add_contributor()).key
+    network.quotas.join_requests = ConcurrencyLimit("join requests", per_key=1, total=0)
+    requests = [
+        network.operator.issue_voucher(1).create_request(key.public_key),
+        commands.JoinQueue(),
+        commands.WithdrawCredits(1, ""),
+    ]
+    replies = [await endpoint.exchange(format_signed(network, key, item)) for item in requests]
+    assert [reply.outcome for reply in replies] == ["overloaded", "overloaded", "ok"]
