@@ -23,6 +23,8 @@ from mirelay.tasks import cpu_kernels
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.recipe import create_recipe
+from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 
@@ -126,6 +128,24 @@ def compare_backends(name):
             )
 
 
+def compare_recipes(name):
+    """Print the default recipe's step at two batch sizes, and AdamW's."""
+    runner, weights, dataset = load_workload(name)
+    runner.training_backend, indices = Backend(precision="bfloat16"), np.arange(len(dataset))
+    for overrides in {"batch_size": 32}, {"batch_size": 64}, {"optimizer": "adamw"}:
+        recipe = create_recipe(runner.task, overrides)
+        with start_recipe_session(runner, recipe, weights, dataset, indices, seed=0) as session:
+            session.run_step()
+            operation_count = count_operations(session)
+            run_products, product_operation_count = create_products(operation_count)
+            print(f"{name}, {overrides}, {operation_count / 1e9:.1f} GFLOP", end=":")
+            for _ in range(ROUND_COUNT):
+                step_s, products_s = measure_durations([session.run_step, run_products])
+                share = operation_count / step_s / (product_operation_count / products_s)
+                print(f" {step_s * 1e3:.1f} ms, {share:.1%};", end="", flush=True)
+            print()
+
+
 def remove_kernel(function):
     return mock.patch.dict(cpu_kernels._REPLACEMENTS, {function: function})
 
@@ -172,6 +192,7 @@ if __name__ == "__main__":
     parser.add_argument("workloads", nargs="+", choices=WORKLOADS)
     reports = {
         "backends": compare_backends,
+        "recipes": compare_recipes,
         "changes": functools.partial(compare_changes, precision="bfloat16"),
         "float32-changes": functools.partial(compare_changes, precision="float32"),
         "choice": report_selection,

@@ -1,6 +1,7 @@
 import pytest
 import torch
 from torch import nn
+from torch.utils.flop_counter import FlopCounterMode
 
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.input_whitening import InputWhitening
@@ -10,11 +11,13 @@ from mirelay.tasks.recipe import RecipeSettings
 RECIPE = RecipeSettings(optimizer="muon", learning_rate=1.0)
 
 
-def compute_update(layer, gradient, precision):
+def compute_update(layer, gradient, precision, step_count=1):
     model = nn.ModuleList([nn.Linear(1, 1), layer, nn.Linear(1, 1)])
-    nn.init.zeros_(layer.weight)
-    layer.weight.grad = gradient.view_as(layer.weight).clone()
-    create_optimizer(None, RECIPE, model, Backend(precision=precision), {}).step()
+    optimizer = create_optimizer(None, RECIPE, model, Backend(precision=precision), {})
+    for _ in range(step_count):
+        nn.init.zeros_(layer.weight)
+        layer.weight.grad = gradient.view_as(layer.weight).clone()
+        optimizer.step()
     return -layer.weight.detach().flatten(1)
 
 
@@ -30,8 +33,34 @@ def test_muon_equalizes_singular_values_and_keeps_singular_vectors(layer, scale,
 
 
 @pytest.mark.parametrize("precision", ["float32", "bfloat16"])
-def test_muon_leaves_a_matrix_with_a_zero_gradient_unchanged(precision):
-    assert not compute_update(nn.Linear(4, 4), torch.zeros(4, 4), precision).any()
+@pytest.mark.parametrize("scale", [1e-9, 1e9])
+@pytest.mark.parametrize("shape", [(264, 320), (320, 264)])
+def test_muon_equalizes_only_the_largest_singular_values_of_a_wide_matrix(shape, scale, precision):
+    generator = torch.Generator().manual_seed(0)
+    left, right = (torch.linalg.qr(torch.randn(size, 264, generator=generator)).Q for size in shape)
+    values = 1 / torch.arange(1, 265)
+    gradient = scale * left * values @ right.T
+    update = compute_update(nn.Linear(*shape[::-1]), gradient, precision, step_count=3)
+    expected = left * values.clamp(max=1 / 64) @ right.T
+    assert torch.cosine_similarity(update.flatten(), expected.flatten(), dim=0) > 0.98
+
+
+def test_muon_costs_few_operations_per_parameter_of_a_wide_matrix():
+    with FlopCounterMode(display=False) as counter:
+        compute_update(nn.Linear(512, 512), torch.eye(512), "bfloat16")
+    assert counter.get_total_flops() < 600 * 512**2  # Orthogonalization needs 9,216 * 512**2.
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("size", [4, 264])
+def test_muon_leaves_a_matrix_with_a_zero_gradient_unchanged(size, precision):
+    assert not compute_update(nn.Linear(size, size), torch.zeros(size, size), precision).any()
+
+
+@pytest.mark.parametrize("value", [torch.nan, torch.inf])
+def test_non_finite_gradient_of_a_wide_matrix_gives_non_finite_weights(value):
+    update = compute_update(nn.Linear(264, 264), torch.full((264, 264), value), "float32")
+    assert not update.isfinite().all()
 
 
 def compute_whitened_update(inputs, is_whitened):

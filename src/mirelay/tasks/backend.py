@@ -15,7 +15,7 @@ Precision = Literal["float32", "bfloat16"]
 
 @dataclass(frozen=True)
 class Backend:
-    """Weights, gradients and optimizer state are float32 on every backend."""
+    """Weights and gradients are float32 on every backend."""
 
     device: str = "cpu"
     precision: Precision = "float32"

@@ -9,12 +9,22 @@ from contextlib import ExitStack
 import torch
 from torch import Generator, Tensor, nn
 
+from mirelay.tasks.muon import MAX_ORTHOGONALIZED_RANK
 from mirelay.tasks.task import Batch, LossFunction
 
 _DAMPING = 0.3  # Relative to the mean variance.
 _MAX_FEATURE_COUNT = 2048
 _MAX_ROW_COUNT = 2048
 _MIN_ROW_COUNT = 256
+
+
+def _is_whitened(layer: nn.Module) -> bool:
+    return (
+        isinstance(layer, nn.Linear)
+        and layer.weight.requires_grad
+        and layer.in_features <= _MAX_FEATURE_COUNT
+        and min(layer.weight.shape) <= MAX_ORTHOGONALIZED_RANK
+    )
 
 
 class InputWhitening:
@@ -29,7 +39,7 @@ class InputWhitening:
         def compute_measured_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
             with ExitStack() as hooks:
                 for layer in [] if self._is_measured else model.modules():
-                    if isinstance(layer, nn.Linear) and layer.weight.requires_grad:
+                    if _is_whitened(layer):
                         hooks.enter_context(layer.register_forward_pre_hook(self._measure_layer))
                 self._is_measured = True
                 return compute_losses(model, batch, generator)
@@ -37,7 +47,7 @@ class InputWhitening:
         return compute_measured_losses
 
     def _measure_layer(self, layer: nn.Linear, inputs: tuple[Tensor, ...]) -> None:
-        if not (inputs and torch.is_grad_enabled()) or layer.in_features > _MAX_FEATURE_COUNT:
+        if not (inputs and torch.is_grad_enabled()):
             return
         rows = inputs[0].detach().reshape(-1, layer.in_features)[:_MAX_ROW_COUNT].float()
         if len(rows) < _MIN_ROW_COUNT:

@@ -1,7 +1,8 @@
 """Muon: momentum whose update of each weight matrix is nearly orthogonal.
 
 `torch.optim.Muon` accepts neither convolution kernels nor whitening, and iterates in bfloat16 even
-on a processor that emulates it.
+on a processor that emulates it. Its cost per parameter also grows with the width of a matrix, so
+a wide one has only its largest singular values equalized here (journal/wide-muon.md).
 """
 
 import math
@@ -14,11 +15,14 @@ from torch.optim import Optimizer
 from mirelay.tasks.backend import Backend
 
 MOMENTUM = 0.8
+MAX_ORTHOGONALIZED_RANK = 256  # A matrix is wide if both of its dimensions are larger.
 
 _UPDATE_RMS = 0.2  # About that of AdamW.
 _NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.7750, 2.0315)
 _ITERATION_COUNT = 3
 _WHITENED_ITERATION_COUNT = 2
+_CLIPPED_RANK = 64
+_MIN_EIGENVALUE_RATIO = 1e-5  # Stronger clipping would amplify the rounding errors of bfloat16.
 _MIN_NORM = 1e-30
 
 
@@ -39,15 +43,16 @@ class Muon(Optimizer):
                 self._update_matrix(matrix, matrix.grad, group["lr"])
 
     def _update_matrix(self, matrix: Tensor, gradient: Tensor, rate: float) -> None:
-        state = self.state[matrix]
+        state, update = self.state[matrix], gradient.flatten(1).to(self._dtype)
         if not state:
-            state["momentum"] = torch.zeros_like(matrix)
+            state["momentum"] = torch.zeros_like(update)
             if matrix in self._whitening_factors:
                 state["factor"] = self._whitening_factors.pop(matrix).to(self._dtype)
-        momentum = state["momentum"].lerp_(gradient, 1 - MOMENTUM)
-        update = gradient.lerp_(momentum, MOMENTUM).flatten(1).to(self._dtype)
+        update.lerp_(state["momentum"].lerp_(update, 1 - MOMENTUM), MOMENTUM)
         with self._backend.use_kernels():
-            if (factor := state.get("factor")) is None:
+            if min(update.shape) > MAX_ORTHOGONALIZED_RANK:
+                state["vectors"] = _clip_singular_values(update, state.get("vectors"))
+            elif (factor := state.get("factor")) is None:
                 update = _orthogonalize(update, _ITERATION_COUNT)
             else:
                 update = _orthogonalize(_multiply(update, factor.T), _WHITENED_ITERATION_COUNT)
@@ -73,6 +78,29 @@ def _orthogonalize(matrix: Tensor, iteration_count: int) -> Tensor:
             polynomial /= bound.sqrt()
         matrix = _multiply(matrix, polynomial.T) if is_tall else _multiply(polynomial, matrix)
     return matrix
+
+
+def _clip_singular_values(matrix: Tensor, right_vectors: Tensor | None) -> Tensor:
+    """Lower the `_CLIPPED_RANK` largest singular values to the smallest of them, in place.
+
+    Each call runs one subspace iteration. Pass its result as `right_vectors` to the next call.
+    """
+    is_tall = matrix.shape[0] > matrix.shape[1]
+    rows = matrix.T if is_tall else matrix
+    if right_vectors is None:
+        right_vectors = rows[:: len(rows) // _CLIPPED_RANK][:_CLIPPED_RANK].contiguous()
+    # MPS lacks both decompositions, so they run on the CPU. `eigh` raises an error for NaN.
+    basis = torch.linalg.qr(_multiply(rows, right_vectors.T).float().cpu()).Q.to(matrix)
+    projection = _multiply(basis.T, rows).float()
+    eigenvalues, rotation = torch.linalg.eigh(
+        _multiply(projection, projection.T).cpu().nan_to_num(posinf=0, neginf=0)
+    )
+    values = eigenvalues.clamp(min=_MIN_EIGENVALUE_RATIO * eigenvalues[-1] + _MIN_NORM).sqrt()
+    excess = basis @ (rotation * (1 - values[0] / values) @ rotation.T).to(matrix)
+    right_vectors = _multiply((rotation / values).T.flip(0).to(projection), projection)
+    projection = projection.to(matrix)
+    matrix.addmm_(*((projection.T, excess.T) if is_tall else (excess, projection)), alpha=-1)
+    return right_vectors.to(matrix)
 
 
 def _multiply(left: Tensor, right: Tensor) -> Tensor:
