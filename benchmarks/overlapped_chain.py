@@ -36,6 +36,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.validation.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
+from mirelay.weights.rate_control import estimate_norm_share
 from mirelay.weights.segment import encode_turn
 
 WARMUP_SPEEDUP = 2  # Of the calibration's steps over the ideal relay's.
@@ -193,7 +194,12 @@ class Experiment:
                     version = step_version
                     run_recipe_step(session, recipe, version)
                 weights, parent = session.take_snapshot(), versions[head]
-            _, child = encode_turn(parent, parent.compute_hash(), 1, weights, self.arguments.bits)
+            bits = self.arguments.bits
+            if 2 * recipe.count_max_steps(len(turn.indices)) * step_duration < 1:
+                # As in the client, a small collection sends half of the bytes, at the same norm.
+                factor = estimate_norm_share(bits) / estimate_norm_share(bits := bits / 2)
+                weights.parameters += (factor - 1) * (weights.parameters - parent.parameters)
+            _, child = encode_turn(parent, parent.compute_hash(), 1, weights, bits)
             versions[head + 1] = child
             indices = turn.indices[: session.used_example_count]
             yield turn.end_time + self.arguments.delay, child, indices
@@ -218,28 +224,29 @@ class Experiment:
         score = self.test_set.score_weights(weights)
         return {"version": version, "elapsed_s": elapsed, **score._asdict()}
 
-    def compute_membership_auc(self, parent, child, members):
-        """Rank examples by their loss decrease, and compare only examples of the same source."""
+    def compute_membership_aucs(self, parent, child, members):
+        """Rank examples of one source by the decrease of their loss, and of its log-odds."""
         members = members[:MAX_MEMBER_COUNT]
         indices = np.concatenate([members, self.split.secret[: 2 * MAX_MEMBER_COUNT]])
-        before, after = (
-            self.runner.compute_losses(weights, self.dataset, indices)
-            for weights in (parent, child)
+        losses = np.stack(
+            [self.runner.compute_losses(item, self.dataset, indices) for item in (parent, child)]
         )
-        member_gains, other_gains = np.split(before - after, [len(members)])
         get_sources = getattr(self.dataset, "get_groups", None) or self.dataset.get_sources
         member_sources, other_sources = np.split(get_sources(indices), [len(members)])
-        is_ranked_higher = member_gains[:, None] > other_gains
-        return float(is_ranked_higher[member_sources[:, None] == other_sources].mean())
+        is_comparable, aucs = member_sources[:, None] == other_sources, {}
+        for name, (before, after) in ("auc", losses), ("odds_auc", np.log(np.expm1(losses + 1e-6))):
+            member_gains, other_gains = np.split(before - after, [len(members)])
+            aucs[name] = float((member_gains[:, None] > other_gains)[is_comparable].mean())
+        return aucs if is_comparable.any() else None
 
     def score_chain(self, chain, count_export_versions):
         versions, memberships = [self.initial_weights], []
         curve = [self.score_version(0, 0.0, self.initial_weights)]
         for version, (elapsed, weights, members) in enumerate(chain, 1):
-            if version % 4 == 0:
-                auc = self.compute_membership_auc(versions[-1], weights, members)
-                if not math.isnan(auc):  # NaN if no other example has a member's source.
-                    memberships.append({"example_count": len(members), "auc": auc})
+            if version % 4 == 0 and (
+                aucs := self.compute_membership_aucs(versions[-1], weights, members)
+            ):
+                memberships.append({"example_count": len(members), **aucs})
             versions = [*versions, weights][-count_export_versions(version) :]
             if version >= 1.15 * curve[-1]["version"] + 1:
                 curve.append(self.score_version(version, elapsed, average_weights(versions)))

@@ -28,9 +28,9 @@ def describe_arguments(run):
 
 
 def format_mean_auc(run, max_example_count):
-    turns = run.get("memberships", [])
-    values = [turn["auc"] for turn in turns if turn["example_count"] <= max_example_count]
-    return f"{statistics.mean(values):.2f}" if values else ""
+    turns = [item for item in run["memberships"] if item["example_count"] <= max_example_count]
+    means = (statistics.mean(turn[name] for turn in turns) for name in ("auc", "odds_auc"))
+    return " / ".join(f"{mean:.3f}" for mean in means) if turns else ""
 
 
 def format_efficiencies(run, runs):
