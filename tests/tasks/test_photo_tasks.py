@@ -185,3 +185,14 @@ def test_position_embeddings_of_another_image_size_are_resampled(class_runner, t
 
 def test_depth_overrides_the_preset():
     assert len(load_task("masked-photos", OPTIONS | {"depth": 1}).create_model().blocks) == 1
+
+
+@torch.no_grad()
+def test_untrained_classifier_attends_to_near_patches():
+    torch.manual_seed(0)
+    options = {"class_names": ["a", "b"], "depth": 1, "image_size": 32}
+    model = load_task("photo-classes", options).create_model()
+    block = model.blocks[0]
+    queries, keys, _ = block.attn.qkv(block.norm1(model.pos_embed[0, 1:])).chunk(3, dim=1)
+    first_row_scores = (keys[:4] @ queries[0]).tolist()
+    assert first_row_scores == sorted(first_row_scores, reverse=True)

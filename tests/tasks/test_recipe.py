@@ -218,9 +218,9 @@ def test_each_epoch_reads_the_same_examples_in_a_new_order(network):
 @pytest.mark.parametrize(
     ("options", "overrides", "expected"),
     [
-        ({}, {}, ("muon", 0.0015, 32, 20)),
-        ({"preset": "large"}, {}, ("adamw", 0.0001, 32, 20)),
-        ({"batch_size": 8, "epoch_count": 2}, {"epoch_limit": 5}, ("muon", 0.0015, 8, 5)),
+        ({}, {}, ("muon", 0.0025, 64, 20)),
+        ({"preset": "large"}, {}, ("muon", 0.00025, 32, 20)),
+        ({"batch_size": 8, "epoch_count": 2}, {"epoch_limit": 5}, ("muon", 0.0025, 8, 5)),
         ({"learning_rate": 0.01}, {}, ("task", None, 32, 6)),
         ({}, {"optimizer": "task"}, ("task", None, 32, 6)),
     ],
@@ -233,6 +233,14 @@ def test_overrides_precede_task_options_which_precede_defaults(options, override
         recipe.batch_size,
         recipe.epoch_limit,
     ) == expected
+
+
+@pytest.mark.parametrize("is_pretrained", [False, True])
+@pytest.mark.parametrize("preset", ["mini", "large"])
+def test_photo_classifier_reads_a_collection_of_100_at_most_twice(preset, is_pretrained):
+    task = load_task("photo-classes", {"class_names": ["a", "b"], "preset": preset})
+    recipe = create_recipe(task, is_pretrained=is_pretrained)
+    assert 100 <= recipe.count_max_steps(100) * recipe.batch_size <= 200
 
 
 def test_export_averages_more_versions_as_the_chain_grows():

@@ -39,8 +39,6 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """The share of a member's unpublished delta that remains at each new version."""
     export_version_count: Annotated[int, Meta(ge=1, le=256)] = 32
     """The exported model is the mean of at most this many versions."""
-    whitens_inputs: bool = True
-    """Whether Muon decorrelates the inputs of linear layers."""
     uses_training_loss: bool = True
     """False ignores the task's `create_training_loss`."""
     distillation_weight: Annotated[float, Meta(ge=0, le=100)] = 0.0

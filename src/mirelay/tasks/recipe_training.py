@@ -55,7 +55,7 @@ def start_recipe_session(
     """Start a session for `run_recipe_step`. `compute_losses` replaces the recipe's loss."""
     task, whitening, rate_share = runner.task, InputWhitening(), 1.0
     compute_losses = compute_losses or create_recipe_loss(task, recipe, dataset, indices)
-    if recipe.optimizer == "muon" and recipe.whitens_inputs:
+    if recipe.optimizer == "muon":
         compute_losses = whitening.measure_first_batch(compute_losses)
     if recipe.label_counts:
         sample = np.random.default_rng(0).permutation(indices)[:_LABEL_SAMPLE_SIZE]

@@ -3,7 +3,7 @@
 import torch
 from torch import Generator, Tensor
 
-_MAX_SHIFT_SHARE = 3 / 32
+_MAX_SHIFT_SHARE = 1 / 8
 
 
 def augment_photos(images: Tensor, generator: Generator) -> Tensor:

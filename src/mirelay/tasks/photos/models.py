@@ -119,6 +119,21 @@ class PhotoClassifier(Encoder):
         super().__init__(preset)
         self._head_count = preset.head_count
         self.head = nn.Linear(preset.width, class_count)
+        self._initialize_like_trained_model()
+
+    @torch.no_grad()
+    def _initialize_like_trained_model(self) -> None:
+        """Make filters respond to edges, and tokens attend to similar and near tokens.
+
+        The attention weights approximate the mimetic initialization of Trockman and Kolter (2023).
+        """
+        filters = self.patch_embed.get_parameter("proj.weight")
+        filters.sub_(filters.mean(dim=(2, 3), keepdim=True), alpha=0.8).mul_(2)
+        self.pos_embed.mul_(2)
+        for block in self.blocks:
+            queries, keys, values = block.get_parameter("attn.qkv.weight").chunk(3)
+            keys.copy_(queries.mul_(1.4))
+            block.get_parameter("attn.proj.weight").sub_(values.T, alpha=0.7)
 
     def forward(self, images: Tensor) -> Tensor:
         encode = self._encode_class_token if self._is_optimized else self.encode_images

@@ -32,9 +32,7 @@ from mirelay.tasks.task import (
 _SIDE_PER_MAX_SHIFT = 16
 _BATCH_SIZE = 32
 _EPOCH_COUNT = 6
-_MAX_MUON_WIDTH = (
-    384  # On wider matrices, a CPU loses more time than Muon gains (journal/recipe.md).
-)
+_MAX_NARROW_WIDTH = 384  # A wider model has no memory for larger batches or for distillation.
 
 
 def create_masked_task(**options: Any) -> "MaskedPhotoTask":
@@ -76,10 +74,9 @@ class _PhotoTask:
         options, rate = self._options, self._preset.learning_rate
         if options.learning_rate:
             return {}
-        if self._preset.width <= _MAX_MUON_WIDTH:
-            defaults |= {"optimizer": "muon", "learning_rate": muon_rate_ratio * rate}
-        else:
-            defaults |= {"optimizer": "adamw", "learning_rate": rate, "batch_size": _BATCH_SIZE}
+        defaults |= {"optimizer": "muon", "learning_rate": muon_rate_ratio * rate}
+        if self._preset.width > _MAX_NARROW_WIDTH:
+            defaults |= {"batch_size": _BATCH_SIZE, "distillation_weight": 0.0}
         given = {"batch_size": options.batch_size, "epoch_limit": options.epoch_count}
         return defaults | {name: value for name, value in given.items() if value}
 
@@ -98,8 +95,8 @@ class MaskedPhotoTask(_PhotoTask):
     """Predicts three quarters of a photo's patches from the other quarter."""
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
-        defaults = {"epoch_limit": 20, "full_epoch_example_count": 160}
-        return self._complete_defaults(defaults, muon_rate_ratio=1.5)
+        defaults = {"batch_size": 64, "epoch_limit": 20, "full_epoch_example_count": 160}
+        return self._complete_defaults(defaults, muon_rate_ratio=2.5)
 
     def create_model(self) -> nn.Module:
         return MaskedAutoencoder(self._preset)
@@ -126,15 +123,14 @@ class PhotoClassTask(_PhotoTask):
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
         defaults = {
-            "batch_size": 64 if is_pretrained else 128,
-            "epoch_limit": 6,
-            "full_epoch_example_count": 256 if is_pretrained else 192,
-            "whitens_inputs": not is_pretrained,
+            "batch_size": 128,
+            "epoch_limit": 8,
+            "full_epoch_example_count": 400,  # journal/membership-inference.md
+            "warmup_step_count": 1,
             "uses_training_loss": False,
-            # Muon's state is one copy of the weights smaller than AdamW's.
-            "distillation_weight": 0.3 if self._preset.width <= _MAX_MUON_WIDTH else 0.0,
+            "distillation_weight": 0.3,
         }
-        return self._complete_defaults(defaults, muon_rate_ratio=3.5 if is_pretrained else 6)
+        return self._complete_defaults(defaults, muon_rate_ratio=5 if is_pretrained else 8)
 
     def create_model(self) -> nn.Module:
         return PhotoClassifier(self._preset, len(self.class_names))
