@@ -93,7 +93,7 @@ def test_holder_of_a_late_chain_gets_its_latency_up_to_one_interval(latency_ms, 
 
 @pytest.mark.parametrize(
     ("latency_ms", "stall_ms", "expected"),
-    [(200, 1500, (1000, 2000)), (200, 1600, (200, 700)), (800, 1700, (800, 1600))],
+    [(200, 1500, (1000, 2000)), (200, 1600, (1000, 1500)), (800, 1700, (1000, 1800))],
 )
 def test_only_the_holder_after_a_stall_gets_a_short_deadline(latency_ms, stall_ms, expected):
     driver = FullPipeline.create(1000, latency_ms)
@@ -101,6 +101,14 @@ def test_only_the_holder_after_a_stall_gets_a_short_deadline(latency_ms, stall_m
     driver.finish_turn(2)
     assert get_holding_times_ms(driver.state.turns[2]) == expected
     assert driver.state.turns[3].deadline_ms - driver.state.turns[3].due_ms == 1000
+
+
+def test_holder_is_due_after_its_latency_only_after_several_stalls():
+    driver = FullPipeline.create(1000, latency_ms=200)
+    for turn_id in (1, 2, 3):
+        driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=2000)
+    turns = driver.state.turns[3], driver.state.turns[4]
+    assert list(map(get_holding_times_ms, turns)) == [(500, 1000), (200, 700)]
 
 
 def test_each_failure_promotes_the_next_turn_in_the_same_entry(driver):

@@ -36,17 +36,23 @@ def test_stalling_first_time_accounts_cost_two_intervals_at_most_and_usually_und
     assert all(model.scheduler.presence.is_deferred(turn.account_id) for turn in stalls[:2])
 
 
-@pytest.mark.parametrize(
-    ("stall_count", "latency_ms", "is_assigned"),
-    [(0, 3000, True), (0, 3001, False), (3, 1600, True), (3, 1601, False)],
-)
-def test_device_that_needs_too_much_time_waits_for_an_empty_pipeline_at_no_cost(
-    stall_count, latency_ms, is_assigned
+@pytest.mark.parametrize(("ticket_count", "is_assigned"), [(60, False), (12, True)])
+def test_frequent_stalls_exclude_high_latencies_only_if_other_tickets_wait(
+    ticket_count, is_assigned
 ):
-    harness = Harness(5, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
-    holder, slow, *stallers = harness.accounts
-    for staller in stallers[:stall_count]:
-        harness.run_for(4300, [staller])
+    shares = {"honest": 1, "liar": 1}
+    workload = Workload({"newcomer": ticket_count}, liar_latency_ms=45_000, newcomer_shares=shares)
+    model = RelayModel(workload, seed=0)
+    model.run_until(22 * model.state.parameters.interval_ms)
+    latencies_ms = [turn.latency_ms for turn in model.state.turns.values() if turn.turn_id > 8]
+    assert len(latencies_ms) > 4
+    assert (45_000 in latencies_ms) == is_assigned
+
+
+@pytest.mark.parametrize(("latency_ms", "is_assigned"), [(3000, True), (3001, False)])
+def test_device_that_needs_too_much_time_waits_for_an_empty_pipeline(latency_ms, is_assigned):
+    harness = Harness(2, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
+    holder, slow = harness.accounts
     turn = harness.assign_turn(holder)
     harness.presence_fields[slow] = {"latency_ms": latency_ms}
     harness.run_for(500, [holder, slow])

@@ -40,6 +40,7 @@ class CallList:
         self._skipped_count = 0
         self._max_latency_ms = math.inf
         self._pending_ids: list[int] = []
+        self._has_spare_tickets = False  # The last draw left eligible accounts uncalled.
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -73,7 +74,9 @@ class CallList:
             if turn_id not in self._pending_ids:
                 self._record_result(state.turns[turn_id], time_ms)
         if self._pending_ids != previous_ids:
-            self._max_latency_ms = compute_max_latency_ms(state)
+            self._max_latency_ms = compute_max_latency_ms(
+                state, has_spare_tickets=self._has_spare_tickets
+            )
         commands = []
         expired_ms = time_ms - state.parameters.call_timeout_ms
         for account_id, call in list(self._calls.items()):
@@ -182,6 +185,7 @@ class CallList:
         senior_ids = self._presence.list_senior_accounts(DRAW_SIZE, time_ms)
         uncalled_ids = [item for item in senior_ids if item not in self._calls]
         candidates = [item for item in uncalled_ids if not self._presence.is_deferred(item)]
+        self._has_spare_tickets = len(candidates) > missing_count
         if not (candidates or self._state.pending_turns or len(self._calls) > self._skipped_count):
             candidates = uncalled_ids
         for account_id in self._random.sample(candidates, min(missing_count, len(candidates))):

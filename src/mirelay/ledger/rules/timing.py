@@ -15,8 +15,8 @@ from mirelay.protocol.records import Outcome, Turn
 _RECENT_TURN_COUNT = 32
 _TOLERATED_FAILURE_RATE = Fraction(1, 4)
 # Thresholds of `_count_excess_failures`. One stall reaches the first, for one or two holders.
-_SHORT_DEADLINE_THRESHOLD = Fraction(4, 3)
-_ADMISSION_THRESHOLD = 4
+_SHORT_SLACK_THRESHOLD = Fraction(4, 3)
+_ATTACK_THRESHOLD = 4  # It shortens honest turns, so ordinary failures must not reach it.
 _MEDIAN_LATENCY_FACTOR = 1.25
 _MEDIAN_VERSION_COUNT = 256  # With few, admitting only fast devices would soon lower the limit.
 
@@ -26,25 +26,28 @@ def compute_due_and_deadline_ms(state: LedgerState, turn: Turn) -> tuple[int, in
     terms, head, now_ms = state.get_terms(turn), state.head, state.time_ms
     interval_ms = terms.interval_ms
     latency_ms = min(turn.latency_ms, interval_ms)
-    min_due_ms = turn.assigned_ms + interval_ms
-    if _count_excess_failures(state) >= _SHORT_DEADLINE_THRESHOLD:
+    min_due_ms, slack_ms = turn.assigned_ms + interval_ms, terms.slack_ms
+    failure_count = _count_excess_failures(state)
+    if failure_count >= _SHORT_SLACK_THRESHOLD:
+        slack_ms = min(max(turn.latency_ms, terms.lease_ms), slack_ms)
+    if failure_count >= _ATTACK_THRESHOLD:
         due_ms = max(now_ms + latency_ms, min_due_ms)
-        return due_ms, due_ms + min(max(turn.latency_ms, terms.lease_ms), terms.slack_ms)
+        return due_ms, due_ms + slack_ms
     # The cadence hides the gate's time, and the turn duration recovers a part of any delay.
     due_ms = min(now_ms + interval_ms, turn.assigned_ms + terms.turn_duration_ms)
     if head.turn_id is not None and (head_due_ms := state.turns[head.turn_id].due_ms) is not None:
         due_ms = min(due_ms, head_due_ms + interval_ms)
     due_ms = max(due_ms, now_ms + interval_ms // 2, min_due_ms)
-    return due_ms, max(due_ms, now_ms + latency_ms) + terms.slack_ms
+    return due_ms, max(due_ms, now_ms + latency_ms) + slack_ms
 
 
-def compute_max_latency_ms(state: LedgerState) -> float:
+def compute_max_latency_ms(state: LedgerState, *, has_spare_tickets: bool) -> float:
     """Return the highest `latency_ms` with which a device should get a turn now."""
     if not state.pending_turns:  # The turn starts on the head, and delays no other.
         return math.inf
     parameters = state.parameters
     max_latency_ms = parameters.interval_ms + parameters.slack_ms / 2
-    if _count_excess_failures(state) < _ADMISSION_THRESHOLD:
+    if not has_spare_tickets or _count_excess_failures(state) < _ATTACK_THRESHOLD:
         return max_latency_ms
     turn_ids = [version.turn_id for version in state.versions[-_MEDIAN_VERSION_COUNT:]]
     latencies_ms = [state.turns[turn_id].latency_ms for turn_id in filter(None, turn_ids)]
