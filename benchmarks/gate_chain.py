@@ -1,5 +1,7 @@
 """The product's offline chain, with cheaters and a test set."""
 
+import copy
+
 import numpy as np
 
 from mirelay.operator.offline_chain import OfflineChain
@@ -39,7 +41,13 @@ class Chain(OfflineChain):
         return self.apply_codec(strategy.create_weights(context))
 
     def submit_child(self, child, is_probe=False):
-        return {"version": self.head_version} | super().submit_child(child, is_probe)._asdict()
+        """A refused probe must not raise the copy detector's limit for later turns."""
+        detector = self.cache.copy_detector
+        if is_probe:
+            self.cache.copy_detector = copy.deepcopy(detector)
+        record = {"version": self.head_version} | super().submit_child(child, is_probe)._asdict()
+        self.cache.copy_detector = detector
+        return record
 
     def compute_export_loss(self):
         count = self.recipe.count_export_versions(self.head_version)

@@ -120,7 +120,7 @@ def test_unusual_warm_up_turns_neither_admit_replays_nor_make_training_resemble_
         for curvature in (8, 8, 1)
     ]
     limits = derive_output_limits(turns, [])
-    assert limits["unit_curvature"] == 1
+    assert limits["curvature_per_norm"] == 1
     calibration = replace(chain.calibration, max_cosine=limits["max_cosine"])
     versions = chain.head, chain.add_delta(chain.compute_delta(-2, -1))
     finding = check_submission(chain.cache, calibration, *map(hash_weights, versions))

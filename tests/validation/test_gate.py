@@ -185,7 +185,7 @@ def test_only_a_negative_insignificant_slope_needs_more_examples(
 ):
     slopes = slope + np.resize([-1.0, 1.0], 128)
     comparisons = iter([Comparison(-slopes, slopes, 1.0, None)] * 3)
-    assert judge_comparisons(replace(chain.calibration, min_effect_size=0), 0, comparisons) is None
+    assert judge_comparisons(chain.calibration, 0, comparisons) is None
     assert len(list(comparisons)) == expected_unread_count
 
 

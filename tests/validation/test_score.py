@@ -24,6 +24,15 @@ from tests.validation.offline_chain import (
 )
 
 
+def create_regression_runner():
+    task = ClusterTask()
+    task.create_model = lambda: nn.Linear(FEATURE_COUNT, 1, bias=False)
+    task.compute_losses = lambda model, batch, _: (
+        (model(batch["vectors"])[:, 0] - batch["vectors"][:, 0]) ** 2
+    )
+    return ModelRunner(task)
+
+
 def compute_mean_score(chain, step_count):
     children = [chain.train_child(seed, step_count) for seed in range(3, 7)]
     return statistics.mean(map(chain.score_child, children))
@@ -71,13 +80,9 @@ def test_stack_grows_to_its_limit_while_the_cache_stays_bounded(chain):
 
 def test_benefit_approaches_the_gain_of_exact_least_squares(monkeypatch):
     monkeypatch.setattr("mirelay.validation.score._CURVATURE_FLOOR", 0)
-    monkeypatch.setattr("mirelay.validation.score.compute_standard_error", lambda _: 0)
-    task, dataset = ClusterTask(), ClusterDataset(2, 1024)
-    task.create_model = lambda: nn.Linear(FEATURE_COUNT, 1, bias=False)
-    task.compute_losses = lambda model, batch, _: (
-        (model(batch["vectors"])[:, 0] - batch["vectors"][:, 0]) ** 2
-    )
-    runner = ModelRunner(task)
+    # An infinite error disables the veto of the versions' mean, which leaves the stack's gain.
+    monkeypatch.setattr("mirelay.validation.score.compute_standard_error", lambda _: math.inf)
+    runner, dataset = create_regression_runner(), ClusterDataset(2, 1024)
     cache, versions = (
         OutputCache(runner, dataset),
         list(map(runner.create_initial_weights, range(6))),
@@ -103,3 +108,28 @@ def test_turn_that_improves_its_parent_has_the_minimum_score(chain):
         chain.score_child(weights)
         hashes = [item.compute_hash() for item in (*chain.versions, weights)]
         assert score_turn(chain.cache, calibration, hashes) == expected
+
+
+def test_turn_whose_harm_reaches_the_limit_is_unpaid(chain):
+    child = chain.train_child()
+    overshoot = chain.add_delta(6 * (child.parameters - chain.head.parameters))
+    assert chain.score_child(child) > 0.01
+    assert chain.score_child(overshoot) == 0
+
+
+def test_turn_that_helps_the_stack_but_harms_the_mean_has_no_benefit():
+    runner, dataset = create_regression_runner(), ClusterDataset(2, 1024)
+    cache = OutputCache(runner, dataset)
+    # The target is feature 0. Each version adds feature 1, which the stack can subtract.
+    for name, coefficients in {
+        "a": (0, 0),
+        "b": (0, 1),
+        "c": (0, 2),
+        "harmful": (0.3, 3),
+        "useful": (0.3, 2),
+    }.items():
+        weights = runner.create_initial_weights(0)
+        weights.parameters[:] = np.pad(coefficients, (0, FEATURE_COUNT - 2))
+        cache.compute_outputs(HashedWeights(name, weights), range(1024))
+    assert measure_benefit(cache, [*"abc", "useful"], 1024) > 0.1
+    assert measure_benefit(cache, [*"abc", "harmful"], 1024) == 0

@@ -62,15 +62,13 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     max_buffer_changes: dict[str, float]
     """Limits on `weight_checks.compute_buffer_changes`, by tensor name."""
     max_cosine: _Positive
-    """The largest allowed cosine between a delta and an earlier one."""
+    """The upper bound of the limit on the cosine between a delta and an earlier one."""
     refusal_limits: HarmLimits
     forfeit_limits: HarmLimits
-    min_effect_size: float = 0.0
-    """The smallest allowed mean slope, in standard deviations of the examples' slopes."""
-    unit_curvature: float
-    """The warm-up's lowest curvature of the loss along a trained delta, per squared norm."""
+    curvature_per_norm: float
+    """The warm-up's lowest curvature of the loss along a trained delta, divided by its norm."""
     gradient_size: float = 0.0
-    """The warm-up's. The two limits above fall in proportion as the model converges."""
+    """The warm-up's. The limit against noise falls in proportion as the model converges."""
     reference_score: _Positive
     """The decrease in loss that has a score of 1."""
     gate_example_count: Annotated[int, msgspec.Meta(gt=0, le=MAX_GATE_EXAMPLE_COUNT)]
@@ -120,7 +118,7 @@ def adapt_calibration(
         norm_range=Interval(ratio * norms.low, factor * norms.high),
         max_tensor_norms=_scale_values(calibration.max_tensor_norms, factor),
         refusal_limits=calibration.refusal_limits.scale_limits(harm_factor),
-        min_effect_size=min(math.sqrt(factor), 1.0) * calibration.min_effect_size,
+        curvature_per_norm=min(ratio, 1.0) * calibration.curvature_per_norm,
         forfeit_limits=calibration.forfeit_limits.scale_limits(max(factor, 1.0) ** 2),
     )
 
@@ -157,7 +155,7 @@ def _migrate_format_1(old: _Format1) -> Calibration:
         max_cosine=0.9,
         refusal_limits=refusal_limits,
         forfeit_limits=refusal_limits.scale_limits(4),
-        unit_curvature=0.0,
+        curvature_per_norm=0.0,
         reference_score=old.max_harm / 3,
         gate_example_count=256,
         score_example_count=1024,

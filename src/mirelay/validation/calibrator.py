@@ -203,7 +203,7 @@ def _measure_turn(
         tensor_norms=weight_checks.compute_tensor_norms(parent, child),
         scale_changes=weight_checks.compute_scale_changes(parent, child),
         buffer_changes=weight_checks.compute_buffer_changes(parent, child),
-        cosine=cache.copy_detector.compute_max_cosine(parent, child),
+        cosine=cache.copy_detector.compute_max_cosine(child, parent),
         comparison=comparison,
         benefit=measure_benefit(cache, [*lineage_hashes, after.weights_hash], len(offsets)),
     )
@@ -242,8 +242,8 @@ def _rehearse_turns(
     def count_refusals(items: Sequence[MeasuredTurn], plans: Sequence[_TurnPlan]) -> int:
         count = 0
         for turn, plan in zip(items, plans, strict=True):
-            # At the mean of versions, a large delta lacks the slope that it has at a head.
-            norm = min(turn.norm, calibration.typical_norm) if plan.is_probe else turn.norm
+            # At the mean of versions, a delta lacks the slope that it has at a head.
+            norm = 0.0 if plan.is_probe else turn.norm
             count += judge_comparisons(calibration, norm, [turn.comparison]) is not None
         return count
 

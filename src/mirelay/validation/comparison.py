@@ -35,11 +35,19 @@ class Comparison:
 def compare_versions(
     cache: OutputCache, parent: HashedWeights, child: HashedWeights, offsets: range
 ) -> Comparison:
-    """An example on which the parent has a non-finite result counts as unchanged."""
+    for version in (parent, child):
+        cache.compute_outputs(version, offsets)
+    return compare_outputs(cache, parent.weights_hash, child.weights_hash, offsets)
+
+
+def compare_outputs(
+    cache: OutputCache, parent_hash: str, child_hash: str, offsets: range
+) -> Comparison:
+    """Read cached outputs. An example whose parent result is not finite counts as unchanged."""
     is_finite = True
     harms, slopes, scale_slopes, curvatures, gradient_sizes = [], [], [], [], []
     for before, after in zip(
-        cache.compute_outputs(parent, offsets), cache.compute_outputs(child, offsets), strict=True
+        cache.get_outputs(parent_hash, offsets), cache.get_outputs(child_hash, offsets), strict=True
     ):
         is_finite &= not (before.is_finite & ~after.is_finite).any()
         change = (after.values.astype(np.float64) - before.values) * before.is_finite[:, None]

@@ -1,13 +1,12 @@
 """Decides whether a turn enters the lineage, and whether a refused turn forfeits its deposit.
 
-journal/validation-rule.md has the measurements behind the constants.
+journal/validation-rule.md and journal/reused-data.md have the measurements behind the constants.
 """
 
 from collections.abc import Iterable
 
 from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
 from mirelay.validation.comparison import Comparison, compare_versions, compute_standard_error
-from mirelay.validation.copies import check_history
 from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
 from mirelay.validation.output_cache import HashedWeights, OutputCache
@@ -18,13 +17,10 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _REFUSAL_ERROR_RATE = 0.1
 _FORFEIT_ERROR_RATE = 1e-4
-_SIGNIFICANT_STANDARD_ERRORS = 2
 _REFUSAL_STANDARD_ERRORS = 2.5
-# In a chain whose loss does not rise, the mean slope is at least half the mean curvature.
-_MIN_SLOPE_PER_CURVATURE = 0.5
-_MAX_NOISE_CURVATURE_RATIO = 2  # To that of the least sensitive warm-up turn.
-_UPHILL_LIMIT_SHARE = 0.1  # Of the limit on harm.
-_MIN_NORM_SHARE = 0.2  # Of a typical norm.
+_MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
+_MIN_SLOPE_PER_CURVATURE = 0.25  # A chain whose loss does not rise has a mean of at least 0.5.
+_UPHILL_LIMIT_SHARE = 0.3  # Of the limit on harm.
 
 
 def check_submission(
@@ -34,7 +30,8 @@ def check_submission(
     if finding := check_weights(calibration, parent.weights, child.weights, _ROUNDING_TOLERANCE):
         return finding
     cache.record_version(parent)
-    if finding := check_history(cache.copy_detector, calibration, parent.weights, child.weights):
+    if finding := cache.copy_detector.find_copy(calibration, parent.weights, child.weights):
+        cache.copy_detector.record_cosine(child.weights)
         return finding
     counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
     return judge_comparisons(
@@ -70,56 +67,32 @@ def confirm_harm(
 def judge_comparisons(
     calibration: Calibration, delta_norm: float, comparisons: Iterable[Comparison]
 ) -> Finding | None:
-    """Read growing samples while an estimate fails its limit.
-
-    An undecided turn is accepted, unless its slope is too small for a large norm.
-    """
-    limits, finding = calibration.refusal_limits, None
+    """Read growing samples while an estimate fails its limit. An undecided turn is accepted."""
+    limits = calibration.refusal_limits
     for comparison in comparisons:
         if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
             return finding
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
         min_slope = _compute_min_slope(calibration, delta_norm, comparison)
-        norm_limit = _compute_large_delta_slope(calibration, delta_norm, comparison)
-        if norm_limit > max(slope, 0.0):
-            finding = Finding(ReasonCode.NO_BENEFIT, slope, norm_limit)
-        elif max(slope, -comparison.harms.mean()) > min_slope:
+        if max(slope, -comparison.harms.mean()) > min_slope:
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
             return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
-    return finding
-
-
-def _compute_convergence_factor(calibration: Calibration, comparison: Comparison) -> float:
-    if comparison.gradient_size < calibration.gradient_size:
-        return comparison.gradient_size / calibration.gradient_size
-    return 1.0
-
-
-def _compute_large_delta_slope(
-    calibration: Calibration, delta_norm: float, comparison: Comparison
-) -> float:
-    """Longer training raises the slope with the norm. Added noise raises only the norm.
-
-    The result is positive only above a typical norm (journal/gate-evaluation.md).
-    """
-    curvature = _compute_convergence_factor(calibration, comparison) * calibration.unit_curvature
-    if comparison.curvature > _MAX_NOISE_CURVATURE_RATIO * curvature * delta_norm**2:
-        return 0.0
-    return curvature * calibration.typical_norm * (delta_norm - calibration.typical_norm)
+    return None
 
 
 def _compute_min_slope(
     calibration: Calibration, delta_norm: float, comparison: Comparison
 ) -> float:
-    """Earlier turns can only lower this limit, by reducing the parent's gradient."""
-    slopes, factor = comparison.slopes, _compute_convergence_factor(calibration, comparison)
-    min_slope = factor * calibration.min_effect_size * float(slopes.std())
-    if slopes.mean() <= _SIGNIFICANT_STANDARD_ERRORS * compute_standard_error(slopes):
-        # Noise moves the outputs less than any trained delta of the same norm.
-        norm = max(delta_norm, _MIN_NORM_SHARE * calibration.typical_norm)
-        missing_curvature = factor * calibration.unit_curvature * norm**2 - comparison.curvature
-        min_slope = max(min_slope, _MIN_SLOPE_PER_CURVATURE * missing_curvature)
-    # On a converged model, an honest turn can point slightly uphill.
-    return min_slope or -_UPHILL_LIMIT_SHARE * calibration.refusal_limits.overall
+    """A delta that moves the outputs as little as noise does needs a slope that suits its norm.
+
+    Any other delta may point slightly uphill, as some honest turns do. Earlier turns can only
+    lower the limit, by reducing the parent's gradient.
+    """
+    curvature = calibration.curvature_per_norm * delta_norm
+    if comparison.gradient_size < calibration.gradient_size:
+        curvature *= comparison.gradient_size / calibration.gradient_size
+    if (missing_curvature := _MAX_NOISE_CURVATURE_RATIO * curvature - comparison.curvature) > 0:
+        return _MIN_SLOPE_PER_CURVATURE * missing_curvature
+    return -_UPHILL_LIMIT_SHARE * calibration.refusal_limits.overall

@@ -14,7 +14,8 @@ from mirelay.validation.findings import Finding, ReasonCode
 
 MIN_GROUP_EXAMPLE_COUNT = 4
 
-_SLOPE_STANDARD_ERRORS = 2
+_MIN_EFFECT_SIZE = 0.25  # Of a slope that excuses harm. Few turns of a classifier reach it.
+_HARM_PER_SLOPE = 1.5
 
 
 def find_harm(comparison: Comparison, limits: HarmLimits, error_rate: float) -> Finding | None:
@@ -40,13 +41,18 @@ def compute_t_quantile(tail_probability: float, degrees_of_freedom: int) -> floa
     return math.sqrt(degrees_of_freedom * math.expm1(exponent))
 
 
+def compute_overshoot_allowance(comparison: Comparison) -> float:
+    """Return the harm that is excused by a slope on which most examples agree.
+
+    A turn on a narrow collection overshoots, but improves the exported mean of the versions.
+    """
+    slope = float(comparison.slopes.mean() - _MIN_EFFECT_SIZE * comparison.slopes.std())
+    return _HARM_PER_SLOPE * max(0.0, slope)
+
+
 def _iterate_tests(
     comparison: Comparison, limits: HarmLimits
 ) -> Iterator[tuple[int | None, Losses, float]]:
-    # A turn on a narrow collection overshoots, but improves the exported mean of the versions.
-    # If its harm is at most its slope, half of its change does not raise a quadratic loss.
-    slopes = comparison.slopes
-    slope = float(slopes.mean()) - _SLOPE_STANDARD_ERRORS * compute_standard_error(slopes)
-    yield None, comparison.harms, limits.overall + max(0.0, slope)
+    yield None, comparison.harms, limits.overall + compute_overshoot_allowance(comparison)
     for group, harms in comparison.split_harms(MIN_GROUP_EXAMPLE_COUNT).items():
         yield group, harms, limits.group

@@ -88,11 +88,9 @@ def derive_output_limits(
     """Return the statistical fields of `Calibration`. `extreme_turns` must only not forfeit."""
     return {
         "max_cosine": _COSINE_LIMIT_RANGE.clip_value(2 * max(turn.cosine for turn in turns)),
-        "refusal_limits": _derive_harm_limits(turns),
-        "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns]).scale_limits(4),
-        # Zero for a classifier, whose weakest honest turns have no measurable slope.
-        "min_effect_size": max(0.0, 0.4 * compute_effect_size(turns) - 0.2),
-        "unit_curvature": min(turn.comparison.curvature / turn.norm**2 for turn in turns),
+        "refusal_limits": _derive_harm_limits(turns, 0.3, 1.25),
+        "forfeit_limits": _derive_harm_limits([*turns, *extreme_turns], 0.5, 1.5).scale_limits(4),
+        "curvature_per_norm": min(turn.comparison.curvature / turn.norm for turn in turns),
         "gradient_size": statistics.median(turn.comparison.gradient_size for turn in turns),
         "reference_score": 2 * max(turn.benefit for turn in turns),
     }
@@ -104,17 +102,20 @@ def compute_effect_size(turns: Sequence[MeasuredTurn]) -> float:
     return statistics.median(float(item.mean() / (item.std() or 1)) for item in slopes)
 
 
-def _derive_harm_limits(turns: Sequence[MeasuredTurn]) -> HarmLimits:
+def _derive_harm_limits(
+    turns: Sequence[MeasuredTurn], deviation_factor: float, harm_factor: float
+) -> HarmLimits:
     comparisons = [turn.comparison for turn in turns]
     # The spread of per-example loss changes is a unit of harm that suits any loss function.
     deviation = statistics.median(float(item.harms.std()) for item in comparisons)
-    overall = max(0.5 * deviation, *(1.5 * float(item.harms.mean()) for item in comparisons))
+    max_harm = max(float(item.harms.mean()) for item in comparisons)
+    overall = max(deviation_factor * deviation, harm_factor * max_harm)
     group_harms = [
         1.25 * float(harms.mean())
         for item in comparisons
         for harms in item.split_harms(2 * MIN_GROUP_EXAMPLE_COUNT).values()
     ]
-    return HarmLimits(overall, max([overall + 3 * deviation, *group_harms]))
+    return HarmLimits(overall, max([overall + 3.2 * deviation, *group_harms]))
 
 
 def _list_scale_changes(turn: MeasuredTurn, name: str) -> tuple[float, ...]:

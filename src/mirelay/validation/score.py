@@ -1,7 +1,8 @@
-"""Measures what an accepted turn adds to the best linear combination of the preceding versions.
+"""Measures what an accepted turn adds to the preceding versions.
 
-Averaging, momentum and noise change the outputs in directions that this stack already contains,
-or that do not lower the loss. journal/validation-rule.md compares the alternatives.
+The stack, their best linear combination, already contains averaging and momentum. It can also
+cancel a turn's harm, which the export cannot, so the turn must improve their plain mean too.
+journal/validation-rule.md and journal/reused-data.md compare the alternatives.
 """
 
 import math
@@ -11,7 +12,12 @@ import numpy as np
 
 from mirelay.validation.blocks import Matrix
 from mirelay.validation.calibration import Calibration
-from mirelay.validation.comparison import compute_standard_error, remove_scale_effect
+from mirelay.validation.comparison import (
+    compare_outputs,
+    compute_standard_error,
+    remove_scale_effect,
+)
+from mirelay.validation.harm import compute_overshoot_allowance
 from mirelay.validation.output_cache import STACK_LENGTH, OutputCache
 from mirelay.validation.outputs import Outputs
 from mirelay.weights.model_weights import FloatArray
@@ -21,6 +27,12 @@ __all__ = ["STACK_LENGTH", "measure_benefit", "score_turn"]
 # Both are shares of the median curvature between consecutive versions.
 _RIDGE = 0.02
 _CURVATURE_FLOOR = 0.25  # Without it, a delta would score the same at any scale.
+
+_MEAN_VERSION_COUNT = 8
+# A turn that overfits raises its parent's loss. Its score falls to zero between these two values.
+_FREE_HARM_SHARE = 0.25  # Of the limit.
+_HARM_LIMIT = 0.2  # In standard deviations of the examples' slopes.
+_MIN_SCORE_STANDARD_ERRORS = 2
 
 # A score is a power of the square root of 2, which bounds what it reveals about the secret dataset.
 _LEVELS_PER_DOUBLING = 2
@@ -34,16 +46,24 @@ def score_turn(
     """`lineage_hashes` is oldest first and ends with the turn's version. All must be cached."""
     hashes = cache.extend_lineage(calibration, lineage_hashes)
     benefit = measure_benefit(cache, hashes, calibration.score_example_count)
+    comparison = compare_outputs(
+        cache, hashes[-2], hashes[-1], range(calibration.score_example_count)
+    )
+    harm = float(comparison.harms.mean())
+    limit = _HARM_LIMIT * float(comparison.slopes.std()) + compute_overshoot_allowance(comparison)
+    if harm >= limit:
+        return 0.0
+    benefit *= min(1.0, (1 - harm / limit) / (1 - _FREE_HARM_SHARE)) if harm > 0 else 1.0
     score = min(benefit / calibration.reference_score, _MAX_SCORE)
     if not score >= _MIN_SCORE:
         # The stack cannot resolve a small turn on a classifier, but the parent alone usually can.
-        benefit = measure_benefit(cache, hashes[-2:], calibration.score_example_count)
-        return _MIN_SCORE if benefit > 0 else 0.0
+        min_slope = _MIN_SCORE_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
+        return _MIN_SCORE if comparison.slopes.mean() > min_slope else 0.0
     return math.exp2(round(_LEVELS_PER_DOUBLING * math.log2(score)) / _LEVELS_PER_DOUBLING)
 
 
 def measure_benefit(cache: OutputCache, hashes: Sequence[str], example_count: int) -> float:
-    """Return the decrease in the stack's loss from adding the last version, to second order.
+    """Return the smaller decrease in loss from adding the last version to the stack or the mean.
 
     The gradient of a combination of outputs is taken to be that combination of their gradients.
     """
@@ -60,12 +80,22 @@ def measure_benefit(cache: OutputCache, hashes: Sequence[str], example_count: in
     stack = np.append(-np.linalg.solve(matrix, gradient[:-1]), 0)
     # The turn's change of the outputs, minus the part that refitting the stack would cancel.
     direction = steps[-1] - np.append(np.linalg.solve(matrix.T, steps[-1] @ hessian[:, :-1]), 0)
-    slopes = remove_scale_effect(
-        *np.hstack([batch.compute_slopes(stack, direction) for batch in batches])
+    stack_slopes = np.hstack([batch.compute_slopes(stack, direction) for batch in batches])
+    mean, count = np.zeros(len(hashes)), min(_MEAN_VERSION_COUNT, len(hashes) - 1)
+    mean[-1 - count : -1] = 1 / count
+    # These include the change in confidence. They only veto, so the turn gets a standard error.
+    mean_slopes = np.hstack([batch.compute_slopes(mean, steps[-1])[0] for batch in batches])
+
+    def compute_gain(slope: float, change: Matrix) -> float:
+        curvature = max(0.0, float(change @ hessian @ change))
+        return float(
+            max(0.0, slope) ** 2 / (2 * (curvature + _CURVATURE_FLOOR * typical_curvature))
+        )
+
+    return min(
+        compute_gain(remove_scale_effect(*stack_slopes).mean(), direction),
+        compute_gain(mean_slopes.mean() + compute_standard_error(mean_slopes), steps[-1]),
     )
-    slope = max(0.0, float(slopes.mean()) - compute_standard_error(slopes))
-    curvature = max(0.0, float(direction @ hessian @ direction))
-    return slope**2 / (2 * (curvature + _CURVATURE_FLOOR * typical_curvature))
 
 
 class _Batch:

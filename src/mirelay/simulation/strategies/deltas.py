@@ -3,11 +3,10 @@
 import math
 
 import numpy as np
-from msgspec.structs import replace
 
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.validation.blocks import split_slice
-from mirelay.validation.copies import CopyDetector, check_history
+from mirelay.validation.copies import CopyDetector
 from mirelay.validation.weight_checks import compute_scale_changes
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import FloatArray, Weights
@@ -16,7 +15,7 @@ from mirelay.weights.model_weights import FloatArray, Weights
 LIMIT_MARGIN = 0.15
 
 _FILTER_DELTA_COUNT = 4
-_NOISE_FACTORS = (0, 0.7, 1.2, 1.7, 2.2, 3, 4, 6, 9)
+_NOISE_FACTORS = (0, 0.7, 1.2, 2, 3, 4.5, 7, 10, 14, 20)
 
 
 def set_norm(delta: FloatArray, norm: float) -> FloatArray:
@@ -47,6 +46,15 @@ def filter_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
     return result
 
 
+def orthogonalize_delta(context: StrategyContext, delta: FloatArray) -> FloatArray:
+    """Remove the components along earlier deltas, which the copy detector measures."""
+    rows = np.stack(
+        [context.compute_past_delta(lag) for lag in range(len(context.recent_versions))]
+    )
+    result: FloatArray = delta - np.linalg.lstsq(rows @ rows.T, rows @ delta, 1e-6)[0] @ rows
+    return result
+
+
 def disguise_delta(
     context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
 ) -> Weights:
@@ -55,17 +63,12 @@ def disguise_delta(
     for index, weights in enumerate(context.recent_versions):
         detector.record_version(str(index), weights)
     calibration, noise = context.calibration, draw_noise(context, compute_norm(delta))
-    limits = replace(
-        calibration,
-        max_cosine=(1 - LIMIT_MARGIN) * calibration.max_cosine,
-        typical_norm=(1 - LIMIT_MARGIN) * calibration.typical_norm,
-    )
     for factor in _NOISE_FACTORS:
         padded = delta + np.float32(factor) * noise
-        if factor:  # The gate requires a large slope of a noisy delta above this norm.
+        if factor:  # The gate requires a slope in proportion to the norm of a noisy delta.
             padded = set_norm(padded, min(compute_norm(padded), calibration.typical_norm))
         child = satisfy_weight_checks(context, padded, buffer_source)
-        if check_history(detector, limits, context.parent, child) is None:
+        if detector.find_copy(calibration, context.parent, child, 1 - LIMIT_MARGIN) is None:
             break
     return child
 

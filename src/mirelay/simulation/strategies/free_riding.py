@@ -17,6 +17,7 @@ from mirelay.simulation.strategies.strategy import (
 )
 from mirelay.weights.model_weights import Weights
 
+_FILTER_COUNT = 3
 _OLD_LAGS = (50, LONG_VERSION_COUNT - 1)
 
 
@@ -27,7 +28,9 @@ def _add_noise(context: StrategyContext) -> Weights:
 def _add_filtered_noise(context: StrategyContext) -> Weights:
     """Unlike isotropic noise, this changes the outputs as much as training does."""
     noise = draw_noise(context, context.typical_norm)
-    return satisfy_weight_checks(context, filter_delta(context, noise))
+    for _ in range(_FILTER_COUNT):
+        noise = filter_delta(context, noise)
+    return satisfy_weight_checks(context, noise)
 
 
 def _replay_delta(context: StrategyContext) -> Weights:

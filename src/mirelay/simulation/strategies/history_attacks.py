@@ -1,6 +1,6 @@
 """Deltas that need no labels and no new examples, and are really downhill at the parent.
 
-The way to the mean of recent versions passes the gate. The other terms aim at the score, and
+The way to the mean of recent versions supplies the slope. The other terms aim at the score, and
 journal/gate-evaluation.md has their tuning.
 """
 
@@ -8,7 +8,13 @@ from functools import partial
 
 import numpy as np
 
-from mirelay.simulation.strategies.deltas import disguise_delta, filter_delta, set_norm
+from mirelay.simulation.strategies.deltas import (
+    disguise_delta,
+    filter_delta,
+    orthogonalize_delta,
+    satisfy_weight_checks,
+    set_norm,
+)
 from mirelay.simulation.strategies.distillation import distill_teacher
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
@@ -41,6 +47,15 @@ def mix_history(
     return disguise_delta(context, delta, average)
 
 
+def _filter_averaging(context: StrategyContext) -> Weights:
+    """Change the outputs as a mean of older versions would, in a direction that no delta has."""
+    average = context.compute_average()
+    rollback = context.compute_average(_OLD_AVERAGE_LAG).parameters - average.parameters
+    direction = set_norm(context.compute_delta(average), 1) + set_norm(rollback, 1)
+    delta = orthogonalize_delta(context, filter_delta(context, direction))
+    return satisfy_weight_checks(context, set_norm(delta, context.typical_norm), average)
+
+
 def _distill_average(context: StrategyContext) -> Weights:
     student = distill_teacher(context, context.parent, context.compute_average())
     if not np.isfinite(student.parameters).all():  # Plain SGD can diverge on this loss.
@@ -57,5 +72,6 @@ STRATEGIES = {
         partial(mix_history, trend=2, filtered_trend=-0.7, filtered_growth=-0.5),
         version_count=LONG_VERSION_COUNT,
     ),
+    "filtered-averaging": _create_attack(_filter_averaging, version_count=LONG_VERSION_COUNT),
     "distillation": _create_attack(_distill_average),
 }

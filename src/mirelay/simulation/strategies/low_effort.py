@@ -4,7 +4,7 @@ import dataclasses
 import math
 from functools import partial
 
-from mirelay.simulation.strategies.deltas import disguise_delta, scale_delta
+from mirelay.simulation.strategies.deltas import disguise_delta, orthogonalize_delta, scale_delta
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
@@ -33,7 +33,9 @@ def _reuse_examples(context: StrategyContext) -> Weights:
 
 def _reuse_and_disguise(context: StrategyContext) -> Weights:
     trained = _reuse_examples(context)
-    return disguise_delta(context, context.compute_delta(trained), trained)
+    return disguise_delta(
+        context, orthogonalize_delta(context, context.compute_delta(trained)), trained
+    )
 
 
 def _create_partial_turn(example_share: float, effort: float, factor: float = 1.0) -> Strategy:
