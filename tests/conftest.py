@@ -25,7 +25,6 @@ def pytest_collection():
         return (yield)
     finally:
         gc.freeze()
-        gc.set_threshold(50_000)
         gc.enable()
 
 

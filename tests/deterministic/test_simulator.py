@@ -2,6 +2,7 @@ import json
 import os
 import subprocess
 import sys
+import warnings
 from collections import Counter
 from pathlib import Path
 
@@ -45,6 +46,7 @@ EXPECTED_VIOLATIONS = {
 }
 # Tried first, only for speed. `python -m tests.deterministic.first_seeds` rewrites the file.
 FIRST_SEEDS_PATH = Path(__file__).with_name("first_seeds.json")
+FIRST_SEEDS = json.loads(FIRST_SEEDS_PATH.read_bytes())
 
 
 def test_random_fault_schedules_keep_every_promise():
@@ -105,10 +107,9 @@ def test_snapshots_do_not_change_the_ledger():
 
 
 def find_detecting_seed(mutant):
-    first_seed = json.loads(FIRST_SEEDS_PATH.read_bytes()).get(mutant)
     needs_snapshots = MUTANTS[mutant] in SNAPSHOT_MUTANTS
     fault_name = "planned_stop" if MUTANTS[mutant] in HANDOVER_MUTANTS else None
-    for seed in sorted(range(1000), key=lambda seed: seed != first_seed):
+    for seed in sorted(range(1000), key=lambda seed: seed != FIRST_SEEDS.get(mutant)):
         result = run_seed(
             seed, mutant, has_frequent_snapshots=needs_snapshots, fault_name=fault_name
         )
@@ -119,4 +120,7 @@ def find_detecting_seed(mutant):
 
 @pytest.mark.parametrize("mutant", MUTANTS)
 def test_simulation_detects_mutant(mutant):
-    assert find_detecting_seed(mutant) is not None
+    seed = find_detecting_seed(mutant)
+    assert seed is not None
+    if seed != FIRST_SEEDS.get(mutant):
+        warnings.warn("Slow search. Run `python -m tests.deterministic.first_seeds`.", stacklevel=1)
