@@ -138,3 +138,34 @@ in the working tree, and a run on an export of the commit revealed it.
 | A spilled parent's file is created in the synchronizer's directory. Without `O_TMPFILE` it briefly has a name, and an eviction can miss it. | Storing the followed segments then fails with a warning, and a restart downloads them. Not reproduced. |
 | 14 tests have no `assert` of their own. | Each calls a checking function or a state machine, or waits for a condition with a timeout. |
 | The two command benchmarks each have a `time_command`. | One prints single runs and the other medians, and both are behind published figures. |
+
+## Review of the simulation
+
+This review read `simulation`, except its strategies, and its two commands: about 10,000 lines at 2343354.
+The aim was 2,500 fewer lines with the same checks, faults, figures and released scenario keys.
+**It removed about 260.** The guess behind the aim, that much had outlived the standby relay, was wrong. No
+standby or stream mechanism was left, and vulture found no unused function.
+
+It fixed one bug. `Subset` had no `get_sources`, so simulations of text and unlabelled photos calibrated the gate on
+unskewed turns, although their collections are skewed (`test_subset_has_the_sources_of_its_examples`).
+Their figures from before 13102f8 have that calibration.
+
+| Finding | Change | Lines |
+|---|---|---|
+| Actors, light clients and the load each had a launcher, a table of processes and a crash check. The harness and a further machine each merged those tables. | `RecordedCluster` has the one table, and `run_client` is the one entry point. Light accounts use `SigningKey.derive_key`. | -88 |
+| `--baselines-only` repeated `benchmarks/real_tuning.py`. No scenario set `pooled.examples`, and no figure read `pay_by_collection_size`, `honest_reward_counts` or `step_counts_by_lag`. | Deleted | -168 |
+| The checker merged events in three places, two modules opened the same pipe, and the recipe repeated `parse_options`. | `merge_events`, `open_pipe` and `convert_settings` | -9 |
+
+| Left alone | Lines | Why |
+|---|---|---|
+| The light clients' processes overlap with `benchmarks/serving`. | About 650 with their settings and summaries | Their keys are released, and only they put a crowd beside real training. They are the first candidate for deletion. |
+| The background load is a second generator. | 240 | It writes, repeats requests and passes through the fault proxies. The readers time an open loop on direct connections. They already share the launcher, the recorder and the Zipf draw. |
+| The testbed supervises replicas, and `observers/outages.py` watches them. | 56 | `demo` must not restart a replica, and must run on macOS. |
+| The baselines have their own training loop. | 82 | It is the released recipe, which must not follow the product. |
+| Link shaping and fault links are hand-written. | 260 | They are one proxy and its subclass. A trigger pauses it inside a chunk, and a scenario must need neither root nor another program. |
+| `resources` omits a replica's worker processes. | | Adding them would change what published figures mean. |
+
+Commit 2343354 has the scripts that were deleted because no current figure or test uses them:
+`benchmarks/{entry_cost,photo_copies,photo_presets,plain_classifier,step_precision,step_speed,upload_timing}.py`,
+`benchmarks/plain_classifier.toml`, `benchmarks/serving/proxies.py` and
+`scenarios/{benchmark,paused-validators}.toml`.
