@@ -23,6 +23,22 @@ def test_hundred_devices_that_never_download_only_delay_the_start():
     assert model.state.head.version >= 10
 
 
+def test_consecutive_stallers_cost_under_two_intervals_each_and_then_yield_to_a_proven_account():
+    harness = Harness(DRAW_SIZE + 20, pipeline_depth=2, turn_duration_ms=4000, turn_timeout_ms=6000)
+    honest, *stallers = harness.accounts
+    harness.accept_turn(harness.assign_turn(honest))
+    harness.run_for(500, stallers)
+    harness.apply_request(honest, commands.JoinQueue())
+    while harness.state.find_pending_turn(honest) is None:
+        assert len(harness.state.turns) < 7
+        harness.run_for(100, harness.accounts)
+        harness.run_for(400)
+    for staller_turn in (harness.state.turns[2], harness.state.turns[3]):
+        assert staller_turn.deadline_ms - staller_turn.promoted_ms <= 4000
+        assert staller_turn.settlement.forfeited >= 75
+        assert harness.scheduler.presence.is_deferred(staller_turn.account_id)
+
+
 def test_stalling_first_time_accounts_cost_two_intervals_at_most_and_usually_under_one():
     workload = Workload({"newcomer": 12}, newcomer_shares={"honest": 1, "liar": 1})
     model = RelayModel(workload, seed=0)

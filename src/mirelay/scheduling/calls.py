@@ -6,6 +6,7 @@ room for two others (journal/overlapped-relay.md).
 
 import math
 import random
+from collections import deque
 from dataclasses import dataclass
 
 from mirelay.ledger.rules.timing import compute_max_latency_ms
@@ -22,12 +23,19 @@ _MAX_VOIDED_COUNT = 2
 _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
+# While unproven holders fail frequently, proven accounts come first, except for every eighth
+# vacancy. An account is proven if its last turn was accepted.
+_FREQUENT_FAILURE_SHARE = 1 / 4
+_FAILURE_COUNT_MARGIN = 2
+_UNPROVEN_HISTORY_LENGTH = 32
+_OPEN_VACANCY_PERIOD = 8
 
 
 @dataclass(slots=True)
 class _Call:
     called_ms: int
     skipped_ms: int | None = None  # When it first missed a vacancy.
+    is_preferred: bool = False
 
 
 class CallList:
@@ -36,10 +44,11 @@ class CallList:
         self._presence = presence
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
-        # These three are as of the last update.
-        self._skipped_count = 0
+        # These four are as of the last update.
+        self._skipped_count = self._preferred_count = 0
         self._max_latency_ms = math.inf
         self._pending_ids: list[int] = []
+        self._unproven_failures: deque[bool] = deque(maxlen=_UNPROVEN_HISTORY_LENGTH)
         self._has_spare_tickets = False  # The last draw left eligible accounts uncalled.
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
@@ -52,7 +61,7 @@ class CallList:
 
     def count_missing_calls(self) -> int:
         target_count = self._state.parameters.call_count + 2 * self._skipped_count
-        return max(min(target_count, _MAX_CALL_COUNT) - len(self._calls), 0)
+        return max(min(target_count, _MAX_CALL_COUNT) + self._preferred_count - len(self._calls), 0)
 
     def record_poll(self, account_id: str, time_ms: int) -> None:
         """With a priority ticket or a short queue, the reply to this poll already has the call."""
@@ -95,9 +104,13 @@ class CallList:
                 self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT)
                 commands.append(RequeueTicket(account_id))
         self._skipped_count = sum(call.skipped_ms is not None for call in self._calls.values())
+        self._preferred_count = sum(call.is_preferred for call in self._calls.values())
         # A ticket that is about to be requeued must not be drawn with its old seniority.
         if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
             self._drawn_ms = time_ms
+            failures = self._unproven_failures
+            if sum(failures) >= _FREQUENT_FAILURE_SHARE * len(failures) + _FAILURE_COUNT_MARGIN:
+                self._call_proven_accounts(time_ms)
             self._draw_calls(time_ms)
         return commands
 
@@ -133,6 +146,8 @@ class CallList:
     def _record_result(self, turn: Turn, time_ms: int) -> None:
         """`turn` has left the pipeline. Only a holder's failure has delayed the chain."""
         account_id = turn.account_id
+        if turn.promoted_ms is not None and not _is_voided(turn) and not self._was_proven(turn):
+            self._unproven_failures.append(turn.version is None)
         if turn.version is not None:
             self._presence.record_success(account_id)
         elif _is_voided(turn):
@@ -144,8 +159,35 @@ class CallList:
             is_stall = 2 * end_ms > turn.due_ms + turn.deadline_ms
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
-    def _compute_precedence(self, account_id: str) -> tuple[bool, bool]:
-        return not self._has_priority(account_id), self._presence.is_deferred(account_id)
+    def _compute_precedence(self, account_id: str) -> tuple[bool, bool, bool]:
+        is_open = len(self._state.turns) % _OPEN_VACANCY_PERIOD == 0
+        return (
+            not self._has_priority(account_id),
+            self._calls[account_id].is_preferred == is_open,
+            self._presence.is_deferred(account_id),
+        )
+
+    def _call_proven_accounts(self, time_ms: int) -> None:
+        """Call the authors of recent versions, beside the draw and in the order of their turns."""
+        state = self._state
+        for version in state.versions[max(len(state.versions) - DRAW_SIZE, 0) :]:
+            if self._preferred_count >= state.parameters.call_count:
+                return
+            if version.turn_id is None:
+                continue
+            account_id = state.turns[version.turn_id].account_id
+            if (
+                account_id not in self._calls
+                and account_id in state.tickets
+                and state.account_turn_ids[account_id][-1] == version.turn_id
+                and self._presence.find_online_device(account_id, time_ms)
+            ):
+                self._calls[account_id] = _Call(time_ms, is_preferred=True)
+                self._preferred_count += 1
+
+    def _was_proven(self, turn: Turn) -> bool:
+        turns = self._state.list_recent_turns(turn.account_id, 2)
+        return turns[0].turn_id < turn.turn_id and turns[0].version is not None
 
     def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
         """Without a grace period after each version, the fastest link would get every vacancy."""
