@@ -11,6 +11,7 @@ from torch.utils.checkpoint import checkpoint
 from mirelay.tasks import backend_selection
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.backend_selection import (
+    _has_fast_bfloat16,
     list_devices,
     select_evaluation_backend,
     select_training_backend,
@@ -29,6 +30,13 @@ BFLOAT16 = Backend(precision="bfloat16")
 @pytest.fixture(autouse=True)
 def assume_fast_bfloat16(monkeypatch):
     monkeypatch.setattr(backend_selection, "_has_fast_bfloat16", lambda: True)
+
+
+@pytest.mark.skipif(not backend_selection.IS_ONEDNN_AVAILABLE, reason="needs oneDNN")
+@pytest.mark.parametrize("has_kernels", [False, True])
+def test_bfloat16_candidate_depends_on_the_kernels_and_not_on_timing(monkeypatch, has_kernels):
+    monkeypatch.setattr(torch.ops.mkldnn, "_is_mkldnn_bf16_supported", lambda: has_kernels)
+    assert _has_fast_bfloat16() == has_kernels
 
 
 def create_runner(transform_losses=lambda losses: losses):

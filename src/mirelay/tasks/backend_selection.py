@@ -5,7 +5,6 @@ import logging
 import math
 import os
 import time
-import timeit
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -22,6 +21,7 @@ from mirelay.tasks.backend_environment import (
     DEVICE_VARIABLE,
     PRECISION_VARIABLE,
 )
+from mirelay.tasks.linear_kernels import IS_ONEDNN_AVAILABLE
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Indices, TaskError
 from mirelay.weights.model_weights import Weights
@@ -35,7 +35,6 @@ _MIN_SPEEDUP = 1.05  # A smaller gain may be noise.
 _ROUND_COUNT = 4
 _ROUND_TIMEOUT_S = 15.0  # A backend whose steps took this long in total is not timed again.
 _GRADIENT_SAMPLE_SIZE = 4096  # Per tensor.
-_PROBE_MATRIX_SIZE = 256
 _ROUNDING_BLOCK_SIZE = 1 << 20
 
 _DROPOUT_ARGUMENTS = {
@@ -142,13 +141,8 @@ def _check_results(results: Sequence[Tensor], expected: Sequence[Tensor], max_er
 
 
 def _has_fast_bfloat16() -> bool:
-    """Emulated bfloat16 can be 100 times slower, so that a whole practice step takes minutes."""
-    matrix = torch.ones(_PROBE_MATRIX_SIZE, _PROBE_MATRIX_SIZE)
-    bfloat16_s, float32_s = (
-        min(timeit.repeat(functools.partial(torch.mm, operand, operand), number=1))
-        for operand in (matrix.bfloat16(), matrix)
-    )
-    return bfloat16_s < float32_s
+    """Without oneDNN's kernels, a practice step in bfloat16 can take minutes."""
+    return IS_ONEDNN_AVAILABLE and bool(torch.ops.mkldnn._is_mkldnn_bf16_supported())
 
 
 def _practice_training(
