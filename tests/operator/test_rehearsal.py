@@ -64,7 +64,7 @@ def test_collection_larger_than_the_data_is_refused(specification_path):
     assert "relays 1536, but the smallest collection has 2000" in get_error_message(*arguments)
 
 
-def test_forecast_continues_both_power_laws():
+def test_forecast_continues_the_power_law_of_the_relay():
     rehearsal = Rehearsal(
         alone=TrainingSummary(Quality(1.0, 0.7), 4000, 5, 60, True),
         relay_start=TrainingSummary(Quality(2.0, 0.4), 1000, 5, 15, True),
@@ -78,7 +78,8 @@ def test_forecast_continues_both_power_laws():
     )
     estimate = DailyEstimate(1000, 10**9, 10**11, 100_000, 10**6, 10**7)
     forecasts = list_forecasts(rehearsal, estimate)
-    assert forecasts[1].loss_range == pytest.approx((0.5, 0.8))
+    assert forecasts[3].loss.expected == pytest.approx(0.64)
     lines = [" ".join(line.split()) for line in format_rehearsal(rehearsal, forecasts)]
-    assert "0:57:36 40 0.5-0.8 76%-85% 1,000-4,000 0:02:00 50.0 MB 4.0 GB" in lines
+    quality = "0.800 (0.640-0.894) 76% (73%-81%)"
+    assert f"0:57:36 40 {quality} 1,000-4,000 0:02:00 50.0 MB 4.0 GB" in lines
     assert "1 of 20 honest turns failed, 1 with no_benefit." in lines

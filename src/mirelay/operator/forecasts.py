@@ -2,11 +2,15 @@
 
 import math
 
+from msgspec.structs import astuple
+
 from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
 from mirelay.protocol.types import Message
 
 # The network's examples, in multiples of the operator's.
 _EXAMPLE_RATIOS = (2, 4, 8, 16)
+# Of the measured exponent, for the ends of a range. They are fitted to three real networks.
+_EXPONENT_FACTORS = (0.5, 1, 2)
 _DAY_S = 86_400
 
 
@@ -24,13 +28,19 @@ class Rehearsal(Message, frozen=True, kw_only=True):
     validator_cpu_s_per_turn: float
 
 
+class Prediction(Message, frozen=True):
+    low: float
+    expected: float
+    high: float
+
+
 class Forecast(Message, frozen=True, kw_only=True):
     """The state and the total costs after `turn_count` turns, if the pipeline is always full."""
 
     turn_count: int
     elapsed_s: float
-    loss_range: tuple[float, float]
-    accuracy_range: tuple[float, float] | None
+    loss: Prediction
+    accuracy: Prediction | None
     credit_range: tuple[int, int]  # At the rehearsal's mean reward, and at `max_reward`.
     validator_cpu_s: float
     disk_bytes: int  # On each replica.
@@ -45,16 +55,19 @@ def _create_forecast(rehearsal: Rehearsal, estimate: DailyEstimate, example_rati
     example_count = (example_ratio - 1) * rehearsal.alone.example_count
     turn_count = math.ceil(example_count / rehearsal.examples_per_turn)
     day_count = turn_count / estimate.turn_count
-    qualities = rehearsal.relay_start.quality, rehearsal.alone.quality, rehearsal.relay_quality
-    accuracy_range = None
+    start, end = rehearsal.relay_start, rehearsal.relay_quality
+    relayed_count = rehearsal.relay_turn_count * rehearsal.examples_per_turn
+    # By a power law, each such growth of the examples multiplies the error by the same factor.
+    power = math.log(example_ratio, 1 + relayed_count / start.example_count)
+    qualities, accuracy = (rehearsal.alone.quality, start.quality, end), None
     if errors := [1 - item.accuracy for item in qualities if item.accuracy is not None]:
-        low, high = _extrapolate_errors(rehearsal, errors, example_ratio)
-        accuracy_range = max(1 - high, 0), 1 - low
+        error = _extrapolate_error(errors, power)
+        accuracy = Prediction(*(max(1 - value, 0) for value in reversed(astuple(error))))
     return Forecast(
         turn_count=turn_count,
         elapsed_s=day_count * _DAY_S,
-        loss_range=_extrapolate_errors(rehearsal, [item.loss for item in qualities], example_ratio),
-        accuracy_range=accuracy_range,
+        loss=_extrapolate_error([item.loss for item in qualities], power),
+        accuracy=accuracy,
         credit_range=(
             round(turn_count * rehearsal.credits_per_turn),
             round(day_count * estimate.reward_credits),
@@ -65,20 +78,9 @@ def _create_forecast(rehearsal: Rehearsal, estimate: DailyEstimate, example_rati
     )
 
 
-def _extrapolate_errors(
-    rehearsal: Rehearsal, errors: list[float], example_ratio: int
-) -> tuple[float, float]:
-    """Continue from version 0 with the power law of training alone, and with that of the relay."""
-    start_error, alone_error, relay_error = errors
-    start_count = rehearsal.relay_start.example_count
-    if min(errors) <= 0 or rehearsal.alone.example_count <= start_count:
-        return alone_error, alone_error  # No power law fits.
-    relay_count = start_count + rehearsal.relay_turn_count * rehearsal.examples_per_turn
-    low, high = sorted(
-        alone_error * math.pow(example_ratio, math.log(error / start_error, count / start_count))
-        for error, count in (
-            (alone_error, rehearsal.alone.example_count),
-            (relay_error, relay_count),
-        )
-    )
-    return low, high
+def _extrapolate_error(errors: list[float], power: float) -> Prediction:
+    """`errors` are those of version 0, of the relay's start and of the relay's end."""
+    alone_error, start_error, end_error = errors
+    ratio = end_error / start_error if min(errors) > 0 else 1.0  # Otherwise no power law fits.
+    values = (alone_error * math.pow(ratio, factor * power) for factor in _EXPONENT_FACTORS)
+    return Prediction(*sorted(values))

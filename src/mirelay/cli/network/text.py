@@ -9,7 +9,7 @@ from rich.filesize import decimal as format_size
 
 from mirelay.operator.diagnosis import Finding
 from mirelay.operator.estimates import DailyEstimate, Quality, TrainingSummary
-from mirelay.operator.forecasts import Forecast, Rehearsal
+from mirelay.operator.forecasts import Forecast, Prediction, Rehearsal
 from mirelay.operator.health import NetworkHealth, ReplicaHealth
 from mirelay.protocol.evaluations import describe_evaluation
 
@@ -47,8 +47,8 @@ def format_rehearsal(rehearsal: Rehearsal, forecasts: Sequence[Forecast]) -> Ite
         (
             str(timedelta(seconds=round(item.elapsed_s))),
             f"{item.turn_count:,}",
-            "{:.3g}-{:.3g}".format(*item.loss_range),
-            "{:.0%}-{:.0%}".format(*item.accuracy_range) if item.accuracy_range else "",
+            _format_prediction(item.loss, "#.3g"),
+            _format_prediction(item.accuracy, ".0%") if item.accuracy else "",
             "{:,}-{:,}".format(*item.credit_range),
             str(timedelta(seconds=round(item.validator_cpu_s))),
             format_size(item.disk_bytes),
@@ -58,7 +58,11 @@ def format_rehearsal(rehearsal: Rehearsal, forecasts: Sequence[Forecast]) -> Ite
     ]
     widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
     yield from ("".join(map(str.rjust, row, widths)) for row in rows)
-    yield "Loss and accuracy continue the two measured trends. They are not confidence intervals."
+    yield "Loss and accuracy continue the relay's trend. Their ranges halve and double it."
+
+
+def _format_prediction(value: Prediction, format_spec: str) -> str:
+    return f"{value.expected:{format_spec}} ({value.low:{format_spec}}-{value.high:{format_spec}})"
 
 
 def _format_quality(quality: Quality) -> str:
