@@ -26,6 +26,9 @@ from mirelay.replica.leadership import LeadershipMonitor
 
 _TICK_INTERVAL_S = 0.02
 _STOP_TIMEOUT_S = 3.0
+# A request takes several iterations of the event loop, and must not wait for a long step in each.
+_LONG_STEP_S = 0.005
+_ITERATIONS_PER_REQUEST = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -98,12 +101,15 @@ class ReplicaRuntime:
         with ThreadPoolExecutor(1, "log") as log_thread:
             while True:
                 self._is_advance_due.clear()
+                start_time = time.monotonic()
                 self._deliver_inputs()
                 self._execute_effects(self.core.advance(get_monotonic_ms()), log_thread)
                 timer = asyncio.get_running_loop().call_later(
                     _TICK_INTERVAL_S, self.schedule_advance
                 )
-                await asyncio.sleep(0)  # `wait` does not yield if the event is already set.
+                is_long_step = time.monotonic() - start_time > _LONG_STEP_S
+                for _ in range(_ITERATIONS_PER_REQUEST if is_long_step else 1):
+                    await asyncio.sleep(0)  # `wait` does not yield if the event is already set.
                 await self._is_advance_due.wait()
                 timer.cancel()
 
