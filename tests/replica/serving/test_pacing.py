@@ -56,18 +56,18 @@ def test_constant_delay_of_10_ms_does_not_stop_downloads():
 
 
 async def test_processes_share_one_rate_and_concurrent_downloads_get_smaller_blocks(monkeypatch):
-    delays_s = []
+    clock = SimpleNamespace(now=100.0, monotonic=lambda: clock.now)
 
-    async def record_delay(delay_s):
-        delays_s.append(delay_s)
+    async def advance_clock(delay_s):
+        clock.now += delay_s + 1e-9
 
-    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 100))
-    monkeypatch.setattr(pacing, "asyncio", SimpleNamespace(sleep=record_delay))
+    monkeypatch.setattr(pacing, "time", clock)
+    monkeypatch.setattr(pacing, "asyncio", SimpleNamespace(sleep=advance_clock))
     with create_state_file() as descriptor:
         pacers = [map_shared_state(descriptor).pacer for _ in range(2)]
-    pacers[0].set_rate(8_000_000, download_count=200)
-    assert [await pacer.acquire_bytes(1 << 17) for pacer in pacers * 100] == [4000] * 200
-    assert delays_s[-1] - delays_s[0] == pytest.approx(199 * 4000 / 8_000_000)
+    pacers[0].set_rate(4_000_000, download_count=200)
+    assert [await pacer.acquire_bytes(1 << 17) for pacer in pacers * 200] == [10_000] * 400
+    assert clock.now - 100 == pytest.approx(1, abs=0.01)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="Needs TCP_INFO.")

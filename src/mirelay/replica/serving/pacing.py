@@ -17,6 +17,7 @@ UPDATE_INTERVAL_S = 0.1
 INITIAL_BYTES_PER_S = 8_000_000
 MIN_BYTES_PER_S = 500_000  # Each of 256 downloads still gets a block before its client hedges.
 _MIN_BLOCK_BYTES = 1024
+_ROUND_S = 0.5  # Half of the silence after which a client hedges. Each block costs CPU time.
 _MAX_BLOCK_S = 0.005  # The time for which one block, or one burst, may occupy the link.
 # The target falls with the root of the rate, so a path's jitter lowers the rate only to a point.
 _MAX_TARGET_DELAY_S = 0.04
@@ -76,16 +77,24 @@ class BulkPacer(ctypes.Structure):
         ("bytes_per_s", ctypes.c_double),
         ("_block_bytes", ctypes.c_int64),
         ("_sent_bytes", ctypes.c_int64),
-        ("_next_block_time", ctypes.c_double),
+        # Offsets in the sequence of all blocks: its end, and what may be sent by `_update_time`.
+        ("_reserved_offset", ctypes.c_double),
+        ("_allowed_offset", ctypes.c_double),
+        ("_update_time", ctypes.c_double),
         ("_priority_end_time", ctypes.c_double),
     )
+    bytes_per_s: float
     _block_bytes: int
     _sent_bytes: int
-    _next_block_time: float
+    _reserved_offset: float
+    _allowed_offset: float
+    _update_time: float
 
     def set_rate(self, bytes_per_s: float, download_count: int) -> None:
-        """Blocks shrink, so that each download sends one in every update interval."""
-        block_s = min(UPDATE_INTERVAL_S / max(download_count, 1), _MAX_BLOCK_S)
+        """Blocks shrink, so that each download sends one within `_ROUND_S`."""
+        block_s = min(_ROUND_S / max(download_count, 1), _MAX_BLOCK_S)
+        # In this order, a worker that reads between the writes underestimates the offset.
+        self._update_time, self._allowed_offset = time.monotonic(), self._get_allowed_offset()
         self.bytes_per_s = bytes_per_s
         self._block_bytes = max(int(bytes_per_s * block_s), _MIN_BLOCK_BYTES)
 
@@ -94,10 +103,11 @@ class BulkPacer(ctypes.Structure):
 
     async def acquire_bytes(self, max_bytes: int) -> int:
         """Return how many bytes, from 1 to `max_bytes`, may be sent now."""
-        now, size_bytes = time.monotonic(), min(max_bytes, self._block_bytes)
-        start_time = max(self._next_block_time, now - _MAX_BLOCK_S)
-        self._next_block_time = start_time + size_bytes / self.bytes_per_s
-        await asyncio.sleep(start_time - now)
+        size_bytes, burst_bytes = min(max_bytes, self._block_bytes), self.bytes_per_s * _MAX_BLOCK_S
+        offset = max(self._reserved_offset, self._get_allowed_offset() - burst_bytes)
+        self._reserved_offset = offset + size_bytes
+        while (delay_s := (offset - self._get_allowed_offset()) / self.bytes_per_s) > 0:  # noqa: ASYNC110
+            await asyncio.sleep(min(delay_s, UPDATE_INTERVAL_S))  # The rate may change meanwhile.
         self._sent_bytes += size_bytes
         return size_bytes
 
@@ -117,3 +127,6 @@ class BulkPacer(ctypes.Structure):
             is_reduced = delay_s is None and time.monotonic() < self._priority_end_time
             share = _UNMEASURED_SHARE if is_reduced else 1
             self.set_rate(share * controller.bytes_per_s, count_downloads())
+
+    def _get_allowed_offset(self) -> float:
+        return self._allowed_offset + (time.monotonic() - self._update_time) * self.bytes_per_s
