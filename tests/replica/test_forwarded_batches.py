@@ -17,7 +17,7 @@ from tests.replica.raw_http import Endpoint, add_header, format_signed
 from tests.support.waiting import wait_until
 
 
-async def test_follower_batches_only_the_polls_of_the_default_class(start_network):
+async def test_follower_batches_only_the_polls_of_waiting_devices(start_network):
     network = await start_network(3)
     leader_id = await network.cluster.wait_until_serving()
     follower_id, invite = (leader_id + 1) % 3, network.invite
@@ -40,12 +40,18 @@ async def test_follower_batches_only_the_polls_of_the_default_class(start_networ
     assert msgspec.json.decode(replies[0].body, type=api.PresenceReply).head_version == 0
 
     draw = Endpoint(invite.urls[follower_id], invite.ca_pem, TrafficClass.DRAW)
+    assert (await send_poll(keys[2], 2, draw)).outcome == "ok"
+    turn = Endpoint(invite.urls[follower_id], invite.ca_pem, TrafficClass.TURN)
     for reply in (
-        await send_poll(keys[0], 2, draw),
+        await send_poll(keys[0], 2, turn),
         await send_poll(keys[0], 2, turn_id=1),
         await send_poll(keys[0], 2, seen_revision="called"),
     ):
         assert (reply.outcome, reply.error.leader_id) == ("not_leader", leader_id)
+
+    await network.client.submit_request(keys[3], commands.JoinQueue())
+    reply = msgspec.json.decode((await send_poll(keys[3], 2, draw)).body, type=api.PresenceReply)
+    assert (reply.state, bool(reply.priority_token)) == (api.QueueState.CALLED, True)
 
     # A batch has no signatures, so a validator must not send one.
     url = network.validator.urls[leader_id] + POLL_BATCH_PATH

@@ -7,6 +7,7 @@ it too (journal/overload.md).
 
 import asyncio
 import contextlib
+import time
 from collections import deque
 from collections.abc import Iterable
 
@@ -28,20 +29,21 @@ MAX_ITEM_BYTES = 4096
 _MAX_BATCH_LENGTH = 128
 MAX_BATCH_BYTES = MAX_ITEM_BYTES * _MAX_BATCH_LENGTH
 _TIMEOUT_S = api.MAX_WAIT_MS / 1000  # Below the client's silence timeout.
+_MIN_INTERVAL_S = 0.05  # A batch of one item costs the leader as much as a direct request.
 
 _QueuedItem = tuple[Message, asyncio.Future[web.Response | None]]
 _RESULTS_DECODER = msgspec.json.Decoder(list[tuple[int, msgspec.Raw]])  # Status and body.
 
 
 def is_batchable(core: ReplicaCore, request: web.Request) -> bool:
-    """A device in the draw, with a call or with a turn needs the leader's own connection."""
+    """A device with a call or a turn needs the leader's own connection."""
     connection, node = request.get(CONNECTION), core.node
     return (
         core.is_serving
         and not node.is_leader
         and node.leader_id is not None
         and connection is not None
-        and connection.claimed_class is TrafficClass.DEFAULT
+        and connection.claimed_class is not TrafficClass.TURN
     )
 
 
@@ -66,6 +68,7 @@ class Batcher:
         self._max_batch_count = max_batch_count
         self._queue: deque[_QueuedItem] = deque()
         self._senders: list[asyncio.Task[None]] = []
+        self._next_batch_time = 0.0
 
     async def forward_item(self, item: Message) -> web.Response | None:
         """Return the leader's response, or None if there is none in time."""
@@ -81,6 +84,11 @@ class Batcher:
 
     async def _send_queue(self) -> None:
         while self._queue:
+            delay_s = self._next_batch_time - time.monotonic()
+            if delay_s > 0 and len(self._queue) < _MAX_BATCH_LENGTH:
+                await asyncio.sleep(delay_s)
+                continue
+            self._next_batch_time = time.monotonic() + _MIN_INTERVAL_S
             batch: list[_QueuedItem] = []
             while self._queue and len(batch) < _MAX_BATCH_LENGTH:
                 if not (queued := self._queue.popleft())[1].done():

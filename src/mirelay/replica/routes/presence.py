@@ -10,6 +10,7 @@ from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.routes.batches import (
     MAX_BATCH_BYTES,
@@ -65,7 +66,10 @@ class PresenceApi:
         self._core = runtime.core
         self._quotas = quotas
         self._forwarder = forwarder
-        self._batcher = Batcher(runtime.core, session, POLL_BATCH_PATH, max_batch_count=1)
+        self._batchers = {  # The polls of the draw do not wait behind those of a crowd.
+            item: Batcher(runtime.core, session, POLL_BATCH_PATH, max_batch_count=1)
+            for item in (TrafficClass.DRAW, TrafficClass.DEFAULT)
+        }
         self._key = key
 
     @property
@@ -87,7 +91,7 @@ class PresenceApi:
         poll = _VerifiedPoll(account_id, presence, bool(connection and connection.is_overloaded))
         is_waiting = presence.seen_revision is None and presence.turn_id is None
         if is_waiting and is_batchable(self._core, request):
-            return await self._forward_poll(poll)
+            return await self._forward_poll(poll, request[CONNECTION].claimed_class)
         reply = self._answer_poll(poll)
         if reply.revision is None:
             return _limit_keep_alive(create_json_response(reply), reply)
@@ -104,8 +108,7 @@ class PresenceApi:
                     self._runtime, is_reply_outdated, min(interval_ms, api.MAX_WAIT_MS)
                 )
             reply = self._scheduler.create_presence_reply(account_id)
-        token = create_token(self._key, self._core.network_id, account_id, reply.time_ms)
-        return create_json_response(replace(reply, priority_token=token))
+        return create_json_response(self._add_token(account_id, reply))
 
     async def post_batch(self, request: web.Request) -> web.Response:
         """The caller must be a replica, since the polls have no signatures."""
@@ -114,7 +117,7 @@ class PresenceApi:
         results: list[api.PresenceReply | RequestError] = []
         for poll in polls:
             try:
-                results.append(self._answer_poll(poll))
+                results.append(self._add_token(poll.account_id, self._answer_poll(poll)))
             except RequestError as error:
                 results.append(error)
         return create_batch_response(results)
@@ -127,8 +130,14 @@ class PresenceApi:
             self._runtime.schedule_advance()  # The chain may be waiting for this device.
         return reply
 
-    async def _forward_poll(self, poll: _VerifiedPoll) -> web.Response:
-        if (response := await self._batcher.forward_item(poll)) is None:
+    def _add_token(self, account_id: str, reply: api.PresenceReply) -> api.PresenceReply:
+        if reply.revision is None:
+            return reply
+        token = create_token(self._key, self._core.network_id, account_id, reply.time_ms)
+        return replace(reply, priority_token=token)
+
+    async def _forward_poll(self, poll: _VerifiedPoll, traffic_class: TrafficClass) -> web.Response:
+        if (response := await self._batchers[traffic_class].forward_item(poll)) is None:
             raise RequestError(
                 ErrorCode.NOT_LEADER,
                 "This replica is not the leader, and no leader answered the forwarded poll.",

@@ -25,7 +25,7 @@ _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
 _MAX_PRIORITY_ACCOUNTS = 16
-_PRIORITY_READ_BYTES = 128 * 1024
+_PRIORITY_READ_BYTES = 256 * 1024
 _SWEEP_INTERVAL_S = 1.0
 _SWEEP_BATCH_LENGTH = 16
 
