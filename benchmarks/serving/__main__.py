@@ -7,6 +7,7 @@ surge:SECONDS:ONLINE:DOWNLOADS.
 import asyncio
 import functools
 import signal
+import time
 from collections import defaultdict
 from pathlib import Path
 
@@ -126,6 +127,17 @@ def describe_latencies(phase, outcome, latencies_s):
     rate = len(latencies_s) / (phase.end_time - phase.start_time)
     median_ms, tail_ms = 1000 * np.percentile(latencies_s, [50, 99])
     return f"{outcome} {len(latencies_s)} ({rate:.0f}/s) p50 {median_ms:.0f} p99 {tail_ms:.0f} ms"
+
+
+@main.command()
+@directory_argument
+@click.option("--seconds", default=25)
+def read_head(directory, seconds):
+    """Read through the client library, for example while no majority runs."""
+    schedule = Schedule.parse_arguments(directory, time.time(), [f"idle:{seconds}"])
+    (phase,) = schedule.phases
+    for item in sorted(start_process(crowds.run_library_reads, schedule, phase)().items()):
+        click.echo(describe_latencies(phase, *item))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,8 @@ from collections import defaultdict
 
 from benchmarks.serving.preparation import FRONT_COUNT, sign_registration, sign_ticket
 from benchmarks.serving.schedule import GAP_S, run_until, sleep_until
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import MIN_DOWNLOAD_CHUNK_BYTES
 from mirelay.protocol.api import SNAPSHOT_INTERVAL, Presence, QueueState
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -27,6 +29,8 @@ WRITES_PER_CLIENT_S = 1
 READ_ACCOUNT_COUNT = 40_000
 RECORDED_READER_SHARE = 0.05
 JOIN_DURATION_S = 15
+LIBRARY_READER_COUNT = 20
+READ_TIMEOUT_S = 3
 POSITION_PATTERN = re.compile(rb"Mirelay-Index: (\d+)\r\nMirelay-Hash: (\w+)")
 
 
@@ -151,6 +155,23 @@ async def run_writes(clients, phase, share):
     results, count = defaultdict(list), phase.arguments[1] // WRITES_PER_CLIENT_S
     await sleep_until(phase.start_time - GAP_S)
     await run_until(phase.end_time, [send_writes() for _ in range(count)[share]])
+    return results
+
+
+async def run_library_reads(clients, phase):
+    async def read_repeatedly():
+        async with NetworkClient(clients.operator.invite, timeout_s=READ_TIMEOUT_S) as client:
+            while True:
+                start_time, outcome = time.monotonic(), "answered"
+                try:
+                    await client.get_head()
+                except NetworkUnavailableError:
+                    outcome = "timed out"
+                results[outcome].append(time.monotonic() - start_time)
+                await sleep_until(start_time + 1 / READS_PER_CLIENT_S)
+
+    results = defaultdict(list)
+    await run_until(phase.end_time, [read_repeatedly() for _ in range(LIBRARY_READER_COUNT)])
     return results
 
 

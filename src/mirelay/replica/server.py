@@ -88,10 +88,10 @@ async def run_replica(
         state_descriptor = stack.enter_context(create_state_file())
         pacer = map_shared_state(state_descriptor).pacer
         probes = DelayProbes(core.peers, quotas.downloads.count_operations)
-        connections = ConnectionTable(raise_file_descriptor_limit(), pacer)
+        connections = ConnectionTable(raise_file_descriptor_limit())
         workers = WorkerPool(config, connections, runtime, state_descriptor)
         public_app, internal_app = create_applications(
-            config, runtime, blobs, repair, keeper, files, quotas, session
+            config, runtime, blobs, repair, keeper, files, quotas, pacer, session
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)

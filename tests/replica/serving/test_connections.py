@@ -38,7 +38,7 @@ class Server:
     def __init__(self, directory):
         self.pacer = pacing.BulkPacer()
         self.pacer.set_rate(pacing.INITIAL_BYTES_PER_S, download_count=0)
-        self.table = connections.ConnectionTable(CAPACITY, self.pacer)
+        self.table = connections.ConnectionTable(CAPACITY)
         self.download_ended = asyncio.Event()
         self._path = directory / "file"
         with self._path.open("wb") as file:
@@ -60,7 +60,7 @@ class Server:
 
     async def _send_file(self, request):
         download = downloads.create_file_download(request, self._path)
-        await download.send(request)
+        await download.send(request, self.pacer)
         self.download_ended.set()
         return download
 

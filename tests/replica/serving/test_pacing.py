@@ -55,7 +55,7 @@ def test_constant_delay_of_10_ms_does_not_stop_downloads():
     assert controller.bytes_per_s >= pacing.INITIAL_BYTES_PER_S * 0.9
 
 
-async def test_processes_share_one_rate_and_concurrent_downloads_get_smaller_blocks(monkeypatch):
+async def test_processes_share_one_rate_that_unpaced_bytes_count_against(monkeypatch):
     clock = SimpleNamespace(now=100.0, monotonic=lambda: clock.now)
 
     async def advance_clock(delay_s):
@@ -68,6 +68,12 @@ async def test_processes_share_one_rate_and_concurrent_downloads_get_smaller_blo
     pacers[0].set_rate(4_000_000, download_count=200)
     assert [await pacer.acquire_bytes(1 << 17) for pacer in pacers * 200] == [10_000] * 400
     assert clock.now - 100 == pytest.approx(1, abs=0.01)
+    for unpaced_bytes, expected_delay_s in [(200_000, 0.05), (10**9, 0.09)]:
+        pacers[0].set_rate(4_000_000, download_count=200)
+        pacers[0].record_unpaced_bytes(unpaced_bytes)
+        start_time = clock.now
+        await pacers[1].acquire_bytes(1)
+        assert clock.now - start_time == pytest.approx(expected_delay_s, abs=0.003)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="Needs TCP_INFO.")

@@ -23,6 +23,7 @@ from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
 from mirelay.replica.runtime import ReplicaRuntime
+from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
@@ -36,6 +37,7 @@ def create_applications(
     keeper: CheckpointKeeper,
     files: ServedFiles,
     quotas: Quotas,
+    pacer: BulkPacer,
     session: aiohttp.ClientSession,
 ) -> tuple[web.Application, web.Application]:
     """Return the applications of the public port and of the internal port."""
@@ -60,7 +62,7 @@ def create_applications(
         *ProbeApi(quotas).routes,
         metrics.route,
     ]
-    middleware = ProtocolMiddleware(runtime, quotas).handle_request
+    middleware = ProtocolMiddleware(runtime, quotas, pacer).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(

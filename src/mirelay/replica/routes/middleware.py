@@ -20,6 +20,7 @@ from mirelay.replica.serving.http import (
     parse_integer,
     wait_until,
 )
+from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas
 from mirelay.replica.serving.relayed_connection import RelayedConnection
 
@@ -31,10 +32,11 @@ _RETRYABLE_STATUSES = {code.http_status for code in ErrorCode if code.is_retryab
 
 
 class ProtocolMiddleware:
-    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas) -> None:
+    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas, pacer: BulkPacer) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._quotas = quotas
+        self._pacer = pacer
 
     @web.middleware
     async def handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -47,7 +49,7 @@ class ProtocolMiddleware:
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)
             if isinstance(response, Download):
                 with _acquire_client_quota(request, self._quotas.downloads):
-                    await _send_download(request, response)
+                    await _send_download(request, response, self._pacer)
         except RequestError as error:
             response = create_error_response(error)
         except UnusableSnapshotError as error:  # The runtime raises it too, at its next step.
@@ -137,11 +139,11 @@ def _acquire_client_quota(
     return limit.acquire(connection.quota_key, has_priority=connection.has_priority)
 
 
-async def _send_download(request: web.Request, download: Download) -> None:
+async def _send_download(request: web.Request, download: Download, pacer: BulkPacer) -> None:
     if isinstance(connection := request.get(CONNECTION), RelayedConnection):
         await connection.send_response(request, download, download.source)
     else:
-        await download.send(request)
+        await download.send(request, pacer)
 
 
 def _stream_if_large(response: web.StreamResponse) -> web.StreamResponse:

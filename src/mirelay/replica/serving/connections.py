@@ -15,7 +15,6 @@ from typing import cast
 
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.fair_queue import FairQueue
-from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
@@ -95,16 +94,6 @@ class Connection(SSLProtocol):
     async def wait_for_download_dispatch(self) -> None:
         await self._table.queues.downloads.wait_for_dispatch(self.quota_key)
 
-    async def acquire_block(self, max_bytes: int) -> int:
-        """Wait until a block of a download may be encrypted and sent, and return its size."""
-        if self.has_priority:
-            self._table.pacer.record_priority_block()
-            await self.wait_for_dispatch()
-            return max_bytes
-        size_bytes = await self._table.pacer.acquire_bytes(max_bytes)
-        await self.wait_for_download_dispatch()
-        return size_bytes
-
     @contextmanager
     def suspend_timeout(self) -> Iterator[None]:
         """For the duration of a handler, whose waits have their own timeouts."""
@@ -173,9 +162,8 @@ class Connection(SSLProtocol):
 class ConnectionTable:
     """A full table evicts instead of refusing, so that idle connections cannot lock anyone out."""
 
-    def __init__(self, capacity: int, pacer: BulkPacer) -> None:
+    def __init__(self, capacity: int) -> None:
         self.queues = TrafficQueues()
-        self.pacer = pacer
         self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
         self.late_read_counter = itertools.count()

@@ -11,8 +11,8 @@ from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.channel import FileRange
-from mirelay.replica.serving.connections import Connection
 from mirelay.replica.serving.http import CONNECTION
+from mirelay.replica.serving.pacing import BulkPacer
 
 BLOCK_BYTES = 128 * 1024
 BLOCK_TIMEOUT_S = 30.0
@@ -29,9 +29,9 @@ class Download(web.StreamResponse):
             len(source) if isinstance(source, bytes) else source.stop - source.start
         )
 
-    async def send(self, request: web.BaseRequest) -> None:
+    async def send(self, request: web.BaseRequest, pacer: BulkPacer) -> None:
         """Close the connection if the client stalls or the source fails after the headers."""
-        connection, blocks = request.get(CONNECTION), _iterate_blocks(self.source)
+        blocks = _iterate_blocks(self.source)
         try:
             block = await anext(blocks, b"")
             if (transport := request.transport) is None or transport.is_closing():
@@ -40,11 +40,7 @@ class Download(web.StreamResponse):
             try:
                 await self.prepare(request)
                 while block and request.method != hdrs.METH_HEAD:
-                    size_bytes = len(block)
-                    if isinstance(connection, Connection):
-                        size_bytes = await connection.acquire_block(size_bytes)
-                    else:
-                        await asyncio.sleep(0)  # Neither a cached read nor a write has to yield.
+                    size_bytes = await _acquire_block(request, pacer, len(block))
                     async with asyncio.timeout(BLOCK_TIMEOUT_S):
                         await self.write(block[:size_bytes])
                     block = block[size_bytes:] or await anext(blocks, b"")
@@ -83,6 +79,19 @@ def create_file_download(request: web.Request, path: Path) -> Download:
         download.set_status(web.HTTPPartialContent.status_code)
         download.headers[hdrs.CONTENT_RANGE] = f"bytes {start}-{stop - 1}/{size_bytes}"
     return download
+
+
+async def _acquire_block(request: web.BaseRequest, pacer: BulkPacer, max_bytes: int) -> int:
+    """Wait until a block may be encrypted and sent, and return its size."""
+    connection = request.get(CONNECTION)
+    if connection and not connection.has_priority:
+        size_bytes = await pacer.acquire_bytes(max_bytes)
+        await connection.wait_for_download_dispatch()
+        return size_bytes
+    pacer.record_unpaced_bytes(max_bytes)
+    # Neither a cached read nor a write has to yield.
+    await (connection.wait_for_dispatch() if connection else asyncio.sleep(0))
+    return max_bytes
 
 
 def _iterate_blocks(source: bytes | FileRange) -> AsyncGenerator[bytes, None]:

@@ -34,7 +34,8 @@ _SEARCH_PAUSE_COUNT = 10  # Updates below the target, after which the steps star
 _SEARCH_ACCELERATION = 0.001
 _MIN_USED_SHARE = 0.7
 _LOOP_DELAY_WEIGHT = 0.5  # A late event loop counts as delay, so downloads yield the CPU too.
-_PRIORITY_ACTIVITY_S = 1.0  # A download with priority counts as in progress across such a gap.
+_MAX_UNPACED_SHARE = 0.9  # Of the rate. The rest keeps paced downloads from timing out.
+_UNPACED_ACTIVITY_S = 1.0  # An unpaced download counts as in progress across such a gap.
 _UNMEASURED_SHARE = 1 / 3  # Of the rate, during such a download if no peer is reachable.
 
 
@@ -77,36 +78,43 @@ class BulkPacer(ctypes.Structure):
         ("bytes_per_s", ctypes.c_double),
         ("_block_bytes", ctypes.c_int64),
         ("_sent_bytes", ctypes.c_int64),
+        ("_unpaced_bytes", ctypes.c_int64),
         # Offsets in the sequence of all blocks: its end, and what may be sent by `_update_time`.
         ("_reserved_offset", ctypes.c_double),
         ("_allowed_offset", ctypes.c_double),
         ("_update_time", ctypes.c_double),
-        ("_priority_end_time", ctypes.c_double),
+        ("_unpaced_end_time", ctypes.c_double),
     )
     bytes_per_s: float
     _block_bytes: int
     _sent_bytes: int
+    _unpaced_bytes: int
     _reserved_offset: float
     _allowed_offset: float
     _update_time: float
 
     def set_rate(self, bytes_per_s: float, download_count: int) -> None:
-        """Blocks shrink, so that each download sends one within `_ROUND_S`."""
+        """Start an update interval. Blocks shrink, so that each download sends one per round."""
+        bulk_bytes_per_s = bytes_per_s - self._get_charged_bytes() / UPDATE_INTERVAL_S
         block_s = min(_ROUND_S / max(download_count, 1), _MAX_BLOCK_S)
+        self._block_bytes = max(int(bulk_bytes_per_s * block_s), _MIN_BLOCK_BYTES)
         # In this order, a worker that reads between the writes underestimates the offset.
         self._update_time, self._allowed_offset = time.monotonic(), self._get_allowed_offset()
+        self._sent_bytes = self._unpaced_bytes = 0
         self.bytes_per_s = bytes_per_s
-        self._block_bytes = max(int(bytes_per_s * block_s), _MIN_BLOCK_BYTES)
 
-    def record_priority_block(self) -> None:
-        self._priority_end_time = time.monotonic() + _PRIORITY_ACTIVITY_S
+    def record_unpaced_bytes(self, size_bytes: int) -> None:
+        """Delay paced blocks at once. The controller would react only after a short transfer."""
+        self._unpaced_bytes += size_bytes
+        self._unpaced_end_time = time.monotonic() + _UNPACED_ACTIVITY_S
 
     async def acquire_bytes(self, max_bytes: int) -> int:
         """Return how many bytes, from 1 to `max_bytes`, may be sent now."""
         size_bytes, burst_bytes = min(max_bytes, self._block_bytes), self.bytes_per_s * _MAX_BLOCK_S
         offset = max(self._reserved_offset, self._get_allowed_offset() - burst_bytes)
         self._reserved_offset = offset + size_bytes
-        while (delay_s := (offset - self._get_allowed_offset()) / self.bytes_per_s) > 0:  # noqa: ASYNC110
+        while (missing_bytes := offset - self._get_allowed_offset()) > 0:
+            delay_s = missing_bytes / self.bytes_per_s
             await asyncio.sleep(min(delay_s, UPDATE_INTERVAL_S))  # The rate may change meanwhile.
         self._sent_bytes += size_bytes
         return size_bytes
@@ -117,16 +125,19 @@ class BulkPacer(ctypes.Structure):
         """Run in the main process."""
         controller = RateController()
         while True:
-            start_time, self._sent_bytes = time.monotonic(), 0
             await asyncio.sleep(UPDATE_INTERVAL_S)
-            if not self._sent_bytes:
-                continue
-            delay_s, elapsed_s = get_delay_s(), time.monotonic() - start_time
-            loop_delay_s = _LOOP_DELAY_WEIGHT * (elapsed_s - UPDATE_INTERVAL_S)
-            controller.update_rate(max(delay_s or 0.0, loop_delay_s), self._sent_bytes / elapsed_s)
-            is_reduced = delay_s is None and time.monotonic() < self._priority_end_time
+            delay_s, elapsed_s = get_delay_s(), time.monotonic() - self._update_time
+            if self._sent_bytes:
+                loop_delay_s = _LOOP_DELAY_WEIGHT * (elapsed_s - UPDATE_INTERVAL_S)
+                sent_bytes = self._sent_bytes + self._get_charged_bytes()
+                controller.update_rate(max(delay_s or 0.0, loop_delay_s), sent_bytes / elapsed_s)
+            is_reduced = delay_s is None and time.monotonic() < self._unpaced_end_time
             share = _UNMEASURED_SHARE if is_reduced else 1
             self.set_rate(share * controller.bytes_per_s, count_downloads())
 
+    def _get_charged_bytes(self) -> float:
+        return min(self._unpaced_bytes, _MAX_UNPACED_SHARE * self.bytes_per_s * UPDATE_INTERVAL_S)
+
     def _get_allowed_offset(self) -> float:
-        return self._allowed_offset + (time.monotonic() - self._update_time) * self.bytes_per_s
+        offset = self._allowed_offset + (time.monotonic() - self._update_time) * self.bytes_per_s
+        return offset - self._get_charged_bytes()

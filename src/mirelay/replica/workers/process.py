@@ -25,6 +25,7 @@ from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.downloads import Download
 from mirelay.replica.serving.http import CONNECTION, read_body
 from mirelay.replica.serving.listeners import create_admission, create_overload_response
+from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.signed_messages import precheck_message
 from mirelay.replica.workers.read_cache import ReadCache, get_read_key
 from mirelay.replica.workers.shared_state import map_shared_state
@@ -52,9 +53,11 @@ async def _run_worker(arguments: WorkerArguments) -> None:
         socket.socket(fileno=arguments.channel_descriptor),
     )
     shared_state = map_shared_state(arguments.state_descriptor)
-    table = ConnectionTable(arguments.max_connection_count, shared_state.pacer)
+    table = ConnectionTable(arguments.max_connection_count)
     cache = ReadCache(shared_state)
-    server = web.Server(partial(_relay_request, channel, cache, arguments.network_id))
+    server = web.Server(
+        partial(_relay_request, channel, cache, shared_state.pacer, arguments.network_id)
+    )
     admission = create_admission(server, context, table)
     handover = socket.socket(fileno=arguments.handover_descriptor)
     handover.setblocking(False)
@@ -77,7 +80,7 @@ def _receive_sockets(handover: socket.socket, admission: Admission) -> None:
 
 
 async def _relay_request(
-    channel: Channel, cache: ReadCache, network_id: str, request: web.BaseRequest
+    channel: Channel, cache: ReadCache, pacer: BulkPacer, network_id: str, request: web.BaseRequest
 ) -> web.StreamResponse:
     if (key := get_read_key(request)) and (cached := cache.find_response(key)):
         return web.Response(body=cached.body, headers=cached.headers)
@@ -106,7 +109,7 @@ async def _relay_request(
         download = Download(reply.download)
         download.set_status(reply.status)
         download.headers.update(reply.headers)
-        await download.send(request)
+        await download.send(request, pacer)
     finally:
         channel.send_message(exchange_id, messages.DownloadEnded())
     return download
