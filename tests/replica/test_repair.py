@@ -34,6 +34,7 @@ class Host:
         self.peer_uploads = []
         self.are_blobs_needed = asyncio.Event()
         self.node = SimpleNamespace(leader_id=1, is_leader=False)
+        self.health = SimpleNamespace(get_contact_ms=lambda peer_id: 1000 if peer_id == 1 else 0)
         self.is_serving, self.has_needed_blobs = True, True
         self.record_stored_blob = self.inventory.record_stored
         self.record_lost_blob = self.inventory.record_lost
@@ -112,7 +113,8 @@ async def test_prefetched_upload_is_kept_while_the_leader_lists_it(host):
     await host.run_until(lambda: not host.store.contains(upload.hash))
 
 
-async def test_fetch_leaves_a_silent_leader_as_soon_as_another_is_elected(host, monkeypatch):
+@pytest.mark.parametrize("leader_id", [1, None])
+async def test_fetch_leaves_a_silent_leader_at_its_election_timeout(host, monkeypatch, leader_id):
     monkeypatch.setattr(fetcher, "_FETCH_TIMEOUT", aiohttp.ClientTimeout())
     connections = []
     silent_server = await asyncio.start_server(lambda _, w: connections.append(w), "127.0.0.1", 0)
@@ -122,7 +124,7 @@ async def test_fetch_leaves_a_silent_leader_as_soon_as_another_is_elected(host, 
         host.node.leader_id = 2
         host.held_blobs = [blob := host.add_peer_blob(b"data")]
         await host.run_until(lambda: connections)
-        host.node.leader_id = 1
+        host.node.leader_id = leader_id
         await host.run_until(lambda: host.inventory.is_stored(blob))
         connections[0].close()
 

@@ -63,6 +63,10 @@ class HealthMonitor:
     def list_reports(self, now_ms: int) -> list[HealthReport]:
         return [peer.report for peer in self._list_live_peers(now_ms)]
 
+    def get_contact_ms(self, peer_id: int) -> int:
+        """Return when the peer's newest report arrived, or 0."""
+        return self._peers[peer_id].received_ms if peer_id in self._peers else 0
+
     def count_validators(self, now_ms: int) -> int:
         contacts_ms = self._validator_contacts_ms.values()
         return sum(now_ms - contact_ms < _VALIDATOR_TIMEOUT_MS for contact_ms in contacts_ms)

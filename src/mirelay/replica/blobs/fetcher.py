@@ -130,7 +130,7 @@ class BlobFetcher:
         await asyncio.sleep(_FETCH_RETRY_DELAY_S)
 
     async def _fetch_across_elections(self, blob: BlobReference) -> bool:
-        """Resume the fetch at each new leader, whose first commit may wait for this blob.
+        """Resume the fetch at each loss or change of the leader. An election may need this blob.
 
         The former leader may be paused, and a download from it would last until its timeout.
         """
@@ -138,7 +138,7 @@ class BlobFetcher:
             fetch = asyncio.create_task(self._fetch_blob(blob))
             leader_id = self._core.node.leader_id
             try:
-                while self._core.node.leader_id in (leader_id, None):
+                while self._core.node.leader_id == leader_id:
                     await asyncio.wait([fetch], timeout=_LEADER_CHECK_INTERVAL_S)
                     if fetch.done():
                         return fetch.result()
@@ -151,6 +151,7 @@ class BlobFetcher:
             return True
         peer_ids = self._core.peers.peer_ids
         random.shuffle(peer_ids)
+        peer_ids.sort(key=self._core.health.get_contact_ms, reverse=True)  # Silent peers are last.
         # Only the leader is certain to have a new blob.
         peer_ids.sort(key=lambda peer_id: peer_id != self._core.node.leader_id)
         for peer_id in peer_ids:
