@@ -134,7 +134,7 @@ async def test_resets_of_a_single_replica_are_no_sign_of_a_crowd(
         writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
         writer.transport.abort()
 
-    def record_backoff(failure_count, elapsed_s, *, is_load_shed):
+    def record_backoff(failure_count, elapsed_s, *, is_load_shed, is_download):
         shed_flags.append(is_load_shed)
         if len(shed_flags) == 30:
             mock.intercept_all(answer_slowly(create_reply(QueueState.WAITING)))
@@ -148,3 +148,10 @@ async def test_resets_of_a_single_replica_are_no_sign_of_a_crowd(
         client._transport.urls[:reset_count] = [url] * reset_count
         await send_poll(client)
     assert any(shed_flags) == (reset_count == 2)
+
+
+def test_refused_download_waits_for_a_fifth_of_its_elapsed_time():
+    policy = RetryPolicy(is_internal=False)
+    policy.record_poll()
+    assert policy.compute_backoff_s(12, 40) >= 20
+    assert 4.5 <= policy.compute_backoff_s(12, 40, is_download=True) <= 9

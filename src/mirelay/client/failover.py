@@ -262,7 +262,10 @@ class CallExecution(Generic[T]):
         # A proxy in front of a dead replica resets sockets too, but a crowd affects several.
         is_load_shed = is_shed and len(self._shedding_ids) > 1
         backoff_s = self._policy.compute_backoff_s(
-            self._failure_count, now - self._start_time, is_load_shed=is_load_shed
+            self._failure_count,
+            now - self._start_time,
+            is_load_shed=is_load_shed,
+            is_download=self._call.is_download,
         )
         self._next_attempt_time = now + backoff_s
 

@@ -15,6 +15,7 @@ _MAX_SLOW_BACKOFF_S = 60.0
 # A replica sheds sockets only while a crowd connects. That is cheap, and doubled delays would leave
 # it idle between the crowd's attempts, so this backoff is linear.
 _SHED_BACKOFF_STEP_S = 4.0
+_DOWNLOAD_BACKOFF_SHARE = 0.2  # Of the time that the download has waited.
 _INITIAL_BACKOFF_S = 0.01
 _INITIAL_SLOW_BACKOFF_S = 0.25
 
@@ -76,7 +77,12 @@ class RetryPolicy:
         return PROBE_INTERVAL_S if self.is_turn_traffic else self._compute_cap_s(elapsed_s)
 
     def compute_backoff_s(
-        self, failure_count: int, elapsed_s: float, *, is_load_shed: bool = False
+        self,
+        failure_count: int,
+        elapsed_s: float,
+        *,
+        is_load_shed: bool = False,
+        is_download: bool = False,
     ) -> float:
         """Return a jittered delay that grows with `failure_count`, up to a cap."""
         jitter = random.uniform(0.5, 1.0)
@@ -88,6 +94,8 @@ class RetryPolicy:
         else:
             # In a long outage, waiting clients then send about as many polls as without it.
             cap_s = self._waiting_interval_s or min(elapsed_s, _MAX_SLOW_BACKOFF_S)
+            if is_download:  # The links would be idle while all refused clients back off.
+                cap_s = min(cap_s, elapsed_s * _DOWNLOAD_BACKOFF_SHARE + 1)
             initial_s, cap_s = _INITIAL_SLOW_BACKOFF_S, max(cap_s, _MAX_TURN_BACKOFF_S)
         return min(initial_s * 2.0 ** min(failure_count, 12), cap_s) * jitter
 
