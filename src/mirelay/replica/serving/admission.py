@@ -25,6 +25,8 @@ ACCEPTS_PER_ITERATION = 64
 _LISTEN_BACKLOG = 4096
 _HELLO_BYTES = 4096
 _HELLO_TIMEOUT_S = 1
+_TCP_NOTSENT_LOWAT = 25  # `socket` lacks it in a Python that was built for an old glibc.
+_MAX_UNSENT_BYTES = 128 * 1024
 _ACCEPT_RETRY_S = 0.1
 
 # Takes a socket and the number of waiting ones. Returns whether another process serves it.
@@ -50,7 +52,10 @@ class Admission:
         """Take ownership of a bound socket."""
         self._listeners.append(listener)
         listener.setblocking(False)
-        if sys.platform == "linux":  # The ClientHello, with its class, then precedes `accept`.
+        if sys.platform == "linux":
+            # Otherwise the kernel buffers megabytes of each download, and sends them unpaced.
+            listener.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+            # The ClientHello, with its class, then precedes `accept`.
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, _HELLO_TIMEOUT_S)
         listener.listen(_LISTEN_BACKLOG)
         self._resume_accepting(listener)

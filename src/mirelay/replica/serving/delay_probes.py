@@ -20,6 +20,8 @@ from mirelay.replica.serving.pacing import UPDATE_INTERVAL_S
 
 _IDLE_INTERVAL_S = 2.0
 _TIMEOUT_S = 5.0
+_LOSS_DELAY_S = 0.1  # A probe with this delay is lost. The kernel would repeat it only after 1 s.
+_MAX_LOSS_COUNT = 3  # After this many consecutive losses, a probe waits for `_TIMEOUT_S`.
 _BASE_WINDOW_S = 60.0  # A longer route counts as congestion for at most this time.
 _OVERDUE_MARGIN_S = 0.1  # A busy event loop may not have noticed yet that a probe has ended.
 _TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` in Linux's `struct tcp_info`, in microseconds.
@@ -34,6 +36,10 @@ class PathDelay:
         # End times and round trips, both ascending: the first is the minimum, the last the newest.
         self._samples: deque[tuple[float, float]] = deque()
 
+    @property
+    def min_round_trip_s(self) -> float:
+        return self._samples[0][1]
+
     def record_round_trip(self, now: float, round_trip_s: float) -> None:
         samples = self._samples
         while samples and samples[-1][1] >= round_trip_s:
@@ -45,7 +51,7 @@ class PathDelay:
     def get_delay_s(self, now: float) -> float:
         """An overdue probe counts at once, since a full queue delays its own measurement."""
         pending_s = 0.0 if self.probe_start_time is None else now - self.probe_start_time
-        return max(self._samples[-1][1], pending_s) - self._samples[0][1]
+        return max(self._samples[-1][1], pending_s) - self.min_round_trip_s
 
 
 class DelayProbes:
@@ -77,10 +83,19 @@ class DelayProbes:
     async def _probe_until_replaced(self, peer_id: int, path: PathDelay) -> None:
         peer = self._peers.get_peer(peer_id)
         url = URL(peer.internal_url)
-        host = url.raw_host or ""
+        host, loss_count = url.raw_host or "", 0
         while self._peers.get_peer(peer_id) == peer:
             start_time = path.probe_start_time = time.monotonic()
-            round_trip_s, host = await measure_handshake(host, url.port or 0)
+            is_responsive = path in self._reachable_paths and loss_count < _MAX_LOSS_COUNT
+            timeout_s = path.min_round_trip_s + _LOSS_DELAY_S if is_responsive else _TIMEOUT_S
+            try:
+                async with asyncio.timeout(timeout_s):
+                    round_trip_s, host = await measure_handshake(host, url.port or 0)
+                loss_count = 0
+            except TimeoutError:
+                if not is_responsive:
+                    raise
+                round_trip_s, loss_count = timeout_s, loss_count + 1
             path.probe_start_time = None
             path.record_round_trip(time.monotonic(), round_trip_s)
             self._reachable_paths.add(path)
@@ -94,9 +109,7 @@ class DelayProbes:
 async def measure_handshake(host: str, port: int) -> tuple[float, str]:
     """Return the round trip in seconds, and the address of `host`, which saves the next lookup."""
     start_time = time.monotonic()
-    async with asyncio.timeout(_TIMEOUT_S):
-        loop = asyncio.get_running_loop()
-        transport, _ = await loop.create_connection(asyncio.Protocol, host, port)
+    transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, host, port)
     try:
         client: socket.socket = transport.get_extra_info("socket")
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)

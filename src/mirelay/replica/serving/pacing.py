@@ -21,7 +21,7 @@ _ROUND_S = 0.5  # Half of the silence after which a client hedges. Each block co
 _MAX_BLOCK_S = 0.005  # The time for which one block, or one burst, may occupy the link.
 # The target falls with the root of the rate, so a path's jitter lowers the rate only to a point.
 _MAX_TARGET_DELAY_S = 0.04
-_MIN_TARGET_DELAY_S = 0.004
+_MIN_TARGET_DELAY_S = 0.003
 # Jitter affects single samples, and a queue affects all, so the minimum of this many counts.
 _FILTER_LENGTH = 4
 _MAX_JITTER_S = 0.025  # The part of a sample above this counts at once.
@@ -30,9 +30,11 @@ _PROPORTIONAL_GAIN = 3.0  # For each second of delay.
 _INTEGRAL_GAIN = 0.8  # For each second between the delay and its target, at each update.
 _MIN_STEP = -0.1
 _MAX_STEP = 0.08
-_SEARCH_PAUSE_COUNT = 10  # Updates below the target, after which the steps start to grow.
+_SEARCH_PAUSE_COUNT = 30  # Updates without a queue, after which the steps start to grow.
+_SEARCH_MARGIN_S = 0.005
 _SEARCH_ACCELERATION = 0.001
-_MIN_USED_SHARE = 0.7
+_MAX_SEARCH_COUNT = round(_MAX_STEP / _SEARCH_ACCELERATION)
+_MIN_USED_SHARE = 0.85
 _LOOP_DELAY_WEIGHT = 0.5  # A late event loop counts as delay, so downloads yield the CPU too.
 _MAX_UNPACED_SHARE = 0.9  # Of the rate. The rest keeps paced downloads from timing out.
 _UNPACED_ACTIVITY_S = 1.0  # An unpaced download counts as in progress across such a gap.
@@ -45,7 +47,7 @@ class RateController:
     def __init__(self) -> None:
         self.bytes_per_s: float = INITIAL_BYTES_PER_S
         self._base_bytes_per_s: float = INITIAL_BYTES_PER_S  # The integral term.
-        self._search_count = round(_MAX_STEP / _SEARCH_ACCELERATION)
+        self._search_count = _MAX_SEARCH_COUNT
         self._delays_s: deque[float] = deque(maxlen=_FILTER_LENGTH)
 
     def update_rate(self, delay_s: float, sent_bytes_per_s: float) -> None:
@@ -55,12 +57,13 @@ class RateController:
         self._delays_s.append(delay_s)
         queue_s = max(min(self._delays_s), delay_s - _MAX_JITTER_S)
         step = _INTEGRAL_GAIN * (target_s - queue_s)
-        if queue_s > 2 * target_s:
-            self._search_count = -_SEARCH_PAUSE_COUNT
-        if sent_bytes_per_s < _MIN_USED_SHARE * self.bytes_per_s:
+        if queue_s > target_s + _SEARCH_MARGIN_S:
+            # One outlier only slows the search, and a lasting queue ends it.
+            self._search_count = max(self._search_count, 0) - _SEARCH_PAUSE_COUNT
+        elif sent_bytes_per_s < _MIN_USED_SHARE * self.bytes_per_s:
             step = min(step, 0.0)  # An unused rate says nothing about the link.
         else:
-            self._search_count += 1
+            self._search_count = min(self._search_count + 1, _MAX_SEARCH_COUNT)
             step += _SEARCH_ACCELERATION * max(self._search_count, 0)
         factor = math.exp(min(max(step, _MIN_STEP), _MAX_STEP))
         self._base_bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)
