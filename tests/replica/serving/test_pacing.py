@@ -48,6 +48,14 @@ def test_random_jitter_with_a_mean_of_6_ms_does_not_limit_the_rate():
     assert controller.bytes_per_s > 125_000_000
 
 
+def test_rate_returns_to_the_initial_one_after_an_idle_minute():
+    controller = pacing.RateController()
+    simulate_link(controller, 125_000_000, 200)
+    for _ in range(600):
+        controller.decay_rate()
+    assert controller.bytes_per_s == pytest.approx(pacing.INITIAL_BYTES_PER_S, rel=0.02)
+
+
 def test_constant_delay_of_10_ms_does_not_stop_downloads():
     controller = pacing.RateController()
     for _ in range(6000):

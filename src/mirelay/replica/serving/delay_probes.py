@@ -21,7 +21,7 @@ from mirelay.replica.serving.pacing import UPDATE_INTERVAL_S
 _IDLE_INTERVAL_S = 2.0
 _TIMEOUT_S = 5.0
 _LOSS_DELAY_S = 0.1  # A probe with this delay is lost. The kernel would repeat it only after 1 s.
-_MAX_LOSS_COUNT = 3  # After this many consecutive losses, a probe waits for `_TIMEOUT_S`.
+_MAX_LOSS_COUNT = 2  # After this many consecutive losses, a probe waits for `_TIMEOUT_S`.
 _BASE_WINDOW_S = 60.0  # A longer route counts as congestion for at most this time.
 _OVERDUE_MARGIN_S = 0.1  # A busy event loop may not have noticed yet that a probe has ended.
 _TCP_INFO_RTT = struct.Struct("68xI")  # `tcpi_rtt` in Linux's `struct tcp_info`, in microseconds.

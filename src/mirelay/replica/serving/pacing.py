@@ -29,13 +29,15 @@ _MAX_JITTER_S = 0.025  # The part of a sample above this counts at once.
 _PROPORTIONAL_GAIN = 3.0  # For each second of delay.
 _INTEGRAL_GAIN = 0.8  # For each second between the delay and its target, at each update.
 _MIN_STEP = -0.1
-_MAX_STEP = 0.08
+_MAX_STEP = 0.06
 _SEARCH_PAUSE_COUNT = 30  # Updates without a queue, after which the steps start to grow.
 _SEARCH_MARGIN_S = 0.005
 _SEARCH_ACCELERATION = 0.001
 _MAX_SEARCH_COUNT = round(_MAX_STEP / _SEARCH_ACCELERATION)
+_DECAY_FACTOR = 0.99  # At each update without a paced download.
 _MIN_USED_SHARE = 0.85
-_LOOP_DELAY_WEIGHT = 0.5  # A late event loop counts as delay, so downloads yield the CPU too.
+# The event loop's CPU time above this share counts as delay, so downloads yield the CPU too.
+_MAX_LOOP_UTILIZATION = 0.55
 _MAX_UNPACED_SHARE = 0.9  # Of the rate. The rest keeps paced downloads from timing out.
 _UNPACED_ACTIVITY_S = 1.0  # An unpaced download counts as in progress across such a gap.
 _UNMEASURED_SHARE = 1 / 3  # Of the rate, during such a download if no peer is reachable.
@@ -69,6 +71,13 @@ class RateController:
         self._base_bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)
         factor = math.exp(-_PROPORTIONAL_GAIN * delay_s)
         self.bytes_per_s = max(self._base_bytes_per_s * factor, MIN_BYTES_PER_S)
+
+    def decay_rate(self) -> None:
+        """Forget an unused rate, as in RFC 7661. The link may have less capacity later."""
+        if self._base_bytes_per_s > INITIAL_BYTES_PER_S:
+            self._base_bytes_per_s *= _DECAY_FACTOR
+        self.bytes_per_s = self._base_bytes_per_s
+        self._search_count = min(self._search_count + 1, _MAX_SEARCH_COUNT)
 
 
 class BulkPacer(ctypes.Structure):
@@ -128,12 +137,16 @@ class BulkPacer(ctypes.Structure):
         """Run in the main process."""
         controller = RateController()
         while True:
+            start_cpu_s = time.thread_time()
             await asyncio.sleep(UPDATE_INTERVAL_S)
             delay_s, elapsed_s = get_delay_s(), time.monotonic() - self._update_time
             if self._sent_bytes:
-                loop_delay_s = _LOOP_DELAY_WEIGHT * (elapsed_s - UPDATE_INTERVAL_S)
+                utilization = (time.thread_time() - start_cpu_s) / elapsed_s
+                loop_delay_s = (utilization - _MAX_LOOP_UTILIZATION) * UPDATE_INTERVAL_S
                 sent_bytes = self._sent_bytes + self._get_charged_bytes()
                 controller.update_rate(max(delay_s or 0.0, loop_delay_s), sent_bytes / elapsed_s)
+            else:
+                controller.decay_rate()
             is_reduced = delay_s is None and time.monotonic() < self._unpaced_end_time
             share = _UNMEASURED_SHARE if is_reduced else 1
             self.set_rate(share * controller.bytes_per_s, count_downloads())
