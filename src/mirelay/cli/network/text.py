@@ -59,6 +59,7 @@ def format_rehearsal(rehearsal: Rehearsal, forecasts: Sequence[Forecast]) -> Ite
     widths = [max(map(len, column)) + 2 for column in zip(*rows, strict=True)]
     yield from ("".join(map(str.rjust, row, widths)) for row in rows)
     yield "Loss and accuracy continue the relay's trend. Their ranges halve and double it."
+    yield "Real networks gained less in the first 30 turns, and used up to 3 times the CPU."
 
 
 def _format_prediction(value: Prediction, format_spec: str) -> str:
