@@ -63,3 +63,4 @@ A scheduler test covers both cases. I could not reproduce the fee on real proces
 of all replies for 5 to 6 s charged nobody before the change, because the retries left gaps that counted as silence. They
 charged nobody after it either. So the fix follows from the recorded history, and no real run has shown that it is sufficient.
 Faults that are each shorter than the threshold can still add up to a missed deadline.
+[Acknowledged replies](fees.md#the-excuse) later replaced this rule.

@@ -53,3 +53,10 @@ The blobs that a log needs no longer follow from a scan, so a backup replays the
 own `BlobRetention`. A replica needs 65 s to replay 50,000 versions, and each backup command now does
 similar work. A replica may also delete a blob between the copy of the log and that of the blob. The backup
 then starts again, and gives up only when the same file fails twice.
+
+## Entries that await their write
+
+The simulator found a follower that deleted a blob which its log named. A rejected turn had released the blob, and a later turn
+submitted the same bytes. The follower appended that entry in memory, but the inventory learns of an entry only when its write
+starts, and a slow disk delayed that beyond two passes of the collector. The collector now also keeps the blobs of all entries that
+are not yet durable.

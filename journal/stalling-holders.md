@@ -62,3 +62,44 @@ late, and would have paid above the minimum had they also been refused. A late t
 
 An expiry used to exclude one lease even if the holder had sent heartbeats until her deadline. At T = 5 s, such a stall
 cost 180 credits, and an honest withdrawal 2 s earlier cost 260. Now only the actual silence is excluded.
+
+## Deadlines from each device's latency
+
+Nearly everyone in the target workload is on a first turn, so proven accounts do not help there. A proof of readiness before
+the promotion does not either: a staller can give it and then stall. Any time that a slow honest device may take, a staller can take
+too. So the remaining lever is that time. Each device now reports its latency. After failures a holder gets twice that, and then only
+devices near the median get a turn. [The pipeline](../docs/pipeline.md#latency) has the rule.
+
+Paid turns per hour while half of all newcomers stall, on seed 0 unless stated. The stallers report an honest latency of 14 s, or 45 s.
+
+| Trigger | 14 s | 45 s | Log-normal links | What was wrong |
+|---|---|---|---|---|
+| 9 weighted failures in 32 turns | 64 | 61 | 71 | Calls above the limit piled up, and then stalled in a row for 842 s |
+| CUSUM, with the median of 32 turns, and such calls end | 55 | 60 | 51 | Admitting only fast devices lowered the median, and a new member escaped the short deadline |
+| The median of 256 versions, for every member | 61 | 74 | 62 | In four hours, 200 log-normal tickets were nearly all deferred: 18 to 24 per hour in the second half, on seeds 31 to 33 |
+| No limit without spare tickets, and an early due time only at the higher threshold (chosen) | 60 | 61 | 64 | |
+
+**The model hid a cost that the real runs showed.** With an early due time after each stall, ordinary failures shortened 15 of 48
+versions on text. They had half of the bytes and fewer steps. Versions came 11% faster, the target loss no earlier, and the loss at version 48
+was 1.69 instead of 1.67. So one stall now shortens only the slack.
+
+The guess that this replaces the proven accounts was wrong. Without them, returning contributors kept 68 per hour beside stallers,
+60 beside cheaters, and 30 to 36 at T = 5 s. They were deleted in "Size deadlines and admission by each device's latency", and restored.
+
+| Workload | Before, seeds 1 to 3 | After, seeds 34 to 36 | |
+|---|---|---|---|
+| Half of all newcomers stall | 37.3 to 42.8 | 59.5 to 62 | **74 to 78%, a miss.** Longest gap 4.9 to 6.1 intervals. |
+| The same, with a gate of 6 s instead of 15 | | 68.5 to 73.3 | 86 to 92% |
+| They report the highest admitted latency | | 53.8 to 56 | **67 to 70%**, the strongest attack found |
+| They report 45 s | | 61.3 to 69 | **Longest gap 14.7 intervals**, until the limit applies |
+| Log-normal links | 38.8 to 42 | 65.3 to 66.3 | The slowest quarter gets a third of its share. |
+| Half of all newcomers cheat; vanish | 43.8 to 45; 62 to 65.8 | 58.8 to 59.3; 67 to 68.3 | **Misses** |
+| Half stall; cheat, and honest contributors return | 71.5 to 72.5; 72.3 to 73.5 | 72.3 to 74.5; 73.8 to 74.3 | |
+| Half stall, T = 5 s | 57 to 59.5 | 60.3 to 63.3 | **A miss** |
+| 3 honest, 100 stall | 51.8 to 53.3 | 62 to 63.3 | First version after **5 to 14 minutes** |
+| The target workload | 70.8 to 73.5 | 70.3 to 73.3 | |
+
+No honest turn paid a fee in these runs. The model now sizes uploads with the client's own `Pacer`.
+
+The rate overstates the gain in learning. Under the attack an honest turn lasts 120 s and sends 40% of the bytes, because half of
+the pipeline still trains nothing.

@@ -9,7 +9,7 @@ copy of the weights. An upload before the head exists also needs a segment forma
 
 ## Options
 
-`benchmarks/upload_timing.py` trains 64 versions offline, at depth 4 and a fixed interval, with the product's
+`benchmarks/upload_timing.py`, since deleted, trained 64 versions offline, at depth 4 and a fixed interval, with the product's
 sessions and codec. The table gives the test loss of the export at versions 24 and 64. Each cell is one run on seed 0.
 
 | Uplink | Plan, in bits per parameter | Classification | Text | Masked photos |
@@ -64,3 +64,44 @@ Both losses were TLS handshakes:
 
 Left alone: sending the submission with the last chunk would save one round trip, or 3% of a small interval. At full
 size, each chunk of 1 MiB waits for a round trip, which is a computed 9% of the upload.
+
+## Finishing early with fewer bits
+
+The handoff took 0.82 intervals, and most classifier members were idle. Without any transfer it would take 0.27: the rebase, the encoding,
+the commit and the gate. One step on the head adds about 0.18. Each bit per parameter adds 0.25. Runs without shaped links gain
+19% of efficiency, which bounds every change to the transfers. At depth 1 the handoff is a fifth of a turn, so even streaming
+everything would raise 1.8 only to about 2.3.
+
+Offline, at a fixed interval, these are the test losses at version 32 on seed 32. The codec's least-squares scale shrinks a coarse
+delta, so two rows enlarge each chunk again.
+
+| Bits; scale | Classification | Fine-tuning | Masked photos | Text |
+|---|---|---|---|---|
+| 2.25 | 1.512 | 0.868 | 0.1841 | 1.774 |
+| 1; 0.5 | 1.525; 1.538 | 0.870; 0.877 | 0.1851; 0.1869 | 1.814; 1.876 |
+| The same, with the norm preserved | 1.520; 1.530 | 0.870; 0.870 | 0.1847; 0.1860 | 1.813; 1.885 |
+| The same, unbiased | 1.513; 1.525 | 0.872; 0.881 | 0.1845; 0.1857 | 1.828; 1.951 |
+
+The guess that an unbiased scale makes one bit free was wrong on text, where the noise costs more than the shrinkage. There, a step
+size for each tensor gained 0.01 at one bit and nothing at 2.25, and 6 bits gained 0.006 at version 16.
+
+So only small collections were sped up: they ran all steps but one before their promotion, and uploaded about one bit with the norm preserved.
+That code is the parent of "Send all bytes of a small collection again". Each cell is one run, before and after, on an 8-vCPU
+machine. Both share version 0 and the ideal relay. The runs on seed 31 also had an [early due time after stalls](stalling-holders.md).
+
+| Scenario, seed, versions | Seconds per version | Efficiency at 50% | At 100% | Last test loss |
+|---|---|---|---|---|
+| Classification, 31, 235 | 1.29, 1.14 | 7.2, 7.2 | 8.0, 7.2 | 1.216, 1.233 |
+| Classification, 32, 48 | 1.28, 1.12 | 3.5, 3.5 | 6.2, 6.3 | 1.449, 1.479 |
+| Fine-tuning, 31, 205 and 208 | 1.31, 1.23 | 3.0, 4.9 | 3.5, 3.5 | 0.580, 0.573 |
+| Fine-tuning, 32, 48 | 1.35, 1.30 | 4.1, 3.1 | 2.6, 2.6 | 0.818, 0.816 |
+
+**It was removed.** Versions came up to 12% faster, each was worth that much less, and the network used more people's data for
+the same loss. The first runs, at 7.2 against 6.4 and 3.9 against 2.9, misled: the crossing of the halfway loss is too noisy for one run.
+
+With those shorter uploads, depths 5 and 6 gave a version every 0.9 to 1.1 s on text and the classifiers. At the loss after 100%, text had 4.3 and 4.6 against
+4.5 at depth 4, fine-tuning 3.3 and 3.8 against 3.5, and classification 8.2 and 8.7 against 7.0. The load average was 7 to 9, so
+the machine may hide a gain.
+
+Not built: an upload before the promotion. It needs a further copy of the weights, which takes a contributor from 4.7 to 5.5 GB at
+200M parameters, and the first table shows a gain only on text.
