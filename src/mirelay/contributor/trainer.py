@@ -17,7 +17,7 @@ from mirelay.contributor.work import InsufficientDataError, TurnTerms, get_min_e
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.backend_selection import list_devices, select_training_backend
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
-from mirelay.tasks.heap import retain_freed_memory
+from mirelay.tasks.heap import release_freed_memory, retain_freed_memory
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
@@ -65,6 +65,7 @@ class Trainer:
     def select_examples(self, *used_id_arrays: ExampleIds) -> None:
         """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
         self.indices = self._order.list_unused_indices(*used_id_arrays)
+        release_freed_memory()  # The heap would retain the previous indices, up to 32 MB each.
         min_count = get_min_example_count(self.runner.task)
         if len(self.indices) < min_count:
             raise InsufficientDataError(
