@@ -46,6 +46,15 @@ def test_batch_is_decoded_once_and_survives_a_task_that_modifies_it(tmp_path, mo
     assert (dataset.load_batch.call_count, first.losses.tolist()) == (2, second.losses.tolist())
 
 
+def test_large_model_is_evaluated_in_small_batches(tmp_path, monkeypatch):
+    runner = PausableRunner(load_task("synthetic-images", TINY_TASK_OPTIONS), Mock())
+    dataset = runner.task.load_dataset(write_dataset(tmp_path / "secret.json", 0, 1024))
+    monkeypatch.setattr("mirelay.tasks.runner._LARGE_PARAMETER_COUNT", 1)
+    version = HashedWeights("0", runner.create_initial_weights(0))
+    outputs = OutputCache(runner, dataset).compute_outputs(version, range(64))
+    assert [len(item.losses) for item in outputs] == [16] * 4
+
+
 async def test_outputs_of_two_backends_are_never_compared(tmp_path, monkeypatch):
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
     path = write_dataset(tmp_path / "secret.json", 0, 1024)

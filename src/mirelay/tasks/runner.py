@@ -39,6 +39,9 @@ _Result = TypeVar("_Result")
 
 # Smaller batches take longer per example (journal/checking-cost.md).
 _EVALUATION_BATCH_SIZE = 256
+# A large model's activations must fit the heap, or each layer faults in new pages
+# (journal/validator-cpu.md).
+_LARGE_PARAMETER_COUNT, _LARGE_MODEL_BATCH_SIZE = 50_000_000, 16
 
 
 @dataclass(frozen=True)
@@ -96,11 +99,17 @@ class ModelRunner:
         """Return the mean loss over all examples of `dataset`."""
         return float(self.compute_losses(weights, dataset, np.arange(len(dataset))).mean())
 
-    def load_batches(self, dataset: Dataset, indices: Indices) -> Iterator[Batch]:
-        """Yield batches of nearly equal size, so that each has usable batch statistics."""
+    @property
+    def max_evaluation_batch_size(self) -> int:
         batch_size = self.task.recipe.batch_size
         # Without gradients, four training batches fit in memory.
-        max_size = max(batch_size, min(4 * batch_size, _EVALUATION_BATCH_SIZE))
+        if self.manifest.parameter_count >= _LARGE_PARAMETER_COUNT:
+            return min(4 * batch_size, _LARGE_MODEL_BATCH_SIZE)
+        return max(batch_size, min(4 * batch_size, _EVALUATION_BATCH_SIZE))
+
+    def load_batches(self, dataset: Dataset, indices: Indices) -> Iterator[Batch]:
+        """Yield batches of nearly equal size, so that each has usable batch statistics."""
+        max_size = self.max_evaluation_batch_size
         for batch_indices in np.array_split(indices, math.ceil(len(indices) / max_size)):
             yield dataset.load_batch(batch_indices)
 

@@ -42,8 +42,8 @@ class OutputCache:
                 f"secret_data has {len(secret_data)} examples, "
                 f"expected at least {MIN_SECRET_EXAMPLE_COUNT}"
             )
-        # A power of two. Without gradients, four training batches fit in memory.
-        self._batch_size = min(_MAX_BATCH_SIZE, 2 << runner.task.recipe.batch_size.bit_length())
+        max_size = min(_MAX_BATCH_SIZE, runner.max_evaluation_batch_size)
+        self._batch_size = 1 << (max_size.bit_length() - 1)  # A power of two.
         self.forward_count = 0
         random_generator = np.random.default_rng(seed)
         self.copy_detector = CopyDetector(runner.manifest.parameter_count, random_generator)
