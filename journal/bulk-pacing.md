@@ -15,7 +15,7 @@ a link of 1 Gbit/s, and applied only while a called device was downloading.
 | The downloads' own round trips | Not tried. They mostly measure the queue of each client's home link. |
 | The round trip to the peers | Chosen. It is the delay that consensus has, and it includes a busy event loop. |
 
-One token bucket in the main process grants every block, also to workers. Dividing the rate among workers in advance would
+One token bucket grants every block, also to workers. Dividing the rate among workers in advance would
 waste the share of slow clients. Blocks shrink as downloads multiply, because a client repeats a silent download on another replica after 1 s.
 
 ## The controller
@@ -32,20 +32,63 @@ The first oscillates: it decreases several times before the first decrease shows
 next overshoot. On real links of 1 Gbit/s, the second gave a read p99 of 177 to 2,553 ms by replica, and the third 56 to 117 ms. Each
 reader's rate was also lowered from 10 to 1 a second between those runs, which shortens its own queue, so the step's share of that gain is unknown.
 
+## The second design
+
+The first design, above, left the chain 57 to 98% of its rate. Each row below is one run on five machines in three sites, and adds to
+the row before. Two figures in a cell are two phases of that run. The p99 is that of the worst replica.
+
+| Change | Idle, versions a minute | 600 downloads: rate kept, read p99 | 2,000 joins: rate kept, read p99 |
+|---|---|---|---|
+| Rebuilds in a child process, and priority tokens | 23.4 | 86%, 360 ms | 77%, 1,383 ms and 27% refused |
+| Kernel probes, a target of 4 ms, the shared bucket, a queue for reads; the crowds' own links uncapped | 23.4 | 88%, 74 ms | 84%, 463 ms |
+| [One replica for a download](download-replica.md), measured batch durations, pipelined entries | 38.3 | 93%, 63 ms | 75%, 575 ms |
+| A jitter filter, and registrations batched at followers | 28.7, distant leader | | 81, 81%; 349, 195 ms |
+| Five times larger blocks | 29.1, distant leader | | 87, 83%; 82, 270 ms |
+| The draw's polls batched, and 50 ms between batches | 38.2 | | 82, 88%; 289, 100 ms |
+| `TCP_NOTSENT_LOWAT`, lost probes, unpaced bytes counted | 38.1 | | 86, 86%; 270, 104 ms |
+| Yielding to the loop's CPU share, and a decaying rate | 37.9 | | 92, 93%; 134, 116 ms |
+
+- **The target of 25 ms was half of the queue's depth.** The links ran at 98%, lost packets, and the p99 was one retransmission timeout.
+  A turn also crosses those queues about a dozen times. A lower target needs a cleaner signal than an HTTP request, which includes two event
+  loops. A TCP handshake is answered by one kernel and timed by the other, and needs no new port. `TCP_INFO` of an open connection was rejected
+  without a trial, because it is smoothed over eight samples and includes delayed acknowledgments.
+- **The kernel's round trip has jitter too.** In the surge, busy machines added 5 ms, and two replicas stayed at 35 and 51% of their links. In the fluid
+  model with 6 ms of jitter, single samples give 29% of 1 Gbit/s, and the minimum of four gives 93%. The target also rises as the rate falls, so
+  no constant error stops downloads.
+- **A lower rate freed no CPU time.** Each of 256 downloads got a block every 0.1 s at any rate, so a leader that sent 186 Mbit/s still used 3.3
+  cores. With a round of 0.5 s it sent 786 Mbit/s on 2.9. Blocks reserve offsets and not times, so that a new rate applies to those that already wait.
+- **Socket buffers hid the link.** New connections accepted 1.6 Gbit/s and sent it later. Probes were lost, each counted as a delay of up to 1 s,
+  and the rate fell to 10%. Limiting unsent bytes, repeating a probe after 0.1 s, and shortening the backoff of refused downloads together
+  raised the surge from 52 to 76% of the links over its 60 s. The first of those runs had shorter turns.
+- **A remembered rate caused an election.** The links were lowered from 1,000 to 200 Mbit/s between two crowds. An unused rate now halves in 7 s.
+- **A late timer is a poor sign of a busy loop.** With batches of 2 ms, timers are punctual at 75% of a core, while each step of a turn takes twice as long.
+  The loop's own CPU time replaced it. The price is that a leader under 2,000 joins fills only 30% of its link.
+- **The bucket moved to shared memory.** Workers asked the main process for each block, 1,000 times a second. Its main process went from 0.41 to 0.33 cores
+  on an average follower, together with the cheaper probes.
+
+Tried without a visible gain, and removed: a GIL switch interval of 0.5 ms, and `SCHED_BATCH` for workers. Both were part of the seventh row.
+
+## Who is not paced
+
+Offering the ALPN protocol of turn traffic used to be enough. Only the leader knows who is called, and downloads go to followers.
+
+| Option | Finding |
+|---|---|
+| The device signs each download, and the leader sends its calls to the followers | A new peer message, and a race between it and the first download |
+| A token in the ClientHello | It would be readable on the path, and need a TLS context for each token. |
+| The leader signs a token into the presence reply | Chosen. Any replica verifies it with the members' keys, and it survives an election. |
+
+A called device can pass its token on. That gains four unpaced connections in each process, for at most two minutes after the call ends, if ledger time runs.
+
 ## Against the roofline
 
-The roofline is the link, less the chain's 10 to 25 Mbit/s. [docs/scale.md](../docs/scale.md#crowds-in-three-sites) has the runs.
-
-- **600 downloads** fill about 80% of 1 Gbit/s over 25 s. The search from 8 MB/s takes 4.5 s, which explains 12 points.
-- **At 200 Mbit/s** the read p99 is 260 to 300 ms on most replicas, and the median 9 to 16 ms. Without pacing the median is 50 ms, so that
-  is probably the depth of the queue, and the p99 one retransmission timeout. The target delay and a burst of 20 ms nearly fill such a queue.
-- **In the surge**, downloads get 61%, and a leader with 2,000 joining gives them under 50%. The main process is busy then, which counts as delay.
-  Probing with the kernel's round trip would separate the two, but downloads would no longer yield the processor.
+The roofline is the link, less the chain's 2 to 90 Mbit/s. [docs/scale.md](../docs/scale.md) has the runs. Once the search from 8 MB/s has
+ended, after 4.6 s, downloads fill about 93% of 1 Gbit/s. In the surge, few downloaders are online during the first 10 s.
 
 ## Open
 
-- **With 600 downloads at 1 Gbit/s, the chain kept 98, 71 and 71% of its rate, and 82% without pacing.** So pacing has no established gain
-  there except in read latency. In the one slow run that was examined, the loss was in the wait for the next holder to have the head.
-- A link that drops without queueing shows only through retransmitted probes. That was not measured.
-- A single replica has no peers. Its fallback, a third of the rate during a turn's download, was not measured either.
+- A link that loses most of its capacity during a crowd can still cause an election. That was not measured after the decay was added.
+- A link that drops without queueing shows only through lost probes. That was not measured.
+- A single replica has no peers. Its fallback, a third of the rate during an unpaced download, was not measured either.
+- Behind a TCP proxy on the same machine, a probe measures only the path to that proxy.
 - A replica that repairs its disk uses the internal port, and is not paced.

@@ -51,5 +51,5 @@ The client reaches 39% of `curl`, or 1.3 Gbit/s, which is 13 times a home link, 
 The real server found one fault that the directory did not: given any client option, obstore ignores
 `AWS_ALLOW_HTTP`. No real HTTP cache was tested.
 
-A replica has one rebuild thread. A silent archive occupies it for 10 s per request, within the quota
+A replica runs one rebuild at a time. A silent archive occupies it for 10 s per request, within the quota
 for rebuilds, and the snapshot for newcomers waits behind one such request.

@@ -65,9 +65,18 @@ elections in 12 s. Another job used a third of each replica's cores then, so the
 On the test machines a read costs about 0.25 ms in a worker, 0.07 ms in the main process and 0.13 ms in their virtual network. Four
 cores thus allow 8,900 a second, and five replicas 44,000. With 45,000 offered, they answer 34,900; the leader, which also has the polls, 4,500.
 
-## Open
+## The chain shares the leader's main process
 
-- **The chain still shares the leader's main process.** Its turns of 1 s lose 22 to 43% of their rate under 2,000 joins, and 11 to 33% under
-  15,000 reads a second. A submission also waits for the entry in flight, and under a crowd there always is one.
-- **Rebuilds starve for the GIL.** Sixteen small segments take 0.05 s alone, and up to 8 s beside a busy loop. In one run the chain waited 7 s
-  after version 32, whose snapshot was due. A shorter switch interval helped in some trials and hurt in others. Decoding needs a process.
+[bulk-pacing.md](bulk-pacing.md#the-second-design) has the runs of these changes.
+
+- **Batches were not bounded in time.** A queue's callback only starts a task, so its limit of 2 ms measured nothing. While 2,000 joined, a timer
+  on the leader was 40 to 200 ms late. Two markers around the started tasks now time them, and size the next batch. Timers were then 10 to 60 ms late,
+  with a cheaper ledger state in the same run.
+- **Reads have their own queue.** With one key for each address and method, the readers of one address got an eleventh of the batches, and 27% were refused.
+- **Followers batch the draw's polls too.** That moved half of the idle leader's work in workers to the followers: 0.59 to 0.29 cores.
+
+## What the workers did not make unnecessary
+
+I looked for code to delete. Four things went: closing connections after a redirect, the doubled totals for claimed turn traffic, the messages for
+each block, and the timer that waited for a ClientHello, which `TCP_DEFER_ACCEPT` replaces. Admission, the fair queues and the TLS subclass stay.
+The main process still serves everyone on macOS and on one core, and serves any client that claims to be turn traffic.

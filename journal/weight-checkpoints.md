@@ -47,8 +47,17 @@ truncated blob until the scrubber reaches it.
 
 A reboot misses the target, because the replica checks the checksums of its whole log before it trusts it.
 
-## Open
+## A child process
 
-The rebuild thread shares the interpreter lock with the event loop. Sixteen segments of 2M parameters take
+A rebuild thread shared the interpreter lock with the event loop. Sixteen segments of 2M parameters took
 0.05 s alone, and 1 to 8 s beside a saturated loop. With 2,000 clients joining, that stalled the chain
-for 7 s at a new snapshot. Rebuilding in a child process would remove the contention.
+for 7 s at a new snapshot.
+
+| Option | Finding |
+|---|---|
+| A process for each rebuild | Not tried. An interpreter's start for each of hundreds of versions would use up an address's quota. |
+| `ProcessPoolExecutor` | Not tried. Its child outlives a killed parent, and `spawn` adds a resource tracker. |
+| One child that reads calls from a pipe | Chosen. It exits when the pipe closes. The longest gap under the same crowd was 4.3 s, against 4.1 s when idle. |
+
+The main process passes paths and never loads weights, so the walk over the ledger's versions left the thread too. A stored base is
+now read twice, to verify it and to replay it. Weights under 1 MiB still use a thread.
