@@ -76,7 +76,7 @@ class HeldTraining:
 
 
 def get_parent_weights(trainer):
-    return trainer.base.weights.copy()
+    return trainer.base.weights
 
 
 def create_harmful_weights(trainer):

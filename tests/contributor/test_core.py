@@ -26,9 +26,7 @@ RESULT = EncodedTurn(1, "hash 0", (b"segment",), "child", b"")
 class Device:
     """Only steps take time. An effect without an entry in `results` does not finish."""
 
-    def __init__(
-        self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6, has_few_examples=False
-    ):
+    def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6):
         self.core, self.now_ms, self._step_ms = ContributorCore(), 0, step_ms
         self.step_versions, self._held_version, self._base_version = [], None, None
         self.results = {
@@ -38,13 +36,11 @@ class Device:
             effects.ObtainVersion: "hash",
             effects.StartSession: TurnBudget(
                 interval_ms=INTERVAL_MS,
-                pipeline_depth=4,
                 max_step_count=max_step_count,
                 byte_count=BYTE_COUNT,
                 step_ms=step_ms,
                 encode_ms=0,
                 uplink_bytes_per_s=uplink_bytes_per_s,
-                has_few_examples=has_few_examples,
             ),
             effects.RebaseSession: None,
             effects.RunStep: None,
@@ -94,8 +90,8 @@ class Device:
     [
         (1000, 1000, [41, 40, 40, 19]),
         (250, 1000, [161, 160, 160, 79]),
-        (1000, 18, [0, 1, 16, 1]),
-        (1000, 60, [12, 24, 23, 1]),
+        (1000, 18, [0, 1, 7, 10]),
+        (1000, 60, [1, 10, 39, 10]),
     ],
 )
 def test_steps_fill_the_time_and_scarce_steps_run_last(step_ms, max_step_count, expected):
@@ -118,21 +114,6 @@ def test_slow_uplink_sends_the_bytes_that_arrive_in_time(bytes_per_s, expected):
     assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
 
 
-@pytest.mark.parametrize(
-    ("has_few_examples", "bytes_per_s", "expected"),
-    [(True, 2.5e6, 0.5), (False, 2.5e6, 1), (True, 1e7, 1)],
-)
-def test_small_collection_sends_fewer_bytes_unless_the_upload_is_short(
-    has_few_examples, bytes_per_s, expected
-):
-    device = Device(
-        max_step_count=4, uplink_bytes_per_s=bytes_per_s, has_few_examples=has_few_examples
-    )
-    device.become_holder()
-    device.run_effects()
-    assert device.find_effect(effects.EncodeResult).byte_share == pytest.approx(expected)
-
-
 def test_next_holder_starts_no_long_step_that_would_delay_its_step_on_the_head():
     device = Device(step_ms=INTERVAL_MS)
     device.follow_version(0, position=1)
@@ -145,7 +126,7 @@ def test_next_holder_starts_no_long_step_that_would_delay_its_step_on_the_head()
 
 @pytest.mark.parametrize(
     ("downlink_bytes_per_s", "uplink_bytes_per_s", "expected_ms"),
-    [(1e7, 2e6, 5000 + 1500 + 5000), (1e7, 1e5, 5000 + 1500 + 60_000), (1e6, 5e7, 130_500)],
+    [(1e7, 2e6, 5000 + 1500 + 5000), (1e7, 1e5, 5000 + 1500 + 60_000), (1e6, 5e7, 142_500)],
 )
 def test_latency_includes_the_smallest_upload_and_the_backlog_of_a_slow_downlink(
     downlink_bytes_per_s, uplink_bytes_per_s, expected_ms
@@ -159,6 +140,12 @@ def test_latency_includes_the_smallest_upload_and_the_backlog_of_a_slow_downlink
         downlink_bytes_per_s=downlink_bytes_per_s,
         uplink_bytes_per_s=uplink_bytes_per_s,
     )
+    assert estimate_latency_ms(budget) == expected_ms
+
+
+@pytest.mark.parametrize(("startup_ms", "expected_ms"), [(900, 200), (3000, 2200)])
+def test_latency_includes_the_startup_time_beyond_one_interval(startup_ms, expected_ms):
+    budget = TurnBudget(interval_ms=1000, startup_ms=startup_ms, step_ms=100)
     assert estimate_latency_ms(budget) == expected_ms
 
 

@@ -29,7 +29,6 @@ from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.rate_control import estimate_norm_share
 from mirelay.weights.segment import get_turn_byte_budget
 
 _logger = logging.getLogger(__name__)
@@ -81,6 +80,7 @@ class Trainer:
         """Select the backend, and time a step and an encoding, before a deposit is locked."""
         weights = self.runner.create_initial_weights(0)
         self.select_backend(weights)
+        session_start_time = time.monotonic()
         budget = self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
         self.run_step()  # The first step also creates the optimizer's state.
         start_time = time.monotonic()
@@ -89,6 +89,7 @@ class Trainer:
         self.encode_result(0, self.finish_session(), byte_share=1.0)
         budget = dataclasses.replace(
             budget,
+            startup_ms=1000 * (start_time - session_start_time),
             step_ms=1000 * (step_end_time - start_time),
             encode_ms=1000 * (time.monotonic() - step_end_time),
         )
@@ -115,7 +116,6 @@ class Trainer:
             pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
             max_step_count=step_count,
-            has_few_examples=2 * step_count < self.calibration.step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
         )
 
@@ -134,14 +134,6 @@ class Trainer:
             return self.session.get_live_weights()
 
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
-        """With a `byte_share` below 1, it overwrites `trained`."""
-        if byte_share < 1:
-            # Fewer bits shrink the decoded delta, and this restores its norm.
-            bits = self._bits_per_parameter
-            factor = estimate_norm_share(bits) / estimate_norm_share(byte_share * bits)
-            trained.parameters -= self.base.weights.parameters
-            trained.parameters *= factor
-            trained.parameters += self.base.weights.parameters
         self._bits_per_parameter *= byte_share
         result, self._child = create_encoded_turn(
             turn_id,

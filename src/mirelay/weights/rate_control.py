@@ -19,17 +19,11 @@ MIN_STEP_RATIO = 1.00002
 ESTIMATED_PASS_COUNT = 4
 # A chunk's encoded bits per value, by its entropy, as measured in journal/segment-codec.md.
 ENCODED_BITS = {0: 0, 0.02: 0.029, 0.08: 0.089, 0.25: 0.25, 1: 1.02, 2: 2.05, 32: 34}
-_BIT_EFFICIENCY = 0.85  # Of the quantizer, relative to the rate-distortion bound.
 
 # The lowest magnitude of each class of codes. The codes of one class count as equally likely.
 _CLASS_STARTS = np.r_[0:16, np.geomspace(16, MAX_SPARSE_MAGNITUDE + 1, 13)]
 _CLASS_EDGES = np.r_[0, _CLASS_STARTS[1:-1] - 0.5, np.inf]
 _CLASS_BITS = np.log2(np.diff(_CLASS_STARTS)) + (_CLASS_STARTS[:-1] > 0)
-
-
-def estimate_norm_share(bits_per_parameter: float) -> float:
-    """Return the norm of a decoded Gaussian update, over its norm before the quantization."""
-    return math.sqrt(1 - 4 ** (-_BIT_EFFICIENCY * bits_per_parameter))
 
 
 def quantize_chunks(

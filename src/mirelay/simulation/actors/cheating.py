@@ -63,7 +63,7 @@ class StrategyContributor(ActorContributor):
 
     async def finish_session(self) -> Weights:
         if self._early_weights is None:
-            return (await self._run_strategy(_HOLDER_TIME_SHARE)).copy()
+            return await self._run_strategy(_HOLDER_TIME_SHARE)
         (parent, weights), head = self._early_weights, self._recent_versions[-1]
         parameters = await self.run_computation(
             lambda: head.parameters + (weights.parameters - parent.parameters)

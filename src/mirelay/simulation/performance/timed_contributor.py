@@ -55,7 +55,10 @@ class TimedContributor(ActorContributor):
         await super().load_trainer()
         budget = self.practice_budget
         self.practice_budget = dataclasses.replace(
-            budget, step_ms=budget.step_ms / speed, encode_ms=budget.encode_ms / speed
+            budget,
+            startup_ms=budget.startup_ms / speed,
+            step_ms=budget.step_ms / speed,
+            encode_ms=budget.encode_ms / speed,
         )
 
     async def start_session(self, turn: Turn) -> TurnBudget:
