@@ -143,7 +143,7 @@ def test_latency_includes_the_smallest_upload_and_the_backlog_of_a_slow_downlink
     assert estimate_latency_ms(budget) == expected_ms
 
 
-@pytest.mark.parametrize(("startup_ms", "expected_ms"), [(900, 200), (3000, 2200)])
+@pytest.mark.parametrize(("startup_ms", "expected_ms"), [(900, 100 + 125), (3000, 2100 + 125)])
 def test_latency_includes_the_startup_time_beyond_one_interval(startup_ms, expected_ms):
     budget = TurnBudget(interval_ms=1000, startup_ms=startup_ms, step_ms=100)
     assert estimate_latency_ms(budget) == expected_ms
