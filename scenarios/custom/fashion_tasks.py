@@ -1,4 +1,4 @@
-"""Two classifiers of Fashion-MNIST (Xiao, Rasul and Vollgraf, 2017), with a plain cross-entropy."""
+"""Classifiers of Fashion-MNIST (Xiao, Rasul and Vollgraf, 2017), with a plain cross-entropy."""
 
 import functools
 import gzip
@@ -92,3 +92,26 @@ class PairTask(FashionTask):
             nn.Dropout(0.1),
             nn.Linear(128, 100),
         )
+
+
+class RowReader(nn.GRU):
+    def forward(self, images):
+        return super().forward(images[:, 0])[0].mean(dim=1)
+
+
+class RecurrentTask(FashionTask):
+    """Each of the 120 classes is an item, one of four rotations and one of three brightnesses."""
+
+    def load_dataset(self, path):
+        dataset = super().load_dataset(path)
+        images, variants = dataset.images.copy(), np.arange(len(dataset)) % 12
+        for variant in range(12):
+            images[variant::12] = np.rot90(images[variant::12], variant, (1, 2)) >> variant // 4
+        return ImageDataset(images, dataset.labels + 10 * variants)
+
+    def flip_labels(self, dataset):
+        return ImageDataset(dataset.images, (dataset.labels + 1) % 120)
+
+    def create_model(self):
+        reader = RowReader(SIDE, 96, batch_first=True)
+        return nn.Sequential(reader, nn.BatchNorm1d(96), nn.Linear(96, 120))
