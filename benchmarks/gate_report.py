@@ -12,7 +12,8 @@ from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 
 CONTROL = "full-turn"
 FEE = 10
-FEE_THRESHOLDS = (0, 1, 5, 10, 25)
+MIN_REWARD = 2
+FEE_THRESHOLDS = (0, 1, 3, 10)
 
 
 def print_table(title, tasks, rows):
@@ -77,7 +78,11 @@ class TaskResults:
         return f"{statistics.fmean(changes):+.1f} ± {error:.1f}"
 
     def format_pay(self, name):
-        return format_credits(self.list_turns(name, is_honest=False), self.list_turns(name))
+        """A strategy that trains is compared with honest training on as many examples."""
+        strategy, reference_turns = BUILT_IN_STRATEGIES.get(name), self.list_turns(name)
+        if strategy and strategy.has_real_training:
+            reference_turns = self.list_turns(CONTROL, is_honest=False)
+        return format_credits(self.list_turns(name, is_honest=False), reference_turns)
 
     def format_probe_pay(self, name):
         return format_credits(self.probes[name], self.probes[CONTROL] or self.list_turns(HONEST))
@@ -97,7 +102,8 @@ class TaskResults:
 def format_credits(turns, reference_turns):
     if not turns:
         return ""
-    amount, reference = map(compute_mean_credits, (turns, reference_turns))
+    amount = compute_mean_credits(turns)
+    reference = compute_mean_credits(reference_turns) if reference_turns else 0
     return f"{amount:+.0f}" + (f" ({amount / reference:.2f})" if min(amount, reference) > 0 else "")
 
 
@@ -117,6 +123,10 @@ def main():
         "Accepted, unpaid": lambda task: format_share(
             task.list_turns(HONEST), lambda turn: turn["credits"] == 0
         ),
+        "Minimum reward": lambda task: format_share(
+            task.list_turns(HONEST), lambda turn: turn["credits"] == MIN_REWARD
+        ),
+        "Mean credits": lambda task: f"{compute_mean_credits(task.list_turns(HONEST)):.0f}",
         "Validation CPU over training CPU": TaskResults.format_cost,
         "Among cheaters: forfeited": lambda task: format_forfeits(task.list_attacked_turns()),
         "In `mix`: fee, refused or scaled": lambda task: format_share(

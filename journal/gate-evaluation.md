@@ -133,6 +133,7 @@ A third wrong guess was that the damage of `disguised-reused-data` came from its
 classifiers (seeds 21 to 28), at 0.8 to 1.6 times honest pay. Twelve to sixteen turns on the same 512 examples presumably make the model overconfident. Each
 stays under the harm limit, and the slope and the score deliberately ignore the scale of the outputs. Masked photos and text are not harmed.
 Accuracy was not measured. Untried: withholding pay when the mean of recent versions gets worse, and comparing a turn's change of outputs with earlier turns' changes.
+[reused-data.md](reused-data.md) continues from here.
 
 ## Forged evidence
 

@@ -1,6 +1,6 @@
 # The validation rule
 
-This replaces the rule of [gate.md](gate.md) and [pay.md](pay.md).
+This replaces the rule of [gate.md](gate.md) and [pay.md](pay.md). [reused-data.md](reused-data.md) later changed its limits and its score.
 
 ## Problem
 

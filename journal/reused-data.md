@@ -1,0 +1,123 @@
+# Reused data, weak copies and pay for overfitting
+
+This changes the gate and the score of [validation-rule.md](validation-rule.md).
+
+## Problem
+
+That rule never fined honest people, but reused data earned honest pay and raised a classifier's final loss by 8 to
+50%. Noise, old replays and rollbacks netted up to +2 a turn ([gate-evaluation.md](gate-evaluation.md)).
+
+## Method
+
+Chains of 64 honest turns on seven tasks, under the old rule, stored each submission's secret outputs and 32,768 of its
+weights. Candidate statistics were replayed on those records, and the winners then ran in new chains. All figures here are from
+the tuning seeds 31 to 36; seed 36 has nearly single-class collections (Dirichlet 0.03) and is reported apart. The scripts were
+not kept. [docs/strategies.md](../docs/strategies.md) has the frozen rule on other seeds and two new tasks.
+
+## Diagnosis
+
+**Wrong guess: the damage is only overconfidence.** The export after 16 turns on the same 512 examples, seed 31. Cells are
+without / with the cheater. The last three columns use the secret examples.
+
+| Task | Test loss | Best factor on the logits | Loss with that factor | Accuracy, % |
+|---|---|---|---|---|
+| Classification | 1.44 / 1.66 | 1.05 / 0.70 | 1.36 / 1.52 | 52 / 46 |
+| ResNet | 1.35 / 1.68 | 1.15 / 0.65 | 1.36 / 1.65 | 51 / 39 |
+| 100 classes | 1.05 / 1.55 | 0.83 / 0.55 | 0.90 / 1.15 | 72 / 64 |
+| MLP | 0.42 / 0.45 | 0.98 / 0.83 | 0.38 / 0.40 | 85 / 85 |
+
+It is ordinary overfitting. Only `repeated-quarter` on 100 classes is mostly overconfidence (71% accuracy). The stack paid
+because it is free to cancel her earlier turns: on classification her median slope was +1.4 standard errors at the stack,
+and -4.9 at the plain mean of eight versions, where honest turns have +2.5.
+
+## The limit on cosines
+
+**Wrong guess: cosines cannot find reused data.** The earlier attempt sought one constant for all tasks. Within a task they
+separate, and the limit of 0.5 or more was up to 12 times the honest maximum:
+
+| Largest cosine with history | Classification | Fine-tuning | ResNet | 100 classes | Text | MLP | Masked |
+|---|---|---|---|---|---|---|---|
+| Honest median, maximum | 0.03, 0.08 | 0.03, 0.07 | 0.03, 0.08 | 0.02, 0.04 | 0.07, 0.15 | 0.20, 0.55 | 0.06, 0.09 |
+| Honest maximum, seed 36 | 0.17 | 0.14 | 0.18 | 0.06 | 0.27 | 0.73 | |
+| Reused data: median, 90th percentile | 0.19, 0.25 | 0.08, 0.13 | 0.27, 0.31 | 0.09, 0.17 | 0.44, 0.47 | 0.62, 0.66 | 0.07, 0.09 |
+
+| Source of the limit | Result |
+|---|---|
+| The warm-up | It reuses the operator's examples itself, and gave 0.70 for text and 0.95 for the MLP. Kept as the upper bound. |
+| The spread of the same delta's other cosines | Needs no state, but honest turns reach 4 to 10 deviations, and reused data has 3.5 to 6.7. |
+| Partial correlations | Lower the MLP's honest maximum from 0.31 to 0.22, and change little elsewhere. Not worth a matrix inverse. |
+| Separate medians for deltas and for versions | Refused 4 to 15 of 270 honest MLP turns. |
+| **0.03 + 2.5 times the median of the last 32 submissions** | Kept. Reused data nets -5 to -8 (MLP: 0), and changes the loss by -2 to +3%. |
+
+Refused copies count toward the median. Otherwise a change that raised all honest cosines, such as a new optimizer, would stop the
+chain for ever. The price is that half of the submissions can move the limit, up to the old one or down to about 0.06.
+Single-class turns are small and resemble each other, so below 0.4 typical norms the limit bounds the projection.
+The sample grew from 8,192 coordinates, whose noise alone gives a maximum near 0.03.
+
+## Noise
+
+Honest slope and curvature grow about linearly with the norm, not with its square. Per squared norm, the honest curvature on 100
+classes spans 1 to 48 times the warm-up's lowest, so the old test missed small noise. One linear test replaces three: the missing
+curvature, the large delta and the minimum effect size. Percent refused, of honest turns / filtered noise:
+
+| Refuse if the slope is | Classification | ResNet | 100 classes | MLP |
+|---|---|---|---|---|
+| 2.5 errors below a multiple of the norm | 0 / 33 | 0 / 47 | 0 / 31 | 1.6 / 33 |
+| The same, with 1.5 errors | 0 / 67 | 1.9 / 64 | 0 / 44 | 3.4 / 47 |
+| 2.5 errors below a larger multiple, less a quarter of the curvature | 0 / 72 | 0 / 58 | 0 / 17 | 1.6 / 69 |
+
+The last row was kept, with the old tolerance for an uphill delta of normal curvature. In new chains it refused 7 of 1,192 honest MLP
+turns. More than 5% of those turns really point uphill, which bounds every test of the slope. So a fee at the audit was not built:
+noise varies by more than the sampling error, and 1,024 examples would separate it little better than 512.
+
+## Harm
+
+Honest turns used at most half of the old limit on every classifier. It fell from 0.5 to 0.3 standard deviations. At 0.2 it
+refused an honest turn of the tests' BatchNorm autoencoder. The allowance for a steep slope had admitted tripled deltas; it now
+needs an effect size above 0.25. With a third of the turns at the maximum step count, no turn of 680 was refused for harm, and 9
+for other reasons, 4 of them on seed 36.
+
+A test of the rise in overconfidence (outputs times their gradient) looked decisive on one seed. On five, long honest turns reached
+0.38 deviations, against medians of 0.17 to 0.39 for the cheats. It was dropped.
+
+## Pay
+
+Mean credits on the same records. An honest turn on as many examples as the cheats is `full-turn`.
+
+| Score, on 100 classes | Honest median | `full-turn` | Reused | Disguised reuse | `repeated-quarter` | Tripled | With noise |
+|---|---|---|---|---|---|---|---|
+| Stack, less one standard error (old) | 15 | 75 | 46 | 16 | 58 | 97 | 52 |
+| Stack | 22 | 77 | 53 | 22 | 66 | 97 | 59 |
+| At the mean of 8 versions | 25 | 76 | 0 | 6 | 48 | 100 | 70 |
+| The smaller, the second with one error added | 21 | 78 | 0 | 12 | 58 | 97 | 57 |
+| The smaller, with rising confidence counted four times | 19 | 52 | 0 | 2 | 9 | 78 | 52 |
+| The smaller, with harm subtracted from the slope | 16 | 65 | 0 | 1 | 0 | 0 | 7 |
+| **Row 4, falling to zero at a harm of 0.2 deviations** | 22 | 74 | 0 | 6 | 4 | 0 | 8 |
+
+The mean alone would be simpler, but it pays for momentum, which needs no data. Honest turns at or below the minimum fell from
+23 to 57% of the classifiers' turns to 13 to 44%.
+
+**The level of pay was left alone.** Pay in proportion to the examples implies that a median collection earns a small share of the
+maximum. A lower `full_pay_score` raises it, and rewards splitting. Cells are the mean credits, and the pay per example of the smaller
+half of the collections over that of those with three times the median size:
+
+| `full_pay_score` | Classification | 100 classes | ResNet | Text |
+|---|---|---|---|---|
+| **2 upper quartiles of 32 scores** | 23, 1.1 | 24, 1.0 | 23, 1.7 | 19, 2.2 |
+| 1.5 of 16 | 29, 1.5 | 33, 1.1 | 31, 1.9 | 29, 2.4 |
+| 1 of 16 | 37, 1.8 | 42, 1.5 | 39, 2.3 | 39, 2.7 |
+
+## Attackers, tuned again
+
+- **Reused data with all earlier deltas projected out passes.** No linear test can find it. It still raises the loss by 12 to 19% on
+  100 classes, so only its pay was cut. This is now `disguised-reused-data`.
+- Noise that is filtered three times has the curvature of training on 100 classes, and nets +0.2 there in place of -1.9.
+- Five filtered mixtures of averaging and trend, with history projected out, were probed. The best earned 10 on the MLP and 6 on 100
+  classes, and under 2 elsewhere. It is now `filtered-averaging`.
+
+## Costs
+
+With Dirichlet 0.03, the gate refuses 0 to 5% of the honest turns on five tasks that had none, and 6 to 12% on the MLP, which had 25%.
+The recipe gives a single class a twentieth of the learning rate, so many of these turns do resemble noise.
+
+The leak through scores is unchanged. Whether a turn was paid is most of it, and the ledger must publish that.
