@@ -12,7 +12,7 @@ def add_distillation(compute_losses: LossFunction, weight: float) -> LossFunctio
     initial_state: dict[str, Tensor] = {}
 
     def compute_penalized_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
-        if not initial_state:
+        if is_first_step := not initial_state:
             tensors = [*model.named_parameters(), *model.named_buffers()]
             initial_state.update((name, tensor.detach().clone()) for name, tensor in tensors)
         calls = []
@@ -24,6 +24,8 @@ def add_distillation(compute_losses: LossFunction, weight: float) -> LossFunctio
                 f"distillation_weight={weight} requires a loss that calls the model once, and a "
                 "model that returns logits of shape (examples, classes)"
             )
+        if is_first_step:  # The penalty's gradient is 0 at `initial_state`.
+            return losses
         with torch.no_grad():
             initial_logits = torch.func.functional_call(model, initial_state, args, kwargs)
         targets = initial_logits.float().softmax(dim=1)
