@@ -36,7 +36,6 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.validation.calibrator import calibrate
 from mirelay.weights.model_weights import average_weights
-from mirelay.weights.rate_control import estimate_norm_share
 from mirelay.weights.segment import encode_turn
 
 WARMUP_SPEEDUP = 2  # Of the calibration's steps over the ideal relay's.
@@ -194,12 +193,7 @@ class Experiment:
                     version = step_version
                     run_recipe_step(session, recipe, version)
                 weights, parent = session.take_snapshot(), versions[head]
-            bits = self.arguments.bits
-            if 2 * recipe.count_max_steps(len(turn.indices)) * step_duration < 1:
-                # As in the client, a small collection sends half of the bytes, at the same norm.
-                factor = estimate_norm_share(bits) / estimate_norm_share(bits := bits / 2)
-                weights.parameters += (factor - 1) * (weights.parameters - parent.parameters)
-            _, child = encode_turn(parent, parent.compute_hash(), 1, weights, bits)
+            _, child = encode_turn(parent, parent.compute_hash(), 1, weights, self.arguments.bits)
             versions[head + 1] = child
             indices = turn.indices[: session.used_example_count]
             yield turn.end_time + self.arguments.delay, child, indices
