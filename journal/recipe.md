@@ -4,6 +4,7 @@ The released recipe was a new AdamW in each turn, with a linear decay and, for c
 augmentation. It learned little from a step, refused small collections, and left a custom task to find
 its own learning rate. [offline-relay.md](offline-relay.md) has the method, the depth and the final
 figures, and [membership-inference.md](membership-inference.md) the cost in privacy.
+[accuracy-gap.md](accuracy-gap.md) has the later search, and the classifier's initialization.
 
 Everything here is on the tuning seeds 0 and 100, one run per cell. Differences of 0.01 in a classifier's
 loss, or of one accuracy point, are noise. A short run has 36 to 60 collections, and a long one about 200.
@@ -61,8 +62,7 @@ The masked `large` model after four turns of 90 s on four threads, with only two
 | Rate, batch | 0.00003, 32 | 0.0001, 32 | 0.0001, 64 | 0.0002, 32 | 0.00015, 64 | 0.0004, 64 |
 | Loss | 0.2011 | **0.1952** | 0.2077 | 0.2138 | 0.2141 | 0.2211 |
 
-So `base` and `large` use AdamW. The boundary above `small` follows from the step times alone. Tiles, and
-Muon on every fourth batch, were not built: the latter is a larger batch, which lost here at twice the size.
+So `base` and `large` used AdamW, until [a cheaper update](wide-muon.md) replaced it.
 
 ## Wrong guess: correcting the logits is enough for skewed labels
 
