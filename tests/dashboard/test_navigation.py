@@ -56,12 +56,13 @@ async def check_queue_position(page, network):
 async def check_class_list(page):
     """A long list of classes is text, and stays expanded across a refresh."""
     class_names = [MARKUP] * 30
+    options = {"class_names": class_names, "backbone": {"library": "timm"}, "lora_rank": 8}
 
     async def replace_task(route):
         response = await route.fetch()
         task = {
             "task_name": "photo-classes",
-            "task_options_json": json.dumps({"class_names": class_names}),
+            "task_options_json": json.dumps(options),
         }
         await route.fulfill(json=await response.json() | task)
 
@@ -69,6 +70,8 @@ async def check_class_list(page):
     await page.get_by_text("30 classes").press("Enter")
     class_names.append("heron")
     await expect(page.locator("#task details[open]")).to_contain_text(f"{MARKUP}, heron")
+    await expect(page.locator("#join pre").first).to_contain_text("'WHEEL[heic,timm,peft]'")
+    await expect(page.locator("#join pre").last).to_have_text("mirelay contribute DATA")
     await page.unroute_all(behavior="wait")
 
 
@@ -83,9 +86,11 @@ async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page,
 
     await page.goto(network.invite.urls[follower_id])
     await expect(page.locator("#task")).to_contain_text("Task handmade")
-    await check_rows(page, "terms", {"Reward": "0 to 70", "Deposit": "500", "Fee": "10 to 500"})
+    await check_rows(page, "terms", {"Reward": "0 to 70", "Deposit": "500", "Fee": "10 to 100"})
     await expect(page.locator("#terms")).to_contain_text(f"1 got paid (mean {reward})")
-    await page.locator("#join pre").first.focus()
+    join_commands = page.locator("#join pre")
+    await expect(join_commands.last).to_have_text("mirelay contribute DATA --task TASK")
+    await join_commands.nth(1).focus()
     arguments = shlex.split(await page.evaluate("getSelection().toString()"))
     assert decode_invite(arguments[-1]) == network.invite
 
@@ -114,6 +119,7 @@ async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page,
     await page.get_by_role("link", name="Overview").click()
     await expect(page.locator("#interventions .muted")).to_have_text([MARKUP] * 2)
     await check_class_list(page)
+    await expect(join_commands.first).to_contain_text("/whl/cpu 'WHEEL'")
 
     for query, expected in [
         ("v9", "Version 9 is above the head 3."),

@@ -17,6 +17,8 @@ import {
 import * as panels from "./panels.js";
 
 const MAX_CLASS_COUNT = 20;
+const CPU_TORCH_INDEX = "https://download.pytorch.org/whl/cpu";
+const PHOTO_TASKS = ["photo-classes", "masked-photos"];
 const TASK_DESCRIPTIONS = new Map([
   ["photo-classes", "an image classifier, on labelled photos"],
   ["masked-photos", "a model that fills in hidden parts of photos, which need no labels"],
@@ -68,29 +70,46 @@ function describePay(pay) {
 }
 
 function createTerms({ pay }, { parameters }, wait) {
-  const deposit = formatNumber(parameters.deposit);
+  const fees = [parameters.withdrawal_fee, parameters.expiry_fee].map((fee) => formatNumber(fee));
   const rows = [
     ["Reward, by how much it helps", `0 to ${formatNumber(parameters.max_reward)}`],
-    ["Deposit, lost for cheating or harm", deposit],
-    ["Fee for an abandoned or unused turn", `${formatNumber(parameters.withdrawal_fee)} to ${deposit}`],
+    ["Deposit, lost for cheating", formatNumber(parameters.deposit)],
+    ["Fee for an abandoned or refused turn", fees.join(" to ")],
     ["From acceptance to pay, at least", formatDuration(parameters.window_ms)],
     ["Wait for a turn, which is free", formatWait(wait)],
   ];
   return [createTable([], rows), createNote(`${describePay(pay)} The operator sets a credit's value.`)];
 }
 
-function createJoinSteps({ invite }, { close_reason }) {
+function formatInstallCommand({ task_name, task_options_json }) {
+  const { backbone, lora_rank } = task_name === "photo-classes" ? JSON.parse(task_options_json) : {};
+  const requirements = {
+    heic: PHOTO_TASKS.includes(task_name),
+    timm: backbone?.library === "timm",
+    transformers: backbone?.library === "transformers",
+    peft: lora_rank > 0,
+  };
+  const extras = Object.keys(requirements).filter((name) => requirements[name]);
+  return `pip install --extra-index-url ${CPU_TORCH_INDEX} 'WHEEL${extras.length ? `[${extras}]` : ""}'`;
+}
+
+function createJoinSteps(page, { close_reason }) {
   if (close_reason !== null) return [createNote("The network is closed, and assigns no more turns.")];
+  const isBuiltIn = TASK_DESCRIPTIONS.has(page.task_name);
+  const taskFile = isBuiltIn ? "" : "for the code TASK, which you should read before you run it, ";
+  const workArguments = isBuiltIn ? "DATA" : "DATA --task TASK";
+  const layout = page.task_name === "photo-classes" ? " DATA has a subdirectory of photos for each class that you have." : "";
   const createStep = (text, ...commands) =>
     createElement("li", {}, text, ...commands.map((command) => createElement("pre", { tabindex: 0 }, command)));
   return [
     createElement(
       "ol",
       { class: "steps" },
-      createStep("Ask the operator for Mirelay's Python package, and for a voucher that covers the deposit."),
-      createStep("Install it with pip, and join. A click selects the whole command.", `mirelay join --voucher 'VOUCHER' '${invite}'`),
-      createStep("Test your computer and your data at the path DATA, for free.", "mirelay check DATA"),
-      createStep("Queue, train and get paid. Keep the computer online.", "mirelay contribute DATA"),
+      createStep(`Ask the operator for Mirelay's wheel, ${taskFile}and for a voucher that covers the deposit.`),
+      createStep("Install it in a Python virtual environment. A click selects the whole command.", formatInstallCommand(page)),
+      createStep("Join.", `mirelay join --voucher 'VOUCHER' '${page.invite}'`),
+      createStep(`Test your computer and your data at the path DATA, for free.${layout}`, `mirelay check ${workArguments}`),
+      createStep("Queue, train and get paid. Keep the computer online.", `mirelay contribute ${workArguments}`),
     ),
   ];
 }
