@@ -1,6 +1,11 @@
+import sys
+
+import pytest
+
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
+from mirelay.tasks.task import TaskError
 from tests.tasks.photo_files import write_photos
 
 
@@ -19,3 +24,27 @@ def test_index_summary_counts_the_distinct_photos_of_each_class(tmp_path, capsys
     write_photos(tmp_path / "fox", [4])
     index_with_progress("photo-classes", {"class_names": ["cat", "dog", "fox"]}, tmp_path)
     assert "By class: cat 3, dog 0, fox 1.\n" in capsys.readouterr().err
+
+
+def test_indexing_refuses_fewer_photos_than_the_minimum(tmp_path):
+    write_photos(tmp_path, [1, 2])
+    index_with_progress("masked-photos", {}, tmp_path, min_photo_count=2)
+    with pytest.raises(TaskError, match=r"2 usable photos\. A turn needs at least 3"):
+        index_with_progress("masked-photos", {}, tmp_path, min_photo_count=3)
+
+
+@pytest.mark.parametrize(
+    ("torch_version", "pip_options"),
+    [("2.13.0", ""), ("2.13.0+cpu", "--extra-index-url https://download.pytorch.org/whl/cpu ")],
+)
+def test_missing_extras_are_named_before_indexing(
+    tmp_path, monkeypatch, capsys, torch_version, pip_options
+):
+    monkeypatch.setattr("importlib.metadata.version", {"torch": torch_version}.get)
+    for name in ("timm", "peft"):
+        monkeypatch.setitem(sys.modules, name, None)
+    backbone = {"name": "resnet", "library": "timm"}
+    options = {"class_names": ["cat", "dog"], "backbone": backbone, "lora_rank": 2}
+    with pytest.raises(TaskError, match=f"`pip install {pip_options}timm peft`"):
+        index_with_progress("photo-classes", options, tmp_path)
+    assert not capsys.readouterr().err

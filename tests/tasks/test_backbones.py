@@ -121,7 +121,7 @@ def test_missing_extra_and_incompatible_version_are_named(tmp_path, monkeypatch)
     with pytest.raises(TaskError, match=r"for transformers 4\.0.* other names or shapes"):
         load_task("photo-classes", options).create_model()
     monkeypatch.setitem(sys.modules, "peft", None)
-    with pytest.raises(TaskError, match="Install Mirelay with the extra `peft`"):
+    with pytest.raises(TaskError, match=r"Run `pip install .*peft`"):
         load_task("photo-classes", options)
 
 

@@ -8,6 +8,7 @@ import click
 from mirelay.cli.common import print_result, run_command
 from mirelay.cli.work_options import add_work_options
 from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.protocol.types import MAX_INTEGER
 
 
@@ -64,7 +65,8 @@ def contribute(
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
         # An outage is an error only here, at the start.
-        session.prepare_data(run_command(session.verify_contribution(max_deposit)))
+        specification = run_command(session.verify_contribution(max_deposit))
+        session.prepare_data(specification, MIN_EXAMPLE_COUNT)
         run_command(
             session.take_turns(
                 1 if once else None, max_deposit, allow_battery=allow_battery, as_json=as_json

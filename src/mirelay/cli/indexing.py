@@ -11,8 +11,9 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
 from mirelay.storage.files import write_file_atomically
+from mirelay.tasks.photos.backbones.extras import require_extras
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
-from mirelay.tasks.task import parse_options
+from mirelay.tasks.task import TaskError, parse_options
 
 if TYPE_CHECKING:
     from mirelay.tasks.photos.scanning import SkippedPath
@@ -21,7 +22,9 @@ _MAX_LISTED_PATH_COUNT = 5
 _FILES_PER_LOG_LINE = 5000
 
 
-def index_with_progress(task_name: str, options: Mapping[str, Any], path: Path) -> None:
+def index_with_progress(
+    task_name: str, options: Mapping[str, Any], path: Path, min_photo_count: int = 0
+) -> None:
     """Report on standard error. Other tasks, and packed datasets, need no index."""
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():
         return
@@ -29,6 +32,7 @@ def index_with_progress(task_name: str, options: Mapping[str, Any], path: Path) 
     from mirelay.tasks.photos.index import update_index
 
     photo_options = parse_options(task_name, options, PHOTO_OPTION_TYPES[task_name])
+    require_extras(photo_options.list_extras())
     console = Console(stderr=True)
     columns = (*Progress.get_default_columns(), MofNCompleteColumn())
     is_plain = not console.is_terminal
@@ -52,6 +56,8 @@ def index_with_progress(task_name: str, options: Mapping[str, Any], path: Path) 
     if len(index.skipped_paths) > _MAX_LISTED_PATH_COUNT:
         lines.append(f"All skipped paths are listed in {_format_path(index.cache.report_path)}")
     click.echo("\n".join(lines), err=True)
+    if len(index.photo_hashes) < min_photo_count:
+        raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
 
 
 def _summarize_skipped_paths(skipped_paths: Sequence["SkippedPath"]) -> Iterator[str]:

@@ -118,4 +118,4 @@ def _parse_url(text: str) -> str:
 
 def _require_extra() -> None:
     if importlib.util.find_spec("obstore") is None:
-        raise click.ClickException("This command needs `pip install 'mirelay[s3]'`.")
+        raise click.ClickException("This command needs `pip install obstore`.")

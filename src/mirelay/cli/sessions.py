@@ -85,9 +85,10 @@ class Session:
                     click.echo(wrap_text(paragraph, "- ", "  "), err=True)
             return await self._verify_limits(client)
 
-    def prepare_data(self, task: TaskSpecification) -> None:
+    def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""
-        index_with_progress(task.name, msgspec.json.decode(task.options_json), self._data)
+        options = msgspec.json.decode(task.options_json)
+        index_with_progress(task.name, options, self._data, min_photo_count)
 
     async def run_check(self) -> ReadinessReport:
         async with self._create_client() as client:

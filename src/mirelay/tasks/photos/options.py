@@ -76,6 +76,9 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     def get_class_names(self) -> tuple[str, ...]:
         return ()
 
+    def list_extras(self) -> list[str]:
+        return []
+
 
 class Backbone(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """Builds a pretrained model's architecture offline. `network init` derives it."""
@@ -127,6 +130,11 @@ class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
 
     def get_class_names(self) -> tuple[str, ...]:
         return self.class_names
+
+    def list_extras(self) -> list[str]:
+        """Return the optional libraries that the model requires."""
+        libraries = [self.backbone.library] if self.backbone else []
+        return [*libraries, *(["peft"] if self.lora_rank else [])]
 
 
 PHOTO_OPTION_TYPES: dict[str, type[PhotoOptions]] = {

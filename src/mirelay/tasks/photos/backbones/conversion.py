@@ -10,7 +10,8 @@ import safetensors.torch
 import torch
 
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.photos.backbones.libraries import LIBRARIES, import_extra
+from mirelay.tasks.photos.backbones.extras import import_extra
+from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.backbones.task import (
     BackboneTask,
     hash_tensor_shapes,

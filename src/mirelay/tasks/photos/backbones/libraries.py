@@ -1,6 +1,5 @@
 """One interface to timm and transformers. Each is imported on first use."""
 
-import importlib
 import json
 from collections.abc import Mapping
 from pathlib import Path
@@ -11,22 +10,9 @@ from msgspec.structs import replace
 from PIL import Image
 from torch import Tensor, nn
 
+from mirelay.tasks.photos.backbones.extras import import_extra
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
 from mirelay.tasks.task import TaskError
-
-
-def import_extra(name: str) -> Any:
-    try:
-        return importlib.import_module(name)
-    except ModuleNotFoundError as error:
-        raise TaskError(
-            f"The network's model requires {name}, but {error.name} is not installed. "
-            f"Install Mirelay with the extra `{name}`, or run `pip install {name}`."
-        ) from error
-    except RuntimeError as error:
-        raise TaskError(
-            f"Cannot import {name}: {error}. Install torch and torchvision from the same index."
-        ) from error
 
 
 class PretrainedModel(NamedTuple):

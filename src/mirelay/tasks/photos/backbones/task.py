@@ -8,7 +8,8 @@ import torch
 from blake3 import blake3
 from torch import Tensor, nn
 
-from mirelay.tasks.photos.backbones.libraries import LIBRARIES, import_extra
+from mirelay.tasks.photos.backbones.extras import import_extra
+from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.backbones.tuning import configure_tuning
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
 from mirelay.tasks.photos.tasks import PhotoClassTask

@@ -4,7 +4,7 @@ from fnmatch import fnmatchcase
 
 from torch import nn
 
-from mirelay.tasks.photos.backbones.libraries import import_extra
+from mirelay.tasks.photos.backbones.extras import import_extra
 from mirelay.tasks.photos.options import PhotoClassOptions
 from mirelay.tasks.task import TaskError
 
