@@ -18,7 +18,7 @@ collections took 0.1 to 0.2 s. docs/scale.md has today's figures, with a full re
 | RocksDB with its write-ahead log | Of 600 flips, truncations and deletions of its files, **13 gave a wrong state**. RocksDB takes a damaged end of its manifest for an unfinished write, forgets those files, and replays the newer log over what remains. |
 | **RocksDB without it** | Chosen. A shortened manifest then names an older state, or files that are gone. The consensus log already has every change. |
 
-This change alone lowered a write's CPU time on the leader from 1,125 to 1,294 µs to about 760, and on a follower from about 830 to 310
+This change alone lowered a write's CPU time on the leader from about 1,290 µs to 760, and on a follower from 840 to 310
 ([write-throughput.md](write-throughput.md)). I expected to delete 300 lines. The four files went from 551 to 513: hashing, digests and the writer thread
 left, while forks, typed decoding and the binding to the log stayed. The dependency has 11 MB, and only a replica imports it.
 
