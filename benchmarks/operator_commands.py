@@ -110,6 +110,10 @@ def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:
         ledger verify ledger.jsonl
         backup create {layout.get_config_path(Role.REPLICA, 0)} backup
         backup verify backup
+        network activate-rules
+        network accept-restore
+        mirror publish mirror --invite {invite}
+        mirror set
         network revert {_VERSION_COUNT} --explanation benchmark
         network close --yes --explanation benchmark
     """

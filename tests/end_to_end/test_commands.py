@@ -52,6 +52,7 @@ def test_operator_issues_vouchers_funds_pauses_and_reverts(cluster):
     for command, is_paused in (("pause", True), ("resume", False)):
         run_mirelay_json("network", command)
         assert get_network_status()["is_paused"] is is_paused
+    assert "already active" in run_mirelay("network", "activate-rules").stdout
     run_mirelay_json("network", "revert", 1, "--explanation", "Backdoor")
     assert "test: version 2, running" in run_mirelay("network", "status").stdout
     assert "Version 1 is not" in get_error_message("network", "revert", 1, "--explanation", "")

@@ -55,6 +55,9 @@ async def change_parameters(
 @create_operator_command("activate-rules")
 async def activate_rules(operator: Operator) -> Output:
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
+    async with operator.connect() as client:
+        if (await client.get_status()).rules_version == MAX_RULES_VERSION:
+            return None, [f"Rules version {MAX_RULES_VERSION} is already active."]
     receipt = await operator.activate_rules()
     return describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
 
