@@ -7,6 +7,7 @@ from mirelay.operator.specification import ReplicaSpecification
 from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
+from mirelay.validation.calibration import CalibrationError
 from tests.support.models import create_specification
 from tests.validation.offline_chain import ClusterDataset, ClusterTask
 
@@ -55,3 +56,12 @@ def test_version_0_beats_the_warm_up_and_has_the_same_limits(tmp_path, monkeypat
     assert loss < warm_up_loss / 2
     assert model.calibration.typical_norm == pytest.approx(warm_up.calibration.typical_norm, 0.05)
     assert (model.training.epoch_count, model.training.is_converged) == (20 * 24 * 64 / 8192, False)
+
+
+def test_small_secret_dataset_is_refused_before_any_training(tmp_path, monkeypatch):
+    task = ClusterTask()
+    task.load_dataset = lambda path: ClusterDataset(len(path.name), 512)
+    task.compute_losses = lambda *arguments: pytest.fail("The model was run.")
+    monkeypatch.setattr(initial_model, "load_specified_task", lambda specification: task)
+    with pytest.raises(CalibrationError, match="secret"):
+        initial_model.calibrate_model(create_specification(tmp_path, REPLICAS))

@@ -97,12 +97,18 @@ def train_initial_model(
     runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
     from mirelay.tasks.recipe_fitting import fit_recipe
-    from mirelay.validation.calibrator import calibrate
+    from mirelay.validation.calibrator import calibrate, check_datasets
 
+    check_datasets(training_data, secret_data)  # Before the rate search, which can take minutes.
     parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
     on_progress(0)
     recipe = fit_recipe(
-        runner, training_data, specification.recipe, seed=seed, pretrained_weights=pretrained
+        runner,
+        training_data,
+        specification.recipe,
+        seed=seed,
+        pretrained_weights=pretrained,
+        selects_backend=True,
     )
     weights, calibration, warnings = calibrate(
         runner,

@@ -1,5 +1,6 @@
 """Completes a recipe with the settings that depend on the operator's training data."""
 
+import logging
 import math
 from collections.abc import Mapping
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from mirelay.tasks.backend_selection import select_training_backend
 from mirelay.tasks.label_shift import count_labels
 from mirelay.tasks.recipe import RecipeSettings, collect_settings, create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
@@ -22,6 +24,8 @@ _MAX_WORSE_TRIAL_COUNT = 2
 # The trial is short and unskewed, so it favors a higher rate than a relay (journal/recipe.md).
 _RELAY_RATE_SHARE = 0.5
 
+_logger = logging.getLogger(__name__)
+
 
 def fit_recipe(
     runner: ModelRunner,
@@ -30,8 +34,12 @@ def fit_recipe(
     *,
     seed: int,
     pretrained_weights: Weights | None = None,
+    selects_backend: bool = False,
 ) -> RecipeSettings:
-    """Like `create_recipe`, but measure the label counts, and a rate if none is given."""
+    """Like `create_recipe`, but measure the label counts, and a rate if none is given.
+
+    With `selects_backend`, the search runs on the fastest backend, so its result depends on timing.
+    """
     task, is_pretrained = runner.task, pretrained_weights is not None
     recipe = create_recipe(task, overrides, is_pretrained=is_pretrained)
     fields = collect_settings(task, overrides, is_pretrained)
@@ -50,6 +58,8 @@ def fit_recipe(
     if needs_counts:
         recipe = replace(recipe, label_counts=count_labels(runner, weights, training_data, indices))
     if needs_rate:
+        if selects_backend:
+            select_training_backend(runner, weights, training_data)
         rate = _search_learning_rate(runner, recipe, weights, training_data, indices)
         recipe = replace(recipe, learning_rate=_RELAY_RATE_SHARE * rate)
     return recipe
@@ -72,6 +82,7 @@ def _search_learning_rate(
                 run_recipe_step(session, trial, 0)
             trained = session.get_live_weights()
         loss = float(runner.compute_losses(trained, dataset, held_out).mean())
+        _logger.info("Searching for a learning rate: %g gives the loss %.4g", rate, loss)
         losses.append(loss if math.isfinite(loss) else math.inf)
         if len(losses) - losses.index(min(losses)) > _MAX_WORSE_TRIAL_COUNT:
             break
