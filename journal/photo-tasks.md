@@ -11,8 +11,8 @@ pass a gate whose secret photos come from somebody else's camera.
 No large set of independent color photographs was available. `masked-photos` ran on overlapping crops
 of 37 wallpaper photographs: 13 for the operator, 6 for each of three contributors and 6 for the test
 set. A collection of six scenes is far narrower than a real one, and its crops are far more redundant.
-`photo-classes` ran on Fashion-MNIST. [manual.md](manual.md#indexing) has the results
-on seeds that were not used for tuning. Everything below is seed 0, with the `mini` preset.
+`photo-classes` ran on Fashion-MNIST.
+Everything below is seed 0, with the `mini` preset.
 
 ## The masked recipe
 

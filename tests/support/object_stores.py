@@ -36,7 +36,7 @@ async def serve_directory(directory, monkeypatch):
 @asynccontextmanager
 async def serve_bucket(directory, monkeypatch):
     if not (shutil.which("minio") and shutil.which("curl")):
-        pytest.skip("minio or curl is not installed (docs/storage.md)")
+        pytest.skip("minio or curl is not installed (journal/manual.md)")
     with reserve_replicas(1) as (ports,):
         address = f"127.0.0.1:{ports.port}"
         for name in [name for name in os.environ if name.startswith("AWS_")]:
