@@ -175,7 +175,7 @@ def test_poison_is_confirmed_on_examples_that_the_gate_never_reads(chain, monkey
         samples.append(set())
         finding = check(OutputCache(chain.runner, secret_data), calibration, *versions)
         assert finding.reason_code is ReasonCode.HARM
-    assert [len(sample) for sample in samples] == [128, 512, 512]
+    assert [len(sample) for sample in samples] == [256, 512, 512]
     assert samples[2].isdisjoint(samples[0] | samples[1])
 
 
@@ -187,6 +187,15 @@ def test_only_a_negative_insignificant_slope_needs_more_examples(
     comparisons = iter([Comparison(-slopes, slopes, 1.0, None)] * 3)
     assert judge_comparisons(chain.calibration, 0, comparisons) is None
     assert len(list(comparisons)) == expected_unread_count
+
+
+@pytest.mark.parametrize(("standard_error_count", "is_refusal_expected"), [(3, False), (5, True)])
+def test_harm_near_the_limit_is_accepted(chain, standard_error_count, is_refusal_expected):
+    signs = np.resize([-1.0, 1.0], 512)
+    excess = standard_error_count * compute_standard_error(signs)
+    harms = chain.calibration.refusal_limits.overall + excess + signs
+    finding = judge_comparisons(chain.calibration, 0, [Comparison(harms, signs, 1.0, None)])
+    assert bool(finding) is is_refusal_expected
 
 
 def test_harm_to_one_group_is_found():

@@ -15,8 +15,7 @@ from mirelay.validation.weight_checks import check_weights, compute_delta_norm
 _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 # The self-check has none, so that another processor's rounding cannot cause a forfeit.
 _ROUNDING_TOLERANCE = 0.005
-_REFUSAL_ERROR_RATE = 0.1
-_FORFEIT_ERROR_RATE = 1e-4
+_ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
 _MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
 _MIN_SLOPE_PER_CURVATURE = 0.25  # A chain whose loss does not rise has a mean of at least 0.5.
@@ -46,7 +45,7 @@ def recheck_harm(
 ) -> Finding | None:
     """Repeat the gate's harm tests on its largest sample, for a challenge without evidence."""
     comparison = compare_versions(cache, parent, child, range(MAX_GATE_EXAMPLE_COUNT))
-    return find_harm(comparison, calibration.refusal_limits, _REFUSAL_ERROR_RATE)
+    return find_harm(comparison, calibration.refusal_limits, _ERROR_RATE)
 
 
 def confirm_harm(
@@ -61,7 +60,7 @@ def confirm_harm(
     screening = compare_versions(cache, parent, child, offsets[: _EXAMPLE_COUNTS[0]])
     if screening.is_finite and not is_harm_suspected(screening, limits):
         return None
-    return find_harm(compare_versions(cache, parent, child, offsets), limits, _FORFEIT_ERROR_RATE)
+    return find_harm(compare_versions(cache, parent, child, offsets), limits, _ERROR_RATE)
 
 
 def judge_comparisons(
@@ -70,7 +69,7 @@ def judge_comparisons(
     """Read growing samples while an estimate fails its limit. An undecided turn is accepted."""
     limits = calibration.refusal_limits
     for comparison in comparisons:
-        if finding := find_harm(comparison, limits, _REFUSAL_ERROR_RATE):
+        if finding := find_harm(comparison, limits, _ERROR_RATE):
             return finding
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
         min_slope = _compute_min_slope(calibration, delta_norm, comparison)
