@@ -25,7 +25,7 @@ class TrainingSummary(Message, frozen=True):
 
 
 class DailyEstimate(Message, frozen=True):
-    """One day in which every turn is accepted, uses its codec budget and earns full pay."""
+    """One turn per interval, each with its whole codec budget and full pay. Not an upper bound."""
 
     turn_count: int
     disk_bytes: int  # On each replica.

@@ -72,7 +72,7 @@ def _format_quality(quality: Quality) -> str:
 
 
 def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]:
-    yield f"Per day, if all {estimate.turn_count:,} turns are accepted and fully paid:"
+    yield f"Per day, for one fully paid turn in each interval ({estimate.turn_count:,} turns):"
     yield (
         f"  Disk:    {format_size(estimate.disk_bytes)} on each replica "
         f"({format_size(estimate.turn_bytes)} per turn)"
@@ -84,6 +84,7 @@ def format_estimate(estimate: DailyEstimate, pool_funding: int) -> Iterator[str]
     days = pool_funding / estimate.reward_credits
     duration = f"; pool_funding={pool_funding:,} lasts {days:,.2f} days" if pool_funding else ""
     yield f"  Rewards: {estimate.reward_credits:,} credits{duration}"
+    yield "Turns on small collections end early, so there can be more. The pool limits the rewards."
 
 
 def format_health(health: NetworkHealth, findings: Sequence[Finding]) -> Iterator[str]:
