@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from mirelay.cli.activities import ContributorActivity
 from mirelay.cli.check_text import format_report
@@ -18,6 +19,7 @@ from mirelay.contributor.requirements import LimitError, Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, QueueState
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.pages import PaySummary
 from mirelay.simulation.cluster.processes import ProcessGroup
 from tests.contributor.network import run_in_background, run_network, write_dataset
 from tests.contributor.scripted import (
@@ -54,7 +56,12 @@ async def test_check_needs_no_voucher_and_names_each_remedy(network, tmp_path, m
     assert report.practice.backend in findings["Speed"].detail
     text = " ".join(format_report(report).split())
     assert "locks a deposit" in text and "reveals your mix of classes" in text
-    assert f"Expect about {report.parameters.max_reward // 5} for an average turn" in text
+    assert "No turn is settled yet" in text
+    paid_report = replace(report, pay=PaySummary(7, 4, 50, 2, 20, 1, 400))
+    assert (
+        "last 7 turns, 4 were paid, with a mean reward of 12.5; 2 cost a fee, and 1 lost"
+        in " ".join(format_report(paid_report).split())
+    )
     status = await network.client.get_status()
     assert (status.account_count, status.ticket_count) == (0, 0)
 

@@ -8,10 +8,10 @@ from mirelay.cli.privacy_text import PRIVACY_NOTICE
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
 from mirelay.protocol.network import Parameters
+from mirelay.protocol.pages import PaySummary
 
 _COLORS = {Verdict.OK: "green", Verdict.WARNING: "yellow", Verdict.FAILED: "red"}
 _FINDING_INDENT = " " * 20
-_TYPICAL_REWARD_SHARE = 0.2  # Of `max_reward` (docs/validation.md).
 
 
 def format_report(report: ReadinessReport) -> str:
@@ -28,7 +28,8 @@ def format_report(report: ReadinessReport) -> str:
     sections = [
         "\n".join(map(_format_finding, report.findings)),
         _format_section(
-            "What you can earn and lose", [*_list_payment_terms(report.parameters), wait]
+            "What you can earn and lose",
+            [*_list_payment_terms(report.parameters, report.pay), wait],
         ),
         _format_section("What leaves this machine", _list_disclosures(report.turn_bytes)),
         *(
@@ -53,14 +54,23 @@ def _format_section(title: str, items: list[str]) -> str:
     return "\n".join([click.style(title, bold=True), *lines])
 
 
-def _list_payment_terms(parameters: Parameters) -> list[str]:
+def _describe_pay(pay: PaySummary) -> str:
+    if not pay.settled_count:
+        return "No turn is settled yet. Test networks paid under a quarter of that on average."
+    return (
+        f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
+        f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}; {pay.fee_count} cost a fee, "
+        f"and {pay.forfeit_count} lost the deposit."
+    )
+
+
+def _list_payment_terms(parameters: Parameters, pay: PaySummary) -> list[str]:
     return [
         f"A turn locks a deposit of {parameters.deposit} credits. If it is accepted, the deposit "
         f"returns with a reward of up to {parameters.max_reward}, after a challenge window of "
         f"{parameters.window_ms / 1000:,g} s. If it is rejected or overturned, you lose the "
         "deposit.",
-        f"Expect about {_TYPICAL_REWARD_SHARE * parameters.max_reward:,.0f} for an average turn, "
-        "as measured on test networks. The reward depends on what yours adds to the model, "
+        f"{_describe_pay(pay)} The reward depends on what yours adds to the model, "
         "relative to recent turns. A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
         f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, the fee "

@@ -43,6 +43,7 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.overview import Overview
+from mirelay.protocol.pages import NetworkPage
 from mirelay.protocol.receipts import Statement
 from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
@@ -80,6 +81,9 @@ class NetworkClient(BaseClient):
 
     async def get_lenient_status(self) -> LenientStatus:
         return await self._read("/v1/status", LenientStatus)
+
+    async def get_network_page(self) -> NetworkPage:
+        return await self._read("/v1/pages/network", NetworkPage)
 
     async def get_overview(self, preferred_replica_id: int | None = None) -> Overview:
         decode = create_json_decoder(Overview)

@@ -17,6 +17,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import WaitEstimate
+from mirelay.protocol.pages import PaySummary
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
 
@@ -29,6 +30,7 @@ class ReadinessReport(Message, frozen=True):
     stall: Stall | None  # Of the network, so it does not affect `has_passed`.
     turn_bytes: int
     parameters: Parameters
+    pay: PaySummary
 
 
 class ReadinessCheck:
@@ -75,6 +77,7 @@ class ReadinessCheck:
             stall=overview.stall,
             turn_bytes=requirements.turn_bytes,
             parameters=parameters,
+            pay=(await client.get_network_page()).pay,
         )
 
     async def _assess_practice(
