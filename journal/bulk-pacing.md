@@ -61,9 +61,9 @@ the row before. Two figures in a cell are two phases of that run. The p99 is tha
   and the rate fell to 10%. Limiting unsent bytes, repeating a probe after 0.1 s, and shortening the backoff of refused downloads together
   raised the surge from 52 to 76% of the links over its 60 s. The first of those runs had shorter turns.
 - **A remembered rate caused an election.** The links were lowered from 1,000 to 200 Mbit/s between two crowds. An unused rate now halves in 7 s.
-- **A late timer is a poor sign of a busy loop.** With batches of 2 ms, timers are punctual at 75% of a core, while each step of a turn takes twice as long.
+- **A late timer is a poor sign of a busy loop.** A leader at 67% of a core still filled its link, while an upload took twice as long.
   The loop's own CPU time replaced it. The price is that a leader under 2,000 joins fills only 30% of its link.
-- **The bucket moved to shared memory.** Workers asked the main process for each block, 1,000 times a second. Its main process went from 0.41 to 0.33 cores
+- **The bucket moved to shared memory.** Workers asked the main process for each block, 1,000 times a second. That process went from 0.41 to 0.32 cores
   on an average follower, together with the cheaper probes.
 
 Tried without a visible gain, and removed: a GIL switch interval of 0.5 ms, and `SCHED_BATCH` for workers. Both were part of the seventh row.

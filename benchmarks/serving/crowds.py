@@ -16,11 +16,11 @@ from benchmarks.serving.preparation import FRONT_COUNT, sign_registration, sign_
 from benchmarks.serving.schedule import GAP_S, run_until, sleep_until
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.transfers import MIN_DOWNLOAD_CHUNK_BYTES
-from mirelay.protocol.api import SNAPSHOT_INTERVAL, Presence, QueueState
+from mirelay.protocol.api import Presence, QueueState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.simulation.history import Exchange
 from mirelay.simulation.light_clients.accounts import derive_key
+from mirelay.simulation.light_clients.surge import download_head
 from mirelay.simulation.load.zipf import draw_zipf_index
 from tests.replica.raw_http import Endpoint
 
@@ -74,25 +74,9 @@ async def run_downloads(clients, phase, share):
     return results
 
 
-async def download_head(client):
-    """Make the requests of a newcomer, but discard the bytes."""
-    head_version = (await client.get_head()).version
-    versions = await client.get_versions(head_version - head_version % SNAPSHOT_INTERVAL)
-    snapshot_bytes = (await client.get_genesis()).weights.size_bytes
-    files = {f"/v1/versions/{versions[0].version}/weights": snapshot_bytes}
-    for version in versions[1:]:
-        files |= {f"/v1/blobs/{blob.hash}": blob.size_bytes for blob in version.segments}
-    for path, size_bytes in files.items():
-        replica_id = None
-        for offset in range(0, size_bytes, MIN_DOWNLOAD_CHUNK_BYTES):
-            byte_count = min(MIN_DOWNLOAD_CHUNK_BYTES, size_bytes - offset)
-            chunk = await client.get_byte_range(path, offset, byte_count, replica_id)
-            replica_id = chunk.replica_id
-
-
 async def measure_download(client, results):
     start_time = time.monotonic()
-    await download_head(client)
+    await download_head(client, lambda byte_count: None)
     results["download"].append(time.monotonic() - start_time)
 
 
