@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 import signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -14,6 +15,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.channel import RelayedResponse
+from mirelay.replica.workers import process as worker_process
 from mirelay.replica.workers import read_cache
 from mirelay.replica.workers.pool import MIN_CONNECTION_COUNT, get_worker_count
 from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
@@ -134,3 +136,10 @@ async def test_workers_start_only_for_a_crowd(start_network):
     workers = await wait_for_workers(network.cluster, 0, 1)
     assert any(has_connection(worker, crowd[-1]) for worker in workers)
     assert (await crowd[-1].exchange(HEAD_REQUEST)).outcome == "ok"
+
+
+async def test_worker_exits_before_a_handler_sees_the_closed_channel(monkeypatch):
+    exit_codes, channel = [], worker_process._WorkerChannel(None)
+    monkeypatch.setattr(worker_process, "os", SimpleNamespace(_exit=exit_codes.append))
+    channel.connection_lost(None)
+    assert (exit_codes, channel.closed.is_set()) == ([0], False)

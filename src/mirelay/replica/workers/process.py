@@ -43,13 +43,19 @@ class WorkerArguments(msgspec.Struct, frozen=True):
     state_descriptor: int
 
 
+class _WorkerChannel(Channel):
+    def connection_lost(self, exc: Exception | None) -> None:
+        """Exit before a handler fails with status 500. The kernel closes all connections."""
+        os._exit(0)
+
+
 async def _run_worker(arguments: WorkerArguments) -> None:
     loop = asyncio.get_running_loop()
     context = create_public_server_context(
         Path(os.fsdecode(arguments.certificate_file)), Path(os.fsdecode(arguments.tls_key_file))
     )
     _, channel = await loop.connect_accepted_socket(
-        lambda: Channel(lambda channel, *_: channel.close()),  # Only a worker starts exchanges.
+        lambda: _WorkerChannel(lambda channel, *_: channel.close()),  # Only workers start exchanges
         socket.socket(fileno=arguments.channel_descriptor),
     )
     shared_state = map_shared_state(arguments.state_descriptor)
@@ -63,10 +69,7 @@ async def _run_worker(arguments: WorkerArguments) -> None:
     handover.setblocking(False)
     loop.add_reader(handover, _receive_sockets, handover, admission)
     channel.send_message(next(channel.exchange_ids), messages.WorkerReady())
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(table.close_expired_connections())
-        await channel.closed.wait()
-        os._exit(0)  # The kernel closes all connections at once, and nothing needs saving.
+    await table.close_expired_connections()
 
 
 def _receive_sockets(handover: socket.socket, admission: Admission) -> None:
