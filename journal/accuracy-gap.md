@@ -22,6 +22,22 @@ publish each photo's effect again, and the gate treats reused data as cheating, 
 In fine-tuning, pooled training has 85.6% after six epochs and 80.1% after one. At version 52, skew costs 4.0 points,
 rebasing 0.8 and quantization nothing. On text at version 30, rebasing costs 1.6 points and quantization nothing.
 
+## Result
+
+Offline chains of seeds 1, 2 and 3, before and after the initialization below and the [lower leak](membership-inference.md):
+
+| | Classification | Fine-tuning | Masked |
+|---|---|---|---|
+| Accuracy before, without dropouts | 55.2, 53.9, 54.7 | 78.7, 78.7, 80.2 | |
+| After | 58.4, 56.6, 58.4 | **77.9, 77.8, 79.9** | |
+| Efficiency at 50% before | 7.6, 3.9, 6.4 | 3.2, 3.2, 3.0 | 9.2, 7.3, 7.6 |
+| After | 9.0, 4.5, 6.0 | 4.2, 2.9, 3.5 | 11.1, 7.2, 7.5 |
+| At depth 1 before | 6.4, 3.9, 3.7 | 1.8, 1.8, 2.0 | |
+| After | 11.3, 8.1, 4.8 | 5.9, 1.9, 2.7 | |
+
+Fine-tuning pays 0.7 points for its privacy. The efficiencies after the change have one rate for the ideal relay, whose curve is nearly
+flat, and their small turns sent half of the bytes. They show no more than that learning did not become slower.
+
 ## Initialization
 
 The wrong guess was that a better update would help: nearly every change below is within the noise. The weights before the

@@ -35,7 +35,9 @@ Efficiency at 50% on seed 0, before [distillation](recipe.md) was added. Accurac
 - Alpha is flat near 0.7. Text had 1.794, 1.785, 1.794 and 1.818 at 0.5, 0.65, 0.8 and 0.95. Fine-tuning had
   0.944, 0.915 and 0.914 at 0.4, 0.7 and 0.9, where one large skewed turn did twice the harm.
 
-## The final defaults on seeds 1, 2 and 3
+## The first defaults on seeds 1, 2 and 3
+
+[accuracy-gap.md](accuracy-gap.md) has those of the current recipe.
 
 The ideal relay was retuned on the new version 0, to rates of 0.00003 for classification and 0.00004 for
 fine-tuning. At 0.0001 it ended at 1.88 instead of 1.68, and at 1.23 instead of 1.09. Its curves for these
