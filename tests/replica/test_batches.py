@@ -39,7 +39,7 @@ def register_account(network, index):
     return network.post_request(compute_hash(f"account {index}"), create_registration())
 
 
-def test_small_requests_share_one_round_trip_and_large_ones_are_split():
+def test_small_requests_share_one_round_trip_and_large_ones_are_split(monkeypatch):
     def commit_requests(create_request):
         """Return the numbers of entries that were proposed before the first commit, and in all."""
         index, signers = node.last_index, [compute_hash(f"account {i}") for i in range(400)]
@@ -60,6 +60,7 @@ def test_small_requests_share_one_round_trip_and_large_ones_are_split():
     network.run_until(network.has_converged)
     assert commit_requests(create_registration) == (7, 7)
     assert commit_requests(commands.JoinQueue) == (7, 7)
+    monkeypatch.setattr(proposer, "_MAX_BATCH_LENGTH", 400)  # Only their size splits these.
     assert commit_requests(lambda: commands.WithdrawCredits(1, "\0" * 1000))[1] > 4
 
 

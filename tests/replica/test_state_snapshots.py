@@ -112,7 +112,8 @@ class RestartingMachine(LedgerMachine):
                 assert convert_to_builtins(self._ledger.state) == expected
 
 
-def test_snapshot_and_tail_equal_a_full_replay(tmp_path):
+def test_snapshot_and_tail_equal_a_full_replay(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshot_codec, "MAX_CACHED_ITEM_COUNT", 1)
     run_state_machine_as_test(
         lambda: RestartingMachine(tmp_path),
         settings=settings(max_examples=15, stateful_step_count=50),

@@ -36,12 +36,14 @@ async def relay_requests(requests):
 
 
 async def test_read_passes_the_writes_of_its_address():
-    assert (50, RelayedResponse) in (await relay_requests([WRITE] * 50 + [READ]))[0]
+    frame = (await relay_requests([WRITE] * 50 + [READ]))[0]
+    assert (50, RelayedResponse) in frame
+    assert (25, RelayedResponse) not in frame
 
 
 async def test_first_frame_has_all_reads_behind_a_backlog_of_writes():
     frame = (await relay_requests([WRITE] * 200 + [READ] * 20))[0]
-    assert {index for index, _ in frame} >= set(range(200, 220))
+    assert {index for index, _ in frame if index >= 25} == set(range(200, 220))
 
 
 async def test_late_reads_and_writes_are_shed_but_polls_are_not(monkeypatch):
