@@ -29,7 +29,7 @@ _NODES = [(Role.REPLICA, index) for index in range(3)] + [(Role.VALIDATOR, i) fo
 _TIMEOUT_S = 600
 
 _Edit = tuple[str, str, str]  # File, old text and new text.
-_NEXT_RELEASE_EDITS: list[_Edit] = [
+NEXT_RELEASE_EDITS: list[_Edit] = [
     (
         "protocol/rules_versions.py",
         f"MAX_RULES_VERSION = {MAX_RULES_VERSION}",
@@ -145,8 +145,8 @@ def summarize_run(directory: Path) -> dict[str, Any]:
 
 
 async def run_benchmark(directory: Path, seed: int) -> None:
-    next_command = create_release(directory / "next", _NEXT_RELEASE_EDITS)
-    command = create_release(directory / "harness", [*_NEXT_RELEASE_EDITS, *_HARNESS_EDITS])
+    next_command = create_release(directory / "next", NEXT_RELEASE_EDITS)
+    command = create_release(directory / "harness", [*NEXT_RELEASE_EDITS, *_HARNESS_EDITS])
     scenario_path, log_path = directory / "scenario.toml", directory / "harness.log"
     command += ["simulate", str(scenario_path), "--directory", str(directory / "run")]
     command += ["--report", str(directory / "report.json")]

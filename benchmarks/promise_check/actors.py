@@ -10,20 +10,21 @@ from pathlib import Path
 import numpy as np
 from blake3 import blake3
 
-from benchmarks.promise_check.checker import Json, compute_request_id
-from benchmarks.promise_check.recorder import Client
+from benchmarks.promise_check.ledger_checker import Json, compute_request_id
+from benchmarks.promise_check.network import TASK_OPTIONS
+from benchmarks.promise_check.recorder import RETRYABLE_STATUSES, Client, Recorder
 from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.strategy import StrategyContext
 from mirelay.simulation.strategies.training import train_weights
 from mirelay.tasks.recipe import decode_recipe
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.validation.calibration import decode_calibration
 from mirelay.weights.segment import encode_turn
 from mirelay.weights.snapshot import load_weights
 
 _BEHAVIORS = ("backdoor", "noise", "past_lease", "backdoor", "wrong_hash", "past_deadline", "harm")
+_BURST_LENGTH = 16
 
 
 async def run_reader(client: Client, replica_ids: list[int], account_ids: list[str]) -> None:
@@ -35,6 +36,40 @@ async def run_reader(client: Client, replica_ids: list[int], account_ids: list[s
         for _ in range(3):
             await client.send_attempt(replica_id, path)
         await asyncio.sleep(random.expovariate(8))
+
+
+async def run_downloader(client: Client) -> None:
+    """Download old versions, so that faults interrupt their rebuilds."""
+    while True:
+        version = random.randint(0, (await client.fetch_json("/v1/head"))["version"])
+        replica_id = random.choice(client.recorder.replica_ids)
+        await client.send_attempt(replica_id, f"/v1/versions/{version}/weights")
+        await asyncio.sleep(random.expovariate(1))
+
+
+async def run_registrations(recorder: Recorder, tokens: list[str]) -> None:
+    """Two accounts compete for each voucher. Bursts leave several entries uncommitted."""
+    async with asyncio.TaskGroup() as group:
+        for index, token in enumerate(tokens):
+            if index % _BURST_LENGTH == 0:
+                await asyncio.sleep(random.expovariate(0.25))
+            for _ in range(2):
+                group.create_task(_register_account(Client(recorder), token))
+
+
+async def _register_account(client: Client, token: str) -> None:
+    """Send each attempt to a random replica, so that followers forward most of them."""
+
+    async def send_request(message: Json) -> bool:
+        while True:
+            replica_id = random.choice(client.recorder.replica_ids)
+            reply = await client.send_attempt(replica_id, "/v1/requests", message)
+            if reply["status"] not in RETRYABLE_STATUSES:
+                return reply["body"].get("ledger_index") is not None
+            await asyncio.sleep(random.uniform(0.5, 3))
+
+    if await send_request(client.sign_redemption(token)):
+        await send_request(client.sign_request("join_queue", max_deposit=400, client_version=2))
 
 
 async def run_writer(client: Client) -> None:
@@ -66,9 +101,10 @@ class ScriptedHolder:
     def __init__(self, client: Client, data_path: Path, recipe_record: Json) -> None:
         self._client = client
         self._recipe_record = recipe_record
-        self._runner = ModelRunner(load_task("synthetic-images", TINY_TASK_OPTIONS))
+        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
         self._dataset = self._runner.task.load_dataset(data_path)
         self._sequences = itertools.count(1)
+        self._seen_time_ms = 0
 
     async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
         behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
@@ -82,8 +118,11 @@ class ScriptedHolder:
     async def _send_poll(self, weights_hash: str | None, turn_id: int | None) -> Json:
         presence = {"device_id": "device", "sequence": next(self._sequences), "client_version": 2}
         presence |= {"weights_hash": weights_hash, "turn_id": turn_id}
+        presence["seen_time_ms"] = self._seen_time_ms
         message = self._client.sign_message("presence", presence)
-        return (await self._client.send_with_retries("/v1/presence", message))["body"]
+        reply = (await self._client.send_with_retries("/v1/presence", message))["body"]
+        self._seen_time_ms = reply.get("time_ms", self._seen_time_ms)
+        return reply
 
     async def _wait_for_promotion(self) -> Json | None:
         reply, turn = {}, {}
@@ -97,6 +136,7 @@ class ScriptedHolder:
 
     async def _submit_turn(self, behavior: str, reply: Json) -> None:
         client, turn, turn_id = self._client, reply["turn"], reply["turn"]["turn_id"]
+        client.recorder.write_record("label", turn_id=turn_id, behavior=behavior)
         deadline = time.monotonic() + (turn["deadline_ms"] - reply["time_ms"]) / 1000
         parent = await client.send_with_retries(f"/v1/versions/{turn['parent_version']}/weights")
         encoding = asyncio.create_task(

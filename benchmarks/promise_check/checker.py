@@ -1,7 +1,4 @@
-"""Checks a recorded history against the promises. It imports nothing from Mirelay.
-
-The name of a check starts with the number of its promise in docs/promises.md, if it has one.
-"""
+"""Checks the clients' records against the ledger. It imports nothing from Mirelay."""
 
 import bisect
 import json
@@ -9,48 +6,27 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Set
 from itertools import accumulate
-from typing import Any
 
-from blake3 import blake3
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
-Json = dict[str, Any]
+from benchmarks.promise_check.ledger_checker import Json, LedgerChecker
 
 _BOOK_NAMES = {"deposit": "locked", "bond": "locked", "reserved": "reserved_rewards"}
 _BOOK_NAMES |= {name: name for name in ("reward_pool", "forfeited_pool", "withdrawn", "external")}
+_MIN_OUTAGE_S = 0.6  # A leader cannot distinguish a shorter one from a delayed heartbeat.
 
 
-def compute_request_id(message: Json) -> str:
-    return blake3((message["signer"] + message["payload"]).encode()).hexdigest()
-
-
-def encode_signed_bytes(purpose: str, network_id: str, message: Json) -> bytes:
-    scope = " ".join(filter(None, (network_id, message.get("checkpoint"))))
-    return f"mirelay/1\n{purpose}\n{scope}\n{message['payload']}".encode()
-
-
-class Checker:
-    """Replays the ledger's events, and compares each reply with the state at its index."""
+class Checker(LedgerChecker):
+    """Compares each reply with the state at its index."""
 
     def __init__(self, records: list[Json], earlier_ids: Set[str] = frozenset()) -> None:
         """`earlier_ids` are the `scripted_ids` of the history before a restore."""
-        self.check_counts: Counter[str] = Counter()
-        self.coverage: Counter[str] = Counter()
-        self.violations: dict[str, list[str]] = defaultdict(list)
         self._records = defaultdict(list)
         for record in records:
             self._records[record["kind"]].append(record)
-        self._entries = max((item["entries"] for item in self._records["ledger"]), key=len)
-        genesis = self._entries[0]["events"][0]["genesis"]
-        self._parameters = genesis["parameters"]
-        self._weights_hashes = [genesis["weights_hash"]]
-        self._public_hashes = {genesis["weights"]["hash"]}
-        self._amounts: Counter[str] = Counter()
-        self._turns: dict[int, Json] = {}
-        self._pending_ids: list[int] = []
-        self._applied_indexes: dict[str, int] = {}
-        self.scripted_ids = earlier_ids | {item["client"] for item in self._records["exchange"]}
+        super().__init__(
+            entries=max((item["entries"] for item in self._records["ledger"]), key=len),
+            scripted_ids=earlier_ids | {item["client"] for item in self._records["exchange"]},
+            behaviors={item["turn_id"]: item["behavior"] for item in self._records["label"]},
+        )
 
     def check_history(self) -> "Checker":
         replies = defaultdict(list)
@@ -74,140 +50,6 @@ class Checker:
         self._check_real_windows()
         return self
 
-    def _check(self, name: str, condition: object, detail: object) -> None:
-        self.check_counts[name] += 1
-        if not condition:
-            self.violations[name].append(str(detail)[:600])
-
-    def _check_entry(self, index: int, entry: Json) -> None:
-        body = {key: value for key, value in entry.items() if key != "hash"}
-        text = json.dumps(body, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
-        previous_hash = self._entries[index - 2]["hash"] if index > 1 else "0" * 64
-        actual = (entry["index"], entry["previous_hash"], entry["hash"])
-        expected = (index, previous_hash, blake3(text.encode()).hexdigest())
-        self._check("hash chain", actual == expected, index)
-        for command in entry["commands"]:
-            if command["type"] == "signed":
-                self._check("signatures", self._is_signed(command), command)
-        changes: Counter[tuple[str, str]] = Counter()
-        for event in entry["events"]:
-            if event["type"] == "transfer":
-                changes[event["source"], event["destination"]] += event["amount"]
-        for event in entry["events"]:
-            self._apply_event(event, entry, changes)
-        if any(event.get("restored_version") is not None for event in entry["events"]):
-            older = [n for n in self._pending_ids if self._turns[n]["assigned_index"] < index]
-            self._check("2: a revert voids the pipeline", not older, index)
-
-    def _is_signed(self, message: Json) -> bool:
-        content = encode_signed_bytes("request", self._entries[0]["hash"], message)
-        try:
-            key = VerifyKey(bytes.fromhex(message["signer"]))
-            return bool(key.verify(content, bytes.fromhex(message["signature"])))
-        except BadSignatureError:
-            return False
-
-    def _apply_event(self, event: Json, entry: Json, changes: Counter[tuple[str, str]]) -> None:
-        turn_id = event.get("turn_id") or event.get("challenge", {}).get("turn_id")
-        turn = self._turns.get(turn_id, {})
-        match event["type"]:
-            case "transfer":
-                self._amounts[event["source"]] -= event["amount"]
-                self._amounts[event["destination"]] += event["amount"]
-                is_covered = event["source"] == "external" or self._amounts[event["source"]] >= 0
-                self._check("5: no negative term", is_covered and event["amount"] > 0, event)
-            case "request_applied":
-                is_new = event["request_id"] not in self._applied_indexes
-                self._check("a request applies once", is_new, event)
-                self._applied_indexes[event["request_id"]] = entry["index"]
-            case "parameters_changed":
-                self._parameters = event["parameters"]
-            case "turn_assigned":
-                turn = {"terms": self._parameters, "assigned_index": entry["index"]}
-                self._turns[turn_id] = event | turn | {"challenge_count": 0}
-                self._pending_ids.append(turn_id)
-            case "role_changed":
-                turn["parent_version"] = event["parent_version"]
-            case "turn_submitted":
-                is_holder = self._pending_ids[:1] == [turn_id] and "submission" not in turn
-                self._check("2: only the senior turn submits", is_holder, event)
-                turn["submission"] = event
-            case "version_accepted":
-                self._check_version(event, entry, turn)
-            case "turn_refused" | "challenge_supported":
-                turn[f"suspicion {event.get('challenge_id')}"] = event["suspicion"]
-            case "confirmation_reported":
-                suspicion = turn[f"suspicion {event['challenge_id']}"]
-                is_other = event["validator_index"] != suspicion["validator_index"]
-                is_old = entry["time_ms"] >= suspicion["time_ms"] + turn["terms"]["gate_timeout_ms"]
-                self._check("another validator confirms", is_other or is_old, event)
-                turn["is_confirmed"] = event["finding"] is not None
-            case "turn_audited":
-                turn["reward"] = event["audit"]["reward"]
-            case "challenge_opened":
-                self._check("4: challenges are timely", entry["time_ms"] < turn["end_ms"], event)
-                turn["challenge_count"] += 1
-            case "challenge_closed":
-                self.coverage[f"challenge is_upheld={event['is_upheld']}"] += 1
-                turn["challenge_count"] -= 1
-            case "turn_closed":
-                self._check_settlement(event, entry, turn, changes)
-        is_verdict = event["type"] in ("version_accepted", "turn_refused", "turn_closed")
-        if is_verdict and turn_id in self._pending_ids:
-            if len(self._pending_ids) >= self._parameters["pipeline_depth"]:
-                self.coverage[f"full pipeline: {event.get('reason_code', event['type'])}"] += 1
-            self._pending_ids.remove(turn_id)
-
-    def _check_version(self, event: Json, entry: Json, turn: Json) -> None:
-        head = len(self._weights_hashes) - 1
-        is_child = (event["parent_version"], event["version"]) == (head, head + 1)
-        self._check("2: one child of the head", is_child, event)
-        if turn:
-            is_holder = self._pending_ids[:1] == [turn["turn_id"]]
-            self._check(
-                "2: trained on the head", is_holder and turn["parent_version"] == head, event
-            )
-            expected_hash = turn["submission"]["weights_hash"]
-            self._public_hashes |= {blob["hash"] for blob in turn["submission"]["segments"]}
-            turn["end_ms"] = entry["time_ms"] + turn["terms"]["window_ms"]
-            turn["end_ms"] = max(turn["end_ms"], event["window_end_ms"])
-            turn["accepted_index"] = entry["index"]
-        else:
-            expected_hash = self._weights_hashes[event["restored_version"]]
-        self._check("2: weights are those submitted", event["weights_hash"] == expected_hash, event)
-        self.coverage["version" if turn else "revert"] += 1
-        self._weights_hashes.append(event["weights_hash"])
-
-    def _check_settlement(
-        self, event: Json, entry: Json, turn: Json, changes: Counter[tuple[str, str]]
-    ) -> None:
-        self._check("4: a turn settles once", "outcome" not in turn, event)
-        turn |= {"outcome": event["outcome"], "closed_index": entry["index"]}
-        account_id, deposit, terms = turn["account_id"], turn["deposit"], turn["terms"]
-        is_honest = account_id not in self.scripted_ids
-        author = "honest" if is_honest else "scripted"
-        self.coverage[f"{author} {event['outcome']}: {event['reason_code']}"] += 1
-        reward = changes[f"reserved:{turn['turn_id']}", account_id]
-        refunded = changes[f"deposit:{turn['turn_id']}", account_id]
-        forfeited = changes[f"deposit:{turn['turn_id']}", "forfeited_pool"]
-        expected = (event["reward"], event["refunded"], event["forfeited"], deposit)
-        actual = (reward, refunded, forfeited, refunded + forfeited)
-        self._check("5: transfers equal the settlement", actual == expected, event)
-        if event["outcome"] == "paid":
-            is_due = entry["time_ms"] >= turn["end_ms"] and not turn["challenge_count"]
-            is_audited = turn.get("reward") == reward <= terms["max_reward"]
-            self._check("4: paid after all reviews", is_due and is_audited and not forfeited, event)
-        elif event["outcome"] == "voided":
-            self._check("a void costs nothing", not reward and not forfeited, event)
-        elif event["outcome"] == "abandoned":
-            is_valid = forfeited >= terms["withdrawal_fee"] and "accepted_index" not in turn
-            self._check("5: an abandoned turn pays a fee", is_valid and not reward, event)
-        else:
-            self._check("5: a rejection forfeits", (reward, forfeited) == (0, deposit), event)
-            self._check("no honest turn is rejected", not is_honest, event)
-            if event["outcome"] == "overturned" or "suspicion None" in turn:
-                self._check("no forfeit rests on one test", turn.get("is_confirmed"), event)
-
     def _check_reply(self, reply: Json, entry: Json) -> None:
         self._check("3: a reply is of this ledger", reply["hash"] == entry["hash"], reply)
         status, body = reply["status"], reply["body"]
@@ -222,6 +64,9 @@ class Checker:
                     self._weights_hashes[-1],
                 )
                 self._check("3: head", is_equal and body["ledger_hash"] == entry["hash"], reply)
+                is_signed = self._is_signed("head", body["signed_head"], "replica")
+                is_equal = json.loads(body["signed_head"]["payload"]).items() <= body.items()
+                self._check("a head is signed", is_signed and is_equal, reply)
             case ["status"], 200:
                 books: Counter[str] = Counter()
                 for name, amount in self._amounts.items():
@@ -283,9 +128,25 @@ class Checker:
         commit_times = [-math.inf] * len(reply_times)
         for request_id, send_time in send_times.items():
             commit_times[self._applied_indexes[request_id]] = send_time
+        outages = self._list_outages()
         for turn in self._turns.values():
             if turn.get("outcome") == "paid":
                 start = max(commit_times[: turn["accepted_index"] + 1])
-                max_ms = 1000 * (min(reply_times[turn["closed_index"] :]) - start)
-                is_complete = max_ms >= turn["terms"]["window_ms"]
+                end = min(reply_times[turn["closed_index"] :])
+                outage_s = sum(max(min(end, to) - max(start, since), 0) for since, to in outages)
+                self.coverage["window with an outage"] += outage_s > 0
+                is_complete = 1000 * (end - start - outage_s) >= turn["terms"]["window_ms"]
                 self._check("4: the window lasts in real time", is_complete, turn["turn_id"])
+
+    def _list_outages(self) -> list[tuple[float, float]]:
+        """Return the intervals in which the hosts had stopped a majority of the replicas."""
+        outages, stopped_nodes, start = [], set(), math.inf
+        for item in self._records["availability"]:
+            (stopped_nodes.add if item["is_stopped"] else stopped_nodes.discard)(item["node"])
+            if len(stopped_nodes) > len(self._keys["replica"]) // 2:
+                start = min(start, item["end"])
+                continue
+            if item["end"] - start > _MIN_OUTAGE_S:
+                outages.append((start, item["end"]))
+            start = math.inf
+        return outages

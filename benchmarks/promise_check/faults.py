@@ -1,96 +1,118 @@
-"""Random overlapping faults of replicas, workers, validators and pipeline members."""
+"""Random overlapping faults of replicas, their child processes, validators and contributors.
+
+Each draw depends on the seed and the wall clock, so separate machines inject it at the same time.
+"""
 
 import asyncio
 import contextlib
-import itertools
 import random
 import signal
+import time
+from collections.abc import Callable
 
 import psutil
 
-from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, VALIDATORS, Network
-from benchmarks.promise_check.recorder import Client
+from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, VALIDATORS
+from benchmarks.promise_check.supervisor import Supervisor
 
+_PERIOD_S = 10  # Each series starts one fault at a random time in each period.
 # Kinds, the nodes to draw from, and the possible numbers of nodes.
 _SERIES = [
-    (("kill", "pause", "partition", "one_way_partition", "stop"), REPLICAS, (1, 1, 1, 2, 3)),
-    (("pause", "kill_workers", "pause_workers", "reboot", "empty_disk"), REPLICAS, (1,)),
+    (("kill", "pause", "partition", "one_way_partition", "stop"), REPLICAS, (1, 1, 2, 3)),
+    (("kill_children", "pause_children", "reboot", "empty_disk", "corrupt_state"), REPLICAS, (1,)),
     (("kill", "pause"), VALIDATORS, (1, 1, 2)),
-    (("kill", "pause", "pause", "stop"), CONTRIBUTORS, (1, 2, 3, 4)),
+    (("kill", "pause", "stop"), CONTRIBUTORS, (1, 2, 3, 4)),
 ]
 
 
-async def wait_until_current(client: Client, name: str) -> None:
-    async with asyncio.timeout(180):
-        while True:
-            reply = await client.send_attempt(REPLICAS.index(name), "/v1/replica")
-            if reply["body"].get("recovery_state") == "current":
-                return
-            await asyncio.sleep(0.05)
-
-
 class FaultInjector:
-    def __init__(self, network: Network, client: Client, seed: int) -> None:
-        self._network = network
-        self._client = client
-        self._generator = random.Random(seed)
-        self._faulted_names: set[str] = set()
+    def __init__(self, supervisor: Supervisor, seed: int) -> None:
+        self._supervisor = supervisor
+        self._network = supervisor.network
+        self._seed = seed
 
-    async def inject_until(self, is_finished: asyncio.Event) -> None:
-        await asyncio.gather(*(self._run_series(is_finished, *series) for series in _SERIES))
+    async def inject_while(self, is_enabled: Callable[[], bool]) -> None:
+        """A series has coprime numbers of kinds and counts, so it visits every pair in turn."""
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(_PERIOD_S - time.time() % _PERIOD_S)
+                period_index = round(time.time() / _PERIOD_S)
+                for kinds, candidates, counts in _SERIES:
+                    generator = random.Random(f"{self._seed} {period_index} {kinds}")
+                    kind = kinds[period_index % len(kinds)]
+                    names = generator.sample(candidates, counts[period_index % len(counts)])
+                    group.create_task(self._inject_fault(kind, names, generator, is_enabled))
 
-    async def _run_series(
-        self,
-        is_finished: asyncio.Event,
-        kinds: tuple[str, ...],
-        candidates: list[str],
-        counts: tuple[int, ...],
+    async def _inject_fault(
+        self, kind: str, names: list[str], generator: random.Random, is_enabled: Callable[[], bool]
     ) -> None:
-        generator = self._generator
-        while not is_finished.is_set():
-            names = generator.sample(candidates, len(candidates))
-            leader_id = (await self._client.fetch_json("/v1/replica"))["leader_id"]
-            if generator.random() < 0.5:
-                names.sort(key=f"replica-{leader_id}".__ne__)
-            names = [name for name in names if name not in self._faulted_names]
-            names = names[: generator.choice(counts)]
-            await self.inject_fault(generator.choice(kinds), names, generator.uniform(0.2, 5))
-            await asyncio.sleep(generator.uniform(1, 8))
-
-    async def inject_fault(self, kind: str, names: list[str], duration_s: float = 0) -> None:
-        self._faulted_names.update(names)
-        await asyncio.gather(*(self._fault_node(kind, name, names, duration_s) for name in names))
-        self._faulted_names.difference_update(names)
-
-    async def _fault_node(self, kind: str, name: str, names: list[str], duration_s: float) -> None:
-        network = self._network
-        label = f"{name.partition('-')[0]} {kind}"
-        self._client.recorder.write_record("fault", name=label, node=name, duration_s=duration_s)
+        duration_s, targets_leader = generator.uniform(0.2, 5), generator.random() < 0.5
+        await asyncio.sleep(generator.uniform(0, _PERIOD_S))
+        if is_enabled() and targets_leader and names[0] in REPLICAS:
+            client = self._supervisor.client
+            status = (await client.send_attempt(REPLICAS.index(names[0]), "/v1/replica"))["body"]
+            if (leader := f"replica-{status.get('leader_id')}") in set(REPLICAS) - set(names):
+                names[0] = leader
+        if not is_enabled():
+            return
         if kind.endswith("partition"):
-            links = list(itertools.product([name], set(REPLICAS) - set(names)))
-            links += [link[::-1] for link in links if kind == "partition"]
-            network.blocked_links.update(links)
-            await asyncio.sleep(duration_s)
-            network.blocked_links.subtract(links)
-        elif kind.startswith("pause") or kind == "kill_workers":
-            process = psutil.Process(network.processes[name].pid)
-            targets = process.children() if kind.endswith("workers") else [process]
-            _send_signal(targets, signal.SIGKILL if kind == "kill_workers" else signal.SIGSTOP)
-            await asyncio.sleep(duration_s)
-            _send_signal(targets, signal.SIGCONT)
-        else:
-            await network.stop_node(name, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
-            if kind == "reboot":
-                (network.root / name / "write-counter").unlink(missing_ok=True)
-            if kind == "empty_disk":
-                network.erase_disk(name)
-            await asyncio.sleep(duration_s)
-            network.start_node(name)
-            if kind in ("reboot", "empty_disk"):
-                await wait_until_current(self._client, name)
+            await self._block_links(kind, names, duration_s)
+            return
+        locks = self._supervisor.locks
+        names = [name for name in names if name in locks and not locks[name].locked()]
+        await asyncio.gather(*(self._fault_node(kind, name, duration_s) for name in names))
 
+    async def _block_links(self, kind: str, names: list[str], duration_s: float) -> None:
+        links = [(name, peer) for name in names for peer in REPLICAS if peer not in names]
+        links += [link[::-1] for link in links if kind == "partition"]
+        self._network.blocked_links.update(links)
+        await asyncio.sleep(duration_s)
+        self._network.blocked_links.subtract(links)
+        for name in self._supervisor.locks.keys() & names:
+            await self._supervisor.send_fault(kind, name)
 
-def _send_signal(processes: list[psutil.Process], signal_number: int) -> None:
-    for process in processes:
+    async def _fault_node(self, kind: str, name: str, duration_s: float) -> None:
+        supervisor, client = self._supervisor, self._supervisor.client
+        async with supervisor.locks[name]:
+            # The promises assume that only a minority has lost state at any time.
+            if kind == "empty_disk" and not all(
+                await asyncio.gather(*map(client.is_replica_current, client.recorder.replica_ids))
+            ):
+                return
+            if kind == "pause":
+                process = self._network.processes[name]
+                process.send_signal(signal.SIGSTOP)
+                await supervisor.send_availability(name, is_stopped=True)
+                await asyncio.sleep(duration_s)
+                await supervisor.send_availability(name, is_stopped=False)
+                process.send_signal(signal.SIGCONT)
+            elif kind.endswith("children"):
+                self._signal_children(name, signal.SIGKILL if "kill" in kind else signal.SIGSTOP)
+                await asyncio.sleep(duration_s)
+                self._signal_children(name, signal.SIGCONT)
+            else:
+                await self._restart_node(kind, name, duration_s)
+            await supervisor.send_fault(kind, name)
+
+    async def _restart_node(self, kind: str, name: str, duration_s: float) -> None:
+        supervisor, network = self._supervisor, self._network
+        await supervisor.stop_node(name, signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        if kind == "reboot":
+            network.delete_write_counter(name)
+        elif kind == "empty_disk":
+            network.erase_disk(name)
+        elif kind == "corrupt_state":
+            supervisor.corrupted_names.add(name)
+            paths = list((network.root / name).glob("data/state/*.sst"))
+            if paths and (content := bytearray((path := random.choice(paths)).read_bytes())):
+                content[random.randrange(len(content))] ^= 1
+                path.write_bytes(content)
+        await asyncio.sleep(duration_s)
+        await supervisor.start_node(name)
+
+    def _signal_children(self, name: str, signal_number: int) -> None:
+        """The children are the read workers and the process that rebuilds weights."""
         with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
+            for child in psutil.Process(self._network.processes[name].pid).children():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.send_signal(signal_number)

@@ -1,43 +1,124 @@
-"""Alters one field of a history at a time, to show that the check of that field can fail."""
+"""Alters one item of a history at a time, to show that each check of the checker can fail."""
 
 from unittest.mock import patch
 
-from benchmarks.promise_check.checker import Checker, Json
+from benchmarks.promise_check.checker import Checker
+from benchmarks.promise_check.ledger_checker import Json
 
-_PAID = {"type": "turn_closed", "outcome": "paid"}
-_HEAD_READ = {"path": "/v1/head", "status": 200}
-# The expected violation, fields that select the last such event or exchange, and new fields.
-_MUTATIONS = [
-    (
-        "1: receipts are kept",
-        {"path": "/v1/requests", "status": 200},
-        {"body": {"ledger_index": 1}},
-    ),
-    ("1: no observed entry is lost", _HEAD_READ, {"index": 10**9}),
-    ("2: one child of the head", {"type": "version_accepted"}, {"parent_version": 0}),
-    ("3: a replica is monotonic", _HEAD_READ, {"index": 1}),
-    ("3: reads are monotonic", _HEAD_READ, {"min_index": 10**9}),
-    ("3: a reply is of this ledger", _HEAD_READ, {"hash": ""}),
-    ("4: paid after all reviews", _PAID, {"turn_id": "first_paid"}),
-    ("4: a turn settles once", _PAID, {"turn_id": "first_paid"}),
-    ("5: a rejection forfeits", _PAID, {"outcome": "rejected"}),
-    ("5: no negative term", {"type": "transfer", "source": "reward_pool"}, {"amount": 10**9}),
-    ("5: books", {"type": "transfer", "source": "external"}, {"amount": 10**9}),
-    ("hash chain", _PAID, {"reasons": []}),
-]
+_SAMPLING_INTERVAL = 20  # Of the frequent exchanges. Omitting one causes no violation.
 
 
 def list_undetected_mutations(records: list[Json]) -> list[str]:
-    """Every 20th exchange suffices, and omitting the others causes none of these violations."""
-    records = [item for n, item in enumerate(records) if item["kind"] != "exchange" or n % 20 == 0]
-    entries = max((item["entries"] for item in records if item["kind"] == "ledger"), key=len)
-    items = [*records, *(event for entry in entries for event in entry["events"])]
-    undetected = []
-    for name, selector, changes in _MUTATIONS:
-        matches = [item for item in items if all(item.get(k) == v for k, v in selector.items())]
-        if changes == {"turn_id": "first_paid"}:
-            changes = {"turn_id": next(item["turn_id"] for item in matches if item["reward"])}
-        with patch.dict(matches[-1], changes):
-            if name not in Checker(records).check_history().violations:
-                undetected.append(name)
-    return undetected
+    """Return the checks that have no mutation, or that pass with it."""
+    scripted_ids = Checker(records).scripted_ids
+    records = [
+        item
+        for index, item in enumerate(records)
+        if item["kind"] != "assertion"
+        and ("path" not in item or "/blobs/" in item["path"] or index % _SAMPLING_INTERVAL == 0)
+    ]
+    baseline = Checker(records, scripted_ids).check_history()
+    undetected = set(baseline.check_counts) - set(baseline.violations)
+    for name, item, changes in _list_mutations(records):
+        with patch.dict(item, changes):
+            if name in Checker(records, scripted_ids).check_history().violations:
+                undetected.discard(name)
+    return sorted(undetected)
+
+
+def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
+    """Return the expected violation, the item to alter, and its new fields."""
+    ledgers = [item for item in records if item["kind"] == "ledger"]
+    entries = max((item["entries"] for item in ledgers), key=len)
+    items = [*records, *(item for entry in entries for item in entry["events"] + entry["commands"])]
+
+    def find_last(path: str = "", **fields: object) -> Json:
+        matches = (item for item in reversed(items) if fields.items() <= item.items())
+        return next(item for item in matches if item.get("path", "").startswith(path))
+
+    def find_entry(event: Json) -> Json:
+        return next(entry for entry in entries if event in entry["events"])
+
+    def alter_body(path: str, **fields: object) -> tuple[Json, Json]:
+        reply = find_last(path, status=200, method="POST" if path == "/v1/requests" else "GET")
+        return reply, {"body": reply["body"] | fields}
+
+    head, paid = find_last("/v1/head", status=200), find_last(outcome="paid")
+    version = find_last(type="version_accepted", turn_id=paid["turn_id"])
+    rejection, upheld = find_last(outcome="rejected"), find_last(is_upheld=True)
+    confirmation = find_last(type="confirmation_reported", challenge_id=upheld["challenge_id"])
+    support = find_last(type="challenge_supported", challenge_id=upheld["challenge_id"])
+    last_request = find_last(type="request_applied")
+    first_request = next(item for item in items if item.get("type") == "request_applied")
+    return [
+        ("1: no observed entry is lost", head, {"index": 10**9}),
+        ("1: receipts are kept", *alter_body("/v1/requests", ledger_index=1)),
+        ("1: weights have the ledger's hash", *alter_body("/v1/versions/", weights_hash="")),
+        ("2: one child of the head", version, {"parent_version": -1}),
+        ("2: weights are those submitted", version, {"weights_hash": ""}),
+        (
+            "2: trained on the head",
+            find_last(type="role_changed", turn_id=paid["turn_id"]),
+            {"parent_version": -1},
+        ),
+        (
+            "2: only the holder submits, by the deadline",
+            find_last(type="role_changed", turn_id=paid["turn_id"]),
+            {"deadline_ms": 0},
+        ),
+        ("2: a revert voids the pipeline", find_last(reason_code="parent_reverted"), {"type": ""}),
+        ("3: a replica is monotonic", head, {"index": 1}),
+        ("3: reads are monotonic", head, {"min_index": 10**9}),
+        ("3: a reply is of this ledger", head, {"hash": ""}),
+        ("3: head", *alter_body("/v1/head", version=-1)),
+        (
+            "3: replicas have one ledger",
+            next(item for item in ledgers if item["entries"] is not entries),
+            {"entries": entries[1:2]},
+        ),
+        (
+            "3: a refusal changes nothing",
+            find_last("/v1/requests", status=409),
+            {"request_id": first_request["request_id"], "body": {"code": "insufficient_funds"}},
+        ),
+        ("4: paid after all reviews", find_entry(version), {"time_ms": 10**12}),
+        ("4: the window lasts in real time", head, {"index": len(entries), "end": 0}),
+        ("4: a turn settles once", find_last(outcome="voided"), {"turn_id": 1}),
+        (
+            "4: challenges are timely",
+            find_entry(find_last(type="challenge_opened")),
+            {"time_ms": 10**12},
+        ),
+        ("4: an upheld challenge undoes its turn", find_last(is_upheld=False), {"is_upheld": True}),
+        (
+            "4: pay follows the rules of the assignment",
+            find_last(type="rules_activated"),
+            {"type": ""},
+        ),
+        ("5: a rejection forfeits", rejection, {"forfeited": 0}),
+        ("5: a wrong hash is rejected", rejection, {"outcome": "voided"}),
+        ("5: an abandoned turn pays its fee", find_last(outcome="abandoned"), {"forfeited": 101}),
+        ("5: every transfer has a cause", find_last(destination="withdrawn"), {"amount": 10}),
+        ("5: no negative term", find_last(source="reward_pool"), {"amount": 10**9}),
+        ("5: books", *alter_body("/v1/status", books={})),
+        ("5: balances", *alter_body("/v1/accounts/", balance=-1)),
+        ("hash chain", paid, {"reasons": []}),
+        ("signatures", find_entry(first_request)["commands"][0], {"signature": "00" * 64}),
+        ("a head is signed", *alter_body("/v1/head", time_ms=-1)),
+        ("a request applies once", last_request, first_request),
+        ("receipt lookups", *alter_body("/v1/requests/", ledger_index=1, refusal=None)),
+        ("a void costs nothing", find_last(outcome="voided"), {"forfeited": 1}),
+        ("another validator confirms", confirmation, support["suspicion"]),
+        ("no forfeit rests on one test", confirmation, {"finding": None}),
+        (
+            "no honest turn is rejected",
+            find_last(type="turn_assigned", turn_id=rejection["turn_id"]),
+            {"account_id": ""},
+        ),
+        (
+            "no invalid or harmful turn is accepted",
+            find_last(kind="label"),
+            {"turn_id": paid["turn_id"], "behavior": "harm"},
+        ),
+        ("only accepted segments are public", find_last("/v1/blobs/", status=404), {"status": 200}),
+    ]

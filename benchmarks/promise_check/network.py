@@ -3,22 +3,31 @@
 import asyncio
 import contextlib
 import json
+import os
 import re
 import shutil
 import signal
 import subprocess
 import sys
 from collections import Counter
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
+from benchmarks.rolling_upgrade import NEXT_RELEASE_EDITS, create_release
 from mirelay.simulation.cluster.processes import ProcessGroup
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 
 REPLICAS = [f"replica-{index}" for index in range(5)]
 VALIDATORS = [f"validator-{index}" for index in range(3)]
 CONTRIBUTORS = [f"contributor-{index}" for index in range(6)]
+SERVERS = REPLICAS + VALIDATORS
+NODES = SERVERS + CONTRIBUTORS
+# The weights exceed 1 MiB, from which a replica rebuilds them in a child process.
+TASK_OPTIONS = {**TINY_TASK_OPTIONS, "hidden_size": 576}
+PORT_COUNT = len(REPLICAS) * (2 + len(REPLICAS))
 
+_PROXY_PORTS_FILE = "proxy-ports.json"
 _SPECIFICATION = """name = "promise-check"
 task = "synthetic-images"
 training_data = "training.json"
@@ -39,18 +48,31 @@ class Network:
         self.root = directory / "network"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.blocked_links: Counter[tuple[str, str]] = Counter()
+        self.upgraded_names: set[str] = set()  # Of nodes, and "operator" for `run_command`.
         self._group = group
+
+    def _get_environment(self, name: str) -> dict[str, str]:
+        paths = [str(self.directory / "next-release")] if name in self.upgraded_names else []
+        return os.environ | {"PYTHONPATH": os.pathsep.join([*paths, *sys.path])}
 
     async def run_command(self, *arguments: object, check: bool = True) -> tuple[int, str]:
         """Return the exit code, and the standard output or, after a failure, both streams."""
         command = [sys.executable, "-m", "mirelay", *map(str, arguments)]
+        options = {"cwd": self.directory, "env": self._get_environment("operator")}
         result = await asyncio.to_thread(
-            subprocess.run, command, cwd=self.directory, capture_output=True, text=True
+            subprocess.run, command, capture_output=True, text=True, **options
         )
         output = result.stdout + (result.stderr if result.returncode else "")
         if check and result.returncode:
             raise RuntimeError(f"{arguments[:2]} exited with code {result.returncode}: {output}")
         return result.returncode, output
+
+    async def create_vouchers(self, amount: int, voucher_count: int) -> list[str]:
+        _, output = await self.run_command("network", "voucher", amount, "--count", voucher_count)
+        return output.split()
+
+    async def read_invite(self) -> str:
+        return (await self.run_command("network", "invite"))[1].strip()
 
     def write_dataset(self, name: str, seed: int, example_count: int) -> Path:
         path = self.directory / f"{name}.json"
@@ -59,39 +81,45 @@ class Network:
         path.write_text(json.dumps(fields))
         return path
 
-    async def create_files(self, addresses: list[tuple[str, int, int]]) -> None:
-        """Each address is a host, a public port and an internal port."""
+    async def create_files(self, hosts: Sequence[str], ports: list[int]) -> None:
+        """`hosts` are those of the replicas. `ports` needs `PORT_COUNT` items."""
+        proxy_ports = {target: {name: ports.pop() for name in REPLICAS} for target in REPLICAS}
+        (self.directory / _PROXY_PORTS_FILE).write_text(json.dumps(proxy_ports))
         self.write_dataset("training", 1, 200_000)
         self.write_dataset("secret", 2, 50_000)
-        options = ", ".join(f"{key} = {value}" for key, value in TINY_TASK_OPTIONS.items())
+        for seed, name in enumerate(CONTRIBUTORS, 10):
+            self.write_dataset(name, seed, 5_000_000)
+        options = ", ".join(f"{key} = {value}" for key, value in TASK_OPTIONS.items())
         template = '{{host = "{}", port = {}, internal_port = {}}}'
-        replicas = ", ".join(template.format(*address) for address in addresses)
+        replicas = ", ".join(template.format(host, ports.pop(), ports.pop()) for host in hosts)
         path = self.directory / "network.toml"
         path.write_text(_SPECIFICATION.format(options=options, replicas=replicas))
         await self.run_command("network", "init", path)
-        replica_settings = 'worker_count = 2\nwrite_counter_file = "write-counter"\n'
-        for name in REPLICAS + VALIDATORS:
-            path = self.get_config_path(name)
-            settings = replica_settings if name in REPLICAS else "thread_count = 1\n"
-            path.write_text(settings + path.read_text().replace("thread_count = 0", ""))
+        create_release(self.directory / "next-release", NEXT_RELEASE_EDITS)
 
     def get_config_path(self, name: str) -> Path:
-        return self.root / name / "config.toml"
+        return self.root / name / "test-config.toml"
 
-    async def start_proxies(self) -> None:
-        for source in REPLICAS:
-            text = self.get_config_path(source).read_text()
-            for target, port in zip(REPLICAS, re.findall(r':(\d+)"', text), strict=True):
-                if target != source:
-                    handler = partial(self._relay_connection, (source, target), int(port))
-                    server = await asyncio.start_server(handler, "127.0.0.1")
-                    text = text.replace(f':{port}"', f':{server.sockets[0].getsockname()[1]}"')
-            self.get_config_path(source).write_text(text)
+    async def configure_server(self, name: str) -> None:
+        """Write the configuration of server `name`, and start the proxies in front of a replica."""
+        text = (self.root / name / "config.toml").read_text()
+        if name in VALIDATORS:
+            text = "thread_count = 1\n" + text.replace("thread_count = 0", "")
+        else:
+            text = 'worker_count = 2\nwrite_counter_file = "write-counter"\n' + text
+            proxy_ports = json.loads((self.directory / _PROXY_PORTS_FILE).read_text())
+            addresses = dict(zip(REPLICAS, re.findall(r'//([^:]+):(\d+)"', text), strict=True))
+            host, port = addresses.pop(name)
+            for peer, (_, peer_port) in addresses.items():
+                handler = partial(self._relay_connection, (peer, name), (host, int(port)))
+                await asyncio.start_server(handler, host, proxy_ports[name][peer])
+                text = text.replace(f':{peer_port}"', f':{proxy_ports[peer][name]}"')
+        self.get_config_path(name).write_text(text)
 
     async def _relay_connection(
         self,
         link: tuple[str, str],
-        port: int,
+        address: tuple[str, int],
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
     ) -> None:
@@ -104,8 +132,11 @@ class Network:
                     await target.drain()
 
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            peer_reader, peer_writer = await asyncio.open_connection("127.0.0.1", port)
+            peer_reader, peer_writer = await asyncio.open_connection(*address)
             await asyncio.gather(copy_stream(reader, peer_writer), copy_stream(peer_reader, writer))
+
+    def get_log_path(self, name: str) -> Path:
+        return self.directory / "logs" / f"{name}.log"
 
     def start_node(self, name: str) -> None:
         arguments = [name.partition("-")[0], self.get_config_path(name)]
@@ -114,8 +145,8 @@ class Network:
             arguments = ["contribute", f"{path}.json", "--directory", path, "--threads", 1]
             arguments += ["--allow-battery", "--device", "cpu"]
         command = [sys.executable, "-m", "mirelay", *map(str, arguments)]
-        log_path = self.directory / "logs" / f"{name}.log"
-        self.processes[name] = self._group.start_process(command, log_path)
+        log_path, environment = self.get_log_path(name), self._get_environment(name)
+        self.processes[name] = self._group.start_process(command, log_path, environment)
 
     async def stop_node(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         process = self.processes.pop(name)
@@ -127,5 +158,6 @@ class Network:
         is_server = name not in CONTRIBUTORS
         shutil.rmtree(self.root / name / "data" if is_server else self.directory / name / "weights")
 
-    def list_exited_nodes(self) -> list[str]:
-        return [name for name, process in self.processes.items() if process.poll() is not None]
+    def delete_write_counter(self, name: str) -> None:
+        """A reboot does this, because the default location is in memory."""
+        (self.root / name / "write-counter").unlink(missing_ok=True)

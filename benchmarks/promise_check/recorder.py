@@ -2,19 +2,23 @@
 
 import asyncio
 import base64
+import contextlib
 import json
 import random
 import secrets
 import ssl
 import time
+from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any, TextIO
 
 import aiohttp
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from benchmarks.promise_check.checker import Json, compute_request_id, encode_signed_bytes
+from benchmarks.promise_check.ledger_checker import Json, compute_request_id, encode_signed_bytes
 
+RETRYABLE_STATUSES = (0, 408, 429, 503)
 _ATTEMPT_TIMEOUT = aiohttp.ClientTimeout(total=4)
 
 
@@ -127,7 +131,7 @@ class Client:
         while True:
             target_id = self._leader_id if replica_id is None else replica_id
             reply = await self.send_attempt(target_id, path, message, upload)
-            if reply["status"] not in (0, 408, 429, 503) or time.monotonic() > deadline:
+            if reply["status"] not in RETRYABLE_STATUSES or time.monotonic() > deadline:
                 return reply
             self._leader_id = reply["body"].get("leader_id")
             if self._leader_id is None:
@@ -144,10 +148,21 @@ class Client:
         message = self.sign_request(request_type, **fields)
         return await self.send_with_retries("/v1/requests", message)
 
-    async def redeem_voucher(self, token: str) -> None:
+    def sign_redemption(self, token: str) -> Json:
         fields = decode_token(token)
         text = f"mirelay/1\nredemption\n{compute_request_id(fields['voucher'])}\n{self.account_id}"
         signed = SigningKey(bytes.fromhex(fields["redemption_seed"])).sign(text.encode())
-        await self.send_request(
+        return self.sign_request(
             "redeem_voucher", voucher=fields["voucher"], account_signature=signed.signature.hex()
         )
+
+    async def is_replica_current(self, replica_id: int) -> bool:
+        reply = await self.send_attempt(replica_id, "/v1/replica")
+        return reply["body"].get("recovery_state") == "current"
+
+
+@contextlib.asynccontextmanager
+async def open_recorder(invite: str, path: Path) -> AsyncIterator[Recorder]:
+    with path.open("w", buffering=1) as file:
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+            yield Recorder(invite, session, file)

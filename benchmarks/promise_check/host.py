@@ -1,0 +1,131 @@
+"""Takes the nodes of one machine through the phases of a run."""
+
+import asyncio
+import signal
+
+from benchmarks.promise_check.faults import FaultInjector
+from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, SERVERS, VALIDATORS
+from benchmarks.promise_check.phases import BACKUP_REPLICA, PHASES, Phase
+from benchmarks.promise_check.supervisor import Supervisor
+
+_FAULT_PHASES = ("faults", "upgrade")
+
+
+class Host:
+    def __init__(self, supervisor: Supervisor, seed: int) -> None:
+        self._supervisor = supervisor
+        self._network = supervisor.network
+        self._injector = FaultInjector(supervisor, seed)
+        self._phase = PHASES[0]
+        self._handlers = {
+            "start": self._start_server,
+            "contribute": self._start_contributor,
+            "upgrade": self._upgrade_server,
+            "heal": supervisor.wait_until_current,
+            "await_deletion": self._wait_for_deletion,
+            "erase": self._erase_disk,
+            "back_up": self._create_backup,
+            "stop": self._stop_node,
+            "isolate": self._isolate_replica,
+            "restore": self._restore_backup,
+            "accept_restore": self._accept_restore,
+        }
+
+    async def run_phases(self) -> None:
+        """A start in a later phase than the first is taken to follow a power loss."""
+        supervisor = self._supervisor
+        names = supervisor.locks.keys()
+        await asyncio.gather(*map(self._network.configure_server, names & SERVERS))
+        first_index = max(await supervisor.call_observer("/phase"), 0)
+        if PHASES[first_index].name in (*_FAULT_PHASES, "heal"):
+            for name in names:
+                await self._resume_node(name, PHASES[: first_index + 1])
+        async with asyncio.TaskGroup() as group:
+            injection = self._injector.inject_while(lambda: self._phase.name in _FAULT_PHASES)
+            tasks = list(map(group.create_task, (injection, supervisor.restart_exited_nodes())))
+            for index, phase in list(enumerate(PHASES))[first_index:]:
+                while await supervisor.call_observer("/phase") < index:  # noqa: ASYNC110
+                    await asyncio.sleep(0.2)
+                self._phase = phase
+                await asyncio.gather(*(self._run_phase(index, n) for n in names & phase.nodes))
+                if not any(names & later.nodes for later in PHASES[index + 1 :]):
+                    break
+            for task in tasks:
+                task.cancel()
+
+    async def _run_phase(self, index: int, name: str) -> None:
+        async with self._supervisor.locks[name]:
+            if handler := self._handlers.get(PHASES[index].name):
+                await handler(name)
+        await self._supervisor.send_record("completion", phase_index=index, node=name)
+
+    async def _resume_node(self, name: str, started_phases: list[Phase]) -> None:
+        if Phase("upgrade", [name]) in started_phases:
+            self._network.upgraded_names |= {name, "operator"}
+        self._network.delete_write_counter(name)
+        await self._supervisor.send_fault("power_loss", name)
+        await self._supervisor.start_node(name)
+
+    async def _start_server(self, name: str) -> None:
+        await self._supervisor.start_node(name)
+        await self._supervisor.wait_until_current(name)
+
+    async def _start_contributor(self, name: str) -> None:
+        network = self._network
+        if not (network.directory / name).exists():
+            [voucher] = await network.create_vouchers(100_000, 1)
+            options = ("--voucher", voucher, "--directory", name)
+            await network.run_command("join", await network.read_invite(), *options)
+        await self._supervisor.start_node(name)
+
+    async def _upgrade_server(self, name: str) -> None:
+        self._network.upgraded_names |= {name, "operator"}
+        await self._supervisor.stop_node(name, signal.SIGTERM)
+        await self._start_server(name)
+
+    async def _wait_for_deletion(self, name: str) -> None:
+        hashes = set(await self._supervisor.call_observer("/archived-hashes"))
+        directory = self._network.root / name / "data/store/blobs"
+        while not hashes.isdisjoint(path.name for path in directory.iterdir()):  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
+
+    async def _erase_disk(self, name: str) -> None:
+        await self._supervisor.stop_node(name)
+        self._network.erase_disk(name)
+        await self._start_server(name)
+        await self._supervisor.send_fault("empty_disk", name)
+        if name in REPLICAS:
+            paths = list((self._network.root / name).glob("data/checkpoints/*.safetensors"))
+            await self._supervisor.send_assertion("1: a checkpoint is repaired", paths, name)
+
+    async def _create_backup(self, name: str) -> None:
+        config_path = self._network.get_config_path(name)
+        await self._network.run_command("backup", "create", config_path, "backup")
+
+    async def _stop_node(self, name: str) -> None:
+        await self._supervisor.stop_node(name)
+        _, marker, rest = self._network.get_log_path(name).read_text().partition("Traceback")
+        await self._supervisor.send_assertion("no traceback", not marker, f"{name}{rest[:500]}")
+
+    async def _isolate_replica(self, name: str) -> None:
+        """Without peers and cached weights, it must rebuild each version from its own blobs."""
+        self._network.blocked_links.update((peer, name) for peer in REPLICAS)
+        for path in (self._network.root / name).glob("data/snapshots/*.safetensors"):
+            path.unlink(missing_ok=True)
+
+    async def _restore_backup(self, name: str) -> None:
+        network = self._network
+        network.blocked_links.subtract((peer, name) for peer in REPLICAS)
+        network.erase_disk(name)
+        if name == BACKUP_REPLICA:
+            await network.run_command("backup", "restore", "backup", network.get_config_path(name))
+        await self._start_server(name)
+
+    async def _accept_restore(self, name: str) -> None:
+        """One validator keeps the cache of the lost history."""
+        if name in CONTRIBUTORS:
+            await self._network.run_command("ledger", "accept-restore", "--directory", name)
+            return
+        if name != VALIDATORS[0]:
+            self._network.erase_disk(name)
+        await self._supervisor.start_node(name)
