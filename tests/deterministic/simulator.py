@@ -130,9 +130,11 @@ class Simulation:
             return not (self._operator.pending_count or checker.settlement.open_turns)
 
         def are_released_blobs_deleted():
-            # A disk learns of the last entry's commit only with the next entry.
+            # A disk learns of the last entry's commit only with the next entry. So it keeps what
+            # that entry releases, including the segments of a submission that the entry refuses.
             kept_hashes = frozenset().union(*checker.retention.history[-2:])
-            return all(machine.blob_sizes.keys() <= kept_hashes for machine in world.machines)
+            hashes = set().union(*(machine.blob_sizes for machine in world.machines)) - kept_hashes
+            return all(item.encode() in checker.chain.entries[-1].body for item in hashes)
 
         world.run_until(has_new_version, HEALING_TIMEOUT_MS, step_ms=50)
         self._operator.send_request(commands.SetPaused(True))
