@@ -136,7 +136,6 @@ class ScriptedHolder:
 
     async def _submit_turn(self, behavior: str, reply: Json) -> None:
         client, turn, turn_id = self._client, reply["turn"], reply["turn"]["turn_id"]
-        client.recorder.write_record("label", turn_id=turn_id, behavior=behavior)
         deadline = time.monotonic() + (turn["deadline_ms"] - reply["time_ms"]) / 1000
         parent = await client.send_with_retries(f"/v1/versions/{turn['parent_version']}/weights")
         encoding = asyncio.create_task(
@@ -144,7 +143,9 @@ class ScriptedHolder:
         )
         while not (await asyncio.wait([encoding], timeout=0.5))[0]:
             await self._send_poll(None, turn_id)
-        segment, weights_hash = encoding.result()
+        segment, weights_hash, loss_rise = encoding.result()
+        label = {"turn_id": turn_id, "behavior": behavior, "loss_rise": loss_rise}
+        client.recorder.write_record("label", **label)
         blob = {"hash": blake3(segment).hexdigest(), "size_bytes": len(segment)}
         declaration = client.sign_message("upload", {"turn_id": turn_id, "segment": blob})
         await client.send_with_retries("/v1/segments?offset=0", declaration, segment)
@@ -168,7 +169,10 @@ class ScriptedHolder:
             )
         await client.send_with_retries(f"/v1/blobs/{blob['hash']}")
 
-    def _encode_segment(self, behavior: str, turn: Json, content: bytes) -> tuple[bytes, str]:
+    def _encode_segment(
+        self, behavior: str, turn: Json, content: bytes
+    ) -> tuple[bytes, str, float]:
+        """Return the segment, the declared hash, and the rise in loss on examples not trained on."""
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(content)
             parent = load_weights(Path(file.name))
@@ -195,4 +199,9 @@ class ScriptedHolder:
         else:
             weights = train_weights(context)
         [segment], child = encode_turn(parent, turn["parent_hash"], turn["turn_id"], weights, 2.25)
-        return segment, "0" * 64 if behavior == "wrong_hash" else child.compute_hash()
+        parent_loss, child_loss = (
+            self._runner.compute_losses(item, self._dataset, context.indices[-512:]).mean()
+            for item in (parent, child)
+        )
+        weights_hash = "0" * 64 if behavior == "wrong_hash" else child.compute_hash()
+        return segment, weights_hash, float(child_loss - parent_loss)

@@ -25,7 +25,7 @@ class Checker(LedgerChecker):
         super().__init__(
             entries=max((item["entries"] for item in self._records["ledger"]), key=len),
             scripted_ids=earlier_ids | {item["client"] for item in self._records["exchange"]},
-            behaviors={item["turn_id"]: item["behavior"] for item in self._records["label"]},
+            labels={item["turn_id"]: item for item in self._records["label"]},
         )
 
     def check_history(self) -> "Checker":

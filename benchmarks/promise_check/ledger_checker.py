@@ -39,20 +39,23 @@ class LedgerChecker:
     """Replays the events, and derives every transfer from them and from the signed requests."""
 
     def __init__(
-        self, entries: list[Json], scripted_ids: Set[str], behaviors: dict[int, str]
+        self, entries: list[Json], scripted_ids: Set[str], labels: dict[int, Json]
     ) -> None:
-        """Accounts outside `scripted_ids` are honest. `behaviors` labels scripted turns by id."""
+        """Accounts outside `scripted_ids` are honest. `labels` describes scripted turns by id."""
         self.check_counts: Counter[str] = Counter()
         self.coverage: Counter[str] = Counter()
         self.violations: dict[str, list[str]] = defaultdict(list)
         self.scripted_ids = scripted_ids
-        self._behaviors = behaviors
+        self._labels = labels
         self._entries = entries
         genesis = entries[0]["events"][0]["genesis"]
         self._keys = defaultdict(set, operator={genesis["operator_key"]})  # By role.
         for member in genesis["members"]:
             self._keys[member["role"]].add(member["public_key"])
         self._terms = genesis["parameters"] | {"is_next_release": False}
+        calibration = json.loads(genesis["task"]["calibration_json"])
+        # The gate and the label both estimate the rise from a sample.
+        self._max_loss_rise = 2 * calibration["refusal_limits"]["overall"]
         self._weights_hashes = [genesis["weights_hash"]]
         self._lineages: list[frozenset[int]] = [frozenset()]  # The turn ids in each version.
         self._public_hashes = {genesis["weights"]["hash"]}
@@ -142,6 +145,7 @@ class LedgerChecker:
                 self._terms = self._terms | {"is_next_release": True}
             case "turn_assigned":
                 turn = {"terms": self._terms, "assigned_index": entry["index"]}
+                turn |= self._labels.get(turn_id, {})
                 self._turns[turn_id] = event | turn | {"challenge_count": 0}
                 self._pending_ids.append(turn_id)
                 transfers = self._expected_transfers
@@ -205,8 +209,9 @@ class LedgerChecker:
             self._check(
                 "2: trained on the head", is_holder and turn["parent_version"] == head, event
             )
-            is_invalid = self._behaviors.get(turn["turn_id"]) in ("wrong_hash", "harm")
-            self._check("no invalid or harmful turn is accepted", not is_invalid, event)
+            is_valid = turn.get("behavior") != "wrong_hash"
+            is_valid &= turn.get("loss_rise", 0) <= self._max_loss_rise
+            self._check("no invalid or harmful turn is accepted", is_valid, event)
             expected_hash = turn["submission"]["weights_hash"]
             self._public_hashes |= {blob["hash"] for blob in turn["submission"]["segments"]}
             turn["end_ms"] = entry["time_ms"] + turn["terms"]["window_ms"]
@@ -229,7 +234,7 @@ class LedgerChecker:
         transfers[f"deposit:{turn_id}", "forfeited_pool"] += forfeited
         transfers[f"deposit:{turn_id}", account_id] += terms["deposit"] - forfeited
         is_honest = account_id not in self.scripted_ids
-        author = "honest" if is_honest else self._behaviors.get(turn_id, "scripted")
+        author = "honest" if is_honest else turn.get("behavior", "scripted")
         self.coverage[f"{author} {event['outcome']}: {event['reason_code']}"] += 1
         if any(reason["code"] == "no_heartbeat" for reason in event["reasons"]):
             self.coverage["overlapping dropouts"] += (
@@ -258,7 +263,7 @@ class LedgerChecker:
         self._check("4: paid after all reviews", is_due and "report_audit" in turn, event)
         terms = turn["terms"]
         rewards = range(terms["max_reward"] // 50, terms["max_reward"] + 1)
-        if not turn.get("report_audit", {}).get("score_micros"):
+        if turn.get("behavior") == "harm" or not turn.get("report_audit", {}).get("score_micros"):
             rewards = [0]
         elif terms["is_next_release"]:
             rewards = [_NEXT_RELEASE_REWARD]

@@ -118,7 +118,7 @@ def _list_mutations(records: list[Json]) -> list[tuple[str, Json, Json]]:
         (
             "no invalid or harmful turn is accepted",
             find_last(kind="label"),
-            {"turn_id": paid["turn_id"], "behavior": "harm"},
+            {"turn_id": paid["turn_id"], "loss_rise": 1000},
         ),
         ("only accepted segments are public", find_last("/v1/blobs/", status=404), {"status": 200}),
     ]
