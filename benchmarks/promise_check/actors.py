@@ -172,7 +172,7 @@ class ScriptedHolder:
     def _encode_segment(
         self, behavior: str, turn: Json, content: bytes
     ) -> tuple[bytes, str, float]:
-        """Return the segment, the declared hash, and the rise in loss on examples not trained on."""
+        """Return the segment, the declared hash, and the rise in loss on unused examples."""
         with tempfile.NamedTemporaryFile() as file:
             Path(file.name).write_bytes(content)
             parent = load_weights(Path(file.name))

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import json
+import logging
 import random
 import secrets
 import ssl
@@ -20,6 +21,8 @@ from benchmarks.promise_check.ledger_checker import Json, compute_request_id, en
 
 RETRYABLE_STATUSES = (0, 408, 429, 503)
 _ATTEMPT_TIMEOUT = aiohttp.ClientTimeout(total=4)
+
+_logger = logging.getLogger(__name__)
 
 
 def decode_token(token: str) -> Json:
@@ -51,6 +54,8 @@ class Recorder:
 
     def write_record(self, kind: str, **fields: Any) -> None:
         print(json.dumps({"kind": kind, "end": time.monotonic(), **fields}), file=self._file)
+        if kind == "assertion" and not fields["is_true"]:
+            _logger.warning("Violation of %r: %s", fields["name"], fields["detail"][-500:])
 
     def record_assertion(self, name: str, is_true: object, detail: object = None) -> None:
         self.write_record("assertion", name=name, is_true=bool(is_true), detail=str(detail))
