@@ -139,9 +139,6 @@ class Simulation:
         world.run_until(has_new_version, HEALING_TIMEOUT_MS, step_ms=50)
         self._operator.send_request(commands.SetPaused(True))
         world.run_until(are_turns_settled, HEALING_TIMEOUT_MS, step_ms=50)
-        # The last entry may be a refused submission, whose blobs stay until the next one.
-        self._operator.send_request(commands.FundPool(1))
-        world.run_until(lambda: not self._operator.pending_count, HEALING_TIMEOUT_MS, step_ms=50)
         world.run_until(self._are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)
         world.run_until(are_released_blobs_deleted, HEALING_TIMEOUT_MS, step_ms=50)
 
