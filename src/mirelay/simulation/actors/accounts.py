@@ -19,6 +19,7 @@ from mirelay.simulation.scenario import (
     HONEST,
     SCRIPTED_SHARE,
     SELF_CHALLENGE,
+    SLOW_LINK,
     VANISH,
     WATCHER,
     Scenario,
@@ -39,6 +40,7 @@ class Accounts:
         self._network = network
         self._directory = directory
         self._history = history
+        self._slow_link_paths = iter(network.contributor_data.slow_link_paths)
         self._operator = Operator.load(network.layout.directory)
         self.plans = self._create_pool() if scenario.dataset else self._create_honest_accounts()
         turn_count = network.contributor_data.expected_turn_count
@@ -67,6 +69,8 @@ class Accounts:
 
     def _create_scripted_account(self, turn: ScriptedTurn) -> AccountPlan:
         shard = self._network.contributor_data.cheater_path
+        if turn.behavior == SLOW_LINK:  # The gate refuses training on shared examples.
+            shard = next(self._slow_link_paths, shard)
         plan = self._create_account(turn, shard)
         if turn.behavior != COLLUDING_PAIR:
             return plan

@@ -1,5 +1,6 @@
 """The dataset files of a run."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +19,7 @@ class ContributorData:
     cheater_path: Path
     expected_turn_count: int  # The scenario's `turn_count`, unless the data suffices for fewer.
     collection_sizes: tuple[int, ...] = ()  # Of a real dataset.
+    slow_link_paths: Sequence[Path] = ()
 
 
 class SplitWriter:

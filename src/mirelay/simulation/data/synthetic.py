@@ -5,7 +5,7 @@ from pathlib import Path
 
 from mirelay.contributor.work import get_min_example_count
 from mirelay.simulation.data.files import ContributorData
-from mirelay.simulation.scenario import Scenario
+from mirelay.simulation.scenario import SLOW_LINK, Scenario
 from mirelay.tasks.task import SyntheticTask, Task, TaskError
 
 # Withdrawn and voided turns use examples too, and one contributor may get every turn.
@@ -39,7 +39,9 @@ class SyntheticWriter:
         indices = range(scenario.population.honest_count)
         paths = [self._write_shard(f"shard-{index}", size) for index in indices]
         cheater_path = self._write_shard("shard-cheaters", size)
-        return ContributorData(paths, cheater_path, scenario.turn_count)
+        indices = range(scenario.population.hostile_tickets.get(SLOW_LINK, 0))
+        slow_paths = [self._write_shard(f"shard-{SLOW_LINK}-{index}", size) for index in indices]
+        return ContributorData(paths, cheater_path, scenario.turn_count, slow_link_paths=slow_paths)
 
     def _write_shard(self, name: str, example_count: int) -> Path:
         path, settings = self._directory / name, self._scenario.data
