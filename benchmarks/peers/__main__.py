@@ -18,6 +18,7 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import torch
 from msgspec.structs import replace
@@ -54,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--time-factor", type=float, default=1.0, help="scales the time limit of a round")
     add("--epoch-factor", type=float, default=1.0, help="scales the epoch limit of a round")
     add("--max-round-count", type=int, default=1000)
+    add("--all-rounds", action="store_true", help="continues beyond the target loss, for a plot")
     return parser.parse_args()
 
 
@@ -106,9 +108,10 @@ def score_until_loss(
         start_s = time_s if start_s is None else start_s
         weights = Weights.from_tensors(inputs.weights.manifest, tensors)
         recent = [*recent, weights][-inputs.recipe.count_export_versions(version) :]
-        loss = min(test_set.score_weights(item)[0] for item in (weights, average_weights(recent)))
-        curve.append(LossPoint(version, time_s - start_s, loss))
-        if loss <= target_loss:
+        scores = [test_set.score_weights(item) for item in (weights, average_weights(recent))]
+        score = min(scores, key=lambda item: item.test_loss)
+        curve.append(LossPoint(version, time_s - start_s, *score))
+        if score.test_loss <= target_loss:
             break
     return curve
 
@@ -147,7 +150,7 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
     )
     loss, test_set = target.test_loss, load_test_set(scenario, prepared.baseline_inputs)
     versions = itertools.islice(iterate_ideal_versions(inputs), arguments.max_round_count + 1)
-    bound = score_until_loss(versions, inputs, test_set, loss)
+    bound = score_until_loss(versions, inputs, test_set, -np.inf if arguments.all_rounds else loss)
     curves = {"bound_loopback_s": bound, "bound_links_s": add_transfers(bound, inputs, is_cyclic)}
     if arguments.peer_directory is not None:
         bin_directory = install_peer(arguments.peer, arguments.peer_directory)
@@ -160,6 +163,7 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
         "mirelay_s": target.elapsed_s,
         "round_count": len(bound) - 1,
         "last_loss": bound[-1].test_loss,
+        "bound_links_curve": msgspec.to_builtins(curves["bound_links_s"]),
         **{key: find_time_to_loss(curve, loss) for key, curve in curves.items()},
     }
 
