@@ -63,3 +63,11 @@ that backend.
 - `torch.autograd.backward(loss)` suspends the mode, so a checkpoint would recompute with other kernels. Passing the
   loss's gradient edge does not.
 - Suppressing dropout only in the forward pass made the practice step fail for dropout inside a checkpoint.
+
+## Deciding whether to try bfloat16
+
+A product of 256 x 256 matrices was timed in both precisions. At 200M parameters, it twice excluded bfloat16 on processors
+that have it, judging by the logs, and one of four contributors then trained in float32. On one thread the probe took 0.1 to 0.2 ms
+against 0.4 to 0.6 ms. On eight threads beside another process, it took 7 to 16 ms in either precision, and one comparison was wrong
+by a factor of 11, so a margin would not do. oneDNN's own capability flag now decides, and the practice step still has the last
+word. With oneDNN limited to AVX2 the flag is false, and bfloat16 is 27 times slower. With AVX-512 alone it is true, at 1.6 times.

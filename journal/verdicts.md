@@ -26,7 +26,8 @@ own findings. It detects both new mutants, `forfeit_on_one_test` and `confirm_ow
 
 A gate and an audit share no thread, model or cache. The audit's runner waits before each batch while a gate
 runs, which also covers evidence and evaluations. One thread with jobs cut into slices would let a lone validator
-reuse the gate's 128 outputs, but every kind of job would need its own slicing. It was not built.
+reuse the gate's 128 outputs, but every kind of job would need its own slicing. Audits were [later sliced](validator-cpu.md)
+and moved to the validator that gates.
 
 Jobs are sticky, because a validator without cached outputs needs 17 passes for its first audit. The leader reads
 the incumbents from the ledger, so a leader change moves nothing. When one validator has both tasks and another
