@@ -47,11 +47,14 @@ Deciding in the client alone fails when two slow devices both see an idle chain,
 step, because the first creates the optimizer's state. A process measures its step once, so a machine that was busy then stays
 excluded until a restart. It logs a warning.
 
-In a whole run of fine-tuning on seed 31, 2 honest turns paid before, and none afterwards. RESULTS
+One classification turn still expired, 5.3 s after its assignment. The probable cause is a slow start of the session, so the part of
+that start beyond one interval now counts toward the latency. In five runs of the two classifiers on seeds 31 to 33, 2 of 572 honest turns paid
+before all these changes, and none afterwards. That is too few to establish a rate, and it includes the seeds that exposed the faults.
 
 ## What a turn involves
 
-The lists of the release are reconstructed from its source.
+The release also had standby and spot check fees, a discount with a quota, overtime, and timers for the self-check, the regular hold
+and timed calls. Its counts are those of its design review, whose method was not recorded.
 
 | | Release 4cd41ba | Now |
 |---|---|---|

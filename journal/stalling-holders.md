@@ -101,5 +101,7 @@ The guess that this replaces the proven accounts was wrong. Without them, return
 
 No honest turn paid a fee in these runs. The model now sizes uploads with the client's own `Pacer`.
 
+On real processes, before the last two changes, `hostile-tickets.toml` kept 96% of its control's rate on seed 32, with a longest gap of 5.6 intervals.
+
 The rate overstates the gain in learning. Under the attack an honest turn lasts 120 s and sends 40% of the bytes, because half of
 the pipeline still trains nothing.

@@ -93,10 +93,11 @@ machine. Both share version 0 and the ideal relay. The runs on seed 31 also had 
 |---|---|---|---|---|
 | Classification, 31, 235 | 1.29, 1.14 | 7.2, 7.2 | 8.0, 7.2 | 1.216, 1.233 |
 | Classification, 32, 48 | 1.28, 1.12 | 3.5, 3.5 | 6.2, 6.3 | 1.449, 1.479 |
+| Classification, 33, 48 | 1.34, 1.16 | 3.5, 3.8 | 6.0, 6.4 | 1.461, 1.461 |
 | Fine-tuning, 31, 205 and 208 | 1.31, 1.23 | 3.0, 4.9 | 3.5, 3.5 | 0.580, 0.573 |
 | Fine-tuning, 32, 48 | 1.35, 1.30 | 4.1, 3.1 | 2.6, 2.6 | 0.818, 0.816 |
 
-**It was removed.** Versions came up to 12% faster, each was worth that much less, and the network used more people's data for
+**It was removed.** Versions came up to 13% faster, each was worth about that much less, and the network used more people's data for
 the same loss. The first runs, at 7.2 against 6.4 and 3.9 against 2.9, misled: the crossing of the halfway loss is too noisy for one run.
 
 With those shorter uploads, depths 5 and 6 gave a version every 0.9 to 1.1 s on text and the classifiers. At the loss after 100%, text had 4.3 and 4.6 against
