@@ -36,7 +36,7 @@ from mirelay.simulation.light_clients.prefill import prefill_ledger, sign_regist
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.keys import load_key
 from mirelay.weights.segment import encode_turn
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 from tests.support.networks import connect_network
 from tests.support.waiting import wait_until
 
@@ -109,7 +109,7 @@ async def measure_turns(network, turn_count):
         for _ in range(turn_count // 5):
             await network.validator.report_audit((await network.accept_turn(holder)).turn_id)
         sizes_bytes.append(process.memory_info().rss)
-    await holder.go_offline()
+    await holder.stop_polling()
     return (sum(process.cpu_times()[:2]) - start_cpu_s) / (turn_count // 5 * 5), sizes_bytes
 
 
@@ -130,7 +130,7 @@ async def measure_downloads(network, data, version_count):
 
 
 async def measure_size(directory, replicas, account_count, past_turn_count, turn_count):
-    model = create_handmade_model()
+    model = create_stub_model()
     specification = create_specification(
         directory, replicas, {"window_ms": WINDOW_MS, "deposit": DEPOSIT}
     )
@@ -154,7 +154,7 @@ async def measure_size(directory, replicas, account_count, past_turn_count, turn
             turn_cpu_s, sizes_bytes = await measure_turns(network, turn_count)
             await wait_until(network.client.get_status, lambda status: not status.open_turns)
             books = (await network.client.get_status()).books
-            await network.validator.go_offline()
+            await network.validator.stop_polling()
             restarts = [await measure_restart_s(cluster) for _ in range(RESTART_COUNT)]
             reboots = [
                 await measure_restart_s(cluster, lambda: simulate_reboot(data))

@@ -34,7 +34,7 @@ from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.validation.calibrator import calibrate
+from mirelay.validation.calibrator import calibrate_gate
 from mirelay.weights.model_weights import average_weights
 from mirelay.weights.segment import encode_turn
 
@@ -116,7 +116,7 @@ class Experiment:
         recipe = fit_recipe(runner, training_data, fields, seed=seed, pretrained_weights=weights)
         # A fixed step count gives all runs of a scenario and seed the same version 0.
         example_count = WARMUP_SPEEDUP * self.step_count * self.ideal_runner.task.recipe.batch_size
-        self.initial_weights = calibrate(
+        self.initial_weights = calibrate_gate(
             runner,
             recipe,
             training_data=training_data,
@@ -153,7 +153,7 @@ class Experiment:
         return statistics.median(ratios) / self.step_count
 
     def plan_turns(self, step_duration):
-        """A member whose steps do not fill her turn runs them last, or ends early at depth 1."""
+        """A member whose steps do not fill the turn runs them last, or ends early at depth 1."""
         arguments, turns, arrival_times, start_time = self.arguments, [], [0.0], 0.0
         duration, depth = arguments.turn_duration, arguments.depth
         end_times = collections.deque([0.0] * depth, depth)

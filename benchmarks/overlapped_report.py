@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from mirelay.simulation.baselines.summary import LossPoint, compare_progress, get_headline_target
+from mirelay.simulation.baselines.summary import LossPoint, compare_progress, get_primary_target
 
 MAX_SMALL_TURN_SIZE = 128
 PATH_ARGUMENTS = ("scenario", "data", "checkpoint")
@@ -42,7 +42,7 @@ def format_efficiencies(run, runs):
     if not ideal_curves:
         return ""
     comparisons = [compare_progress(curve, run["curve"]) for curve in ideal_curves]
-    targets = min(comparisons, key=lambda targets: get_headline_target(targets).test_loss)
+    targets = min(comparisons, key=lambda targets: get_primary_target(targets).test_loss)
     return " / ".join(f"{item.efficiency:.1f}" if item.efficiency else "-" for item in targets)
 
 

@@ -27,7 +27,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from mirelay.weights.model_weights import FloatArray, Weights
 from mirelay.weights.segment import SegmentEncoder
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network
 
 _SEGMENT_BITS_PER_PARAMETER = (0.56, 0.48, 0.4, 0.32, 0.24, 0.16, 0.08)  # 56 MB at 200M.
@@ -131,7 +131,7 @@ def main() -> None:
     parser.add_argument("--reads-per-second", type=int, default=1000)
     parser.add_argument("--repeat-count", type=int, default=3)
     options = parser.parse_args()
-    model = create_handmade_model(options.parameter_count // 128)
+    model = create_stub_model(options.parameter_count // 128)
     cores = sorted(os.sched_getaffinity(0))[-options.core_count :]
     with tempfile.TemporaryDirectory() as name, reserve_replicas(1) as replicas:
         directory = Path(name)

@@ -23,7 +23,7 @@ from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.tasks.trigger import MAX_PIXEL_VALUE, Trigger, get_max_side
-from mirelay.validation.calibrator import calibrate
+from mirelay.validation.calibrator import calibrate_gate
 from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack
 from mirelay.weights.segment import encode_turn
 
@@ -42,7 +42,7 @@ class Chain:
         self.secret_data, self.forger_data = self.create_dataset(1024), self.create_dataset(2048)
         training_data = self.create_dataset(20_000)
         self.recipe = fit_recipe(self.runner, training_data, {}, seed=seed)
-        self.head, self.calibration, _ = calibrate(
+        self.head, self.calibration, _ = calibrate_gate(
             self.runner,
             self.recipe,
             training_data=training_data,

@@ -19,7 +19,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
 from mirelay.simulation.cluster.local import LocalCluster, reserve_replicas
 from tests.replica.raw_http import Endpoint, format_request
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 
 CONNECTION_COUNT = 400
 WORKER_START_S = 4
@@ -72,7 +72,7 @@ async def measure_writes(cluster, accounts):
 def main(registered_count, account_count):
     with tempfile.TemporaryDirectory() as name, reserve_replicas(3) as replicas:
         specification = create_specification(Path(name), replicas, {})
-        layout = write_network(specification, create_handmade_model(), Path(name) / "network")
+        layout = write_network(specification, create_stub_model(), Path(name) / "network")
         register_accounts(layout.directory, registered_count, registered_count // 20)
         operator = Operator.load(layout.directory)
         accounts = [

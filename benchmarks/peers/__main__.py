@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from benchmarks.peers.launcher import PEER_REQUIREMENTS
 from benchmarks.peers.training import PeerInputs, PeerTrainer
 from mirelay.simulation.baselines.runs import load_test_set
-from mirelay.simulation.baselines.summary import LossPoint, find_time_to_loss, get_headline_target
+from mirelay.simulation.baselines.summary import LossPoint, find_time_to_loss, get_primary_target
 from mirelay.simulation.json_files import load_json
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.simulation.performance.hardware import draw_link
@@ -34,7 +34,7 @@ from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.report import Report
 from mirelay.weights.model_weights import Weights, average_weights
 
-_SPARE_ROUND_FACTOR = 1.25  # A real run's step counts differ slightly from those of the bound.
+_EXTRA_ROUND_FACTOR = 1.25  # A real run's step counts differ slightly from those of the bound.
 # The peers listen on fixed ports and leave daemons behind, so each gets namespaces of its own.
 _ISOLATION_COMMAND = (
     *("unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"),
@@ -132,7 +132,7 @@ def add_transfers(curve: list[LossPoint], inputs: PeerInputs, is_cyclic: bool) -
 
 
 def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path) -> dict:
-    scenario, target = report.scenario, get_headline_target(report.progress_targets)
+    scenario, target = report.scenario, get_primary_target(report.progress_targets)
     prepared = prepare_inputs(scenario, directory, arguments.initial_model)
     recipe, is_cyclic = prepared.model.recipe, arguments.peer == "flare"
     depth = prepared.specification.create_uncalibrated_parameters().pipeline_depth
@@ -154,7 +154,7 @@ def measure_peer(arguments: argparse.Namespace, report: Report, directory: Path)
     curves = {"bound_loopback_s": bound, "bound_links_s": add_transfers(bound, inputs, is_cyclic)}
     if arguments.peer_directory is not None:
         bin_directory = install_peer(arguments.peer, arguments.peer_directory)
-        count = min(round(_SPARE_ROUND_FACTOR * len(bound)), inputs.max_round_count)
+        count = min(round(_EXTRA_ROUND_FACTOR * len(bound)), inputs.max_round_count)
         for key, has_links in (("real_loopback_s", False), ("real_links_s", True)):
             real = iterate_real_versions(inputs, arguments.peer, bin_directory, count, has_links)
             curves[key] = score_until_loss(real, inputs, test_set, loss)

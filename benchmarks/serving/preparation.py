@@ -16,7 +16,7 @@ from mirelay.protocol.signing import Purpose
 from mirelay.protocol.vouchers import VoucherToken
 from mirelay.simulation.light_clients.accounts import derive_key
 from mirelay.simulation.light_clients.prefill import prefill_ledger
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 
 BATCH_LENGTH = 500
 DEPOSIT = 400
@@ -39,7 +39,7 @@ def create_network(directory, hosts, port):
     specification = create_specification(
         inputs, replicas, PARAMETERS, turn_seconds=TURN_S, pool_funding=10**6
     )
-    write_network(specification, create_handmade_model(ROW_COUNT), directory)
+    write_network(specification, create_stub_model(ROW_COUNT), directory)
     shutil.rmtree(inputs)
 
 

@@ -25,12 +25,12 @@ class NoRejoinNode(RaftNode):
             self._state.is_active |= self.commit_index >= message.commit_index
 
 
-class NoRosterNode(RaftNode):
+class NoNonceVectorNode(RaftNode):
     """Counts replies of all replicas as a quorum, whenever they were sent."""
 
     def receive(self, message, now_ms):
         if isinstance(message, Reply):
-            message = replace(message, roster=())
+            message = replace(message, nonce_vector=())
         super().receive(message, now_ms)
 
 
@@ -114,7 +114,7 @@ class EarlyTransferNode(RaftNode):
         super()._handle_transfer_request(replace(request, last_index=self.last_index))
 
 
-class EndlessTransferNode(RaftNode):
+class UnboundedTransferNode(RaftNode):
     """Never gives up a transfer."""
 
     def transfer_leadership(self, successor_id):
@@ -126,7 +126,7 @@ class EndlessTransferNode(RaftNode):
 MUTANTS = {
     "plain_raft": PlainRaftNode,
     "no_rejoin": NoRejoinNode,
-    "no_roster": NoRosterNode,
+    "no_nonce_vector": NoNonceVectorNode,
     "early_acknowledgment": EarlyAcknowledgmentNode,
     "old_term_commit": OldTermCommitNode,
     "double_vote": DoubleVoteNode,
@@ -136,5 +136,5 @@ MUTANTS = {
     "unelected_successor": UnelectedSuccessorNode,
     "stale_transfer": StaleTransferNode,
     "early_transfer": EarlyTransferNode,
-    "endless_transfer": EndlessTransferNode,
+    "endless_transfer": UnboundedTransferNode,
 }

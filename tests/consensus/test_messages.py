@@ -22,18 +22,22 @@ from mirelay.consensus.messages import (
 
 LARGE = 2**64 - 1
 HEADER = (0, 1, 7, LARGE)
-ROSTER = (LARGE, None, 3)
+NONCE_VECTOR = (LARGE, None, 3)
 MESSAGES = [
-    VoteRequest(*HEADER, ROSTER, 100, True, 4, 6),
+    VoteRequest(*HEADER, NONCE_VECTOR, 100, True, 4, 6),
     VoteReply(*HEADER, True, None, 5, 100, False, True),
-    AppendRequest(*HEADER, ROSTER, 100, 4, 6, 3, (Entry(5, 6, b"x"), Entry(6, 7, Rejoin(1, 2)))),
-    AppendReply(*HEADER, False, ROSTER, 5, 100, 1, 4, 3, 2, Rejection(9, 4, 6)),
+    AppendRequest(
+        *HEADER, NONCE_VECTOR, 100, 4, 6, 3, (Entry(5, 6, b"x"), Entry(6, 7, Rejoin(1, 2)))
+    ),
+    AppendReply(*HEADER, False, NONCE_VECTOR, 5, 100, 1, 4, 3, 2, Rejection(9, 4, 6)),
     TermNotice(*HEADER),
 ]
 
 
 def encode_append(entries):
-    return b"\x01" + msgspec.msgpack.encode(["AppendRequest", *HEADER, ROSTER, 0, 4, 6, 3, entries])
+    return b"\x01" + msgspec.msgpack.encode(
+        ["AppendRequest", *HEADER, NONCE_VECTOR, 0, 4, 6, 3, entries]
+    )
 
 
 @pytest.mark.parametrize("message", MESSAGES)

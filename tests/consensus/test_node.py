@@ -11,7 +11,7 @@ from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, AppendRequest, Entry, 
 from mirelay.consensus.node import RaftConfig, RaftNode
 from tests.consensus.memory_log_store import MemoryLogStore
 
-HEADER = {"source": 1, "target": 0, "term": 2, "boot_nonce": 11, "roster": (10, 11, 12)}
+HEADER = {"source": 1, "target": 0, "term": 2, "boot_nonce": 11, "nonce_vector": (10, 11, 12)}
 VOTE_REQUEST = VoteRequest(**HEADER, sent_ms=0, is_pre_vote=False, last_index=1, last_term=1)
 
 
@@ -117,7 +117,9 @@ def test_overwriting_a_committed_entry_raises(node):
         node.receive(make_append(3, term=3), 0)
 
 
-@pytest.mark.parametrize("fields", [{"source": 0}, {"source": 3}, {"target": 2}, {"roster": (10,)}])
+@pytest.mark.parametrize(
+    "fields", [{"source": 0}, {"source": 3}, {"target": 2}, {"nonce_vector": (10,)}]
+)
 def test_misaddressed_message_changes_nothing(node, fields):
     with pytest.raises(InvalidMessageError):
         node.receive(replace(VOTE_REQUEST, **fields), 0)

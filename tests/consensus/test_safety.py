@@ -160,7 +160,7 @@ SCENARIOS = [
     (run_old_disk, mutants.PlainRaftNode, "lost_entry"),
     (run_empty_disk, mutants.PlainRaftNode, "lost_entry"),
     (run_deposed_leader, mutants.NoRejoinNode, "lost_entry"),
-    (run_successive_disk_losses, mutants.NoRosterNode, "two_leaders"),
+    (run_successive_disk_losses, mutants.NoNonceVectorNode, "two_leaders"),
     (run_figure_8, mutants.OldTermCommitNode, "lost_entry"),
 ]
 

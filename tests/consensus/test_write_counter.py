@@ -19,7 +19,7 @@ RECORDED_STATE = make_state((1, 10), (1, 9))
 @pytest.fixture
 def counter_path(tmp_path):
     path = tmp_path / "counter"
-    WriteCounter(path).record(RECORDED_STATE)
+    WriteCounter(path).record_state(RECORDED_STATE)
     return path
 
 
@@ -57,13 +57,13 @@ def test_unreadable_counter_trusts_no_disk(counter_path, data):
 
 def test_state_without_write_id_is_never_current(counter_path):
     counter = WriteCounter(counter_path)
-    counter.record(HardState())
+    counter.record_state(HardState())
     assert not counter.is_disk_current(HardState())
 
 
 def test_counter_without_path_trusts_no_disk():
     counter = WriteCounter(None)
-    counter.record(RECORDED_STATE)
+    counter.record_state(RECORDED_STATE)
     assert not counter.is_disk_current(RECORDED_STATE)
 
 

@@ -14,7 +14,7 @@ from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
 
-async def test_higher_deposit_stops_her_until_she_agrees(tmp_path):
+async def test_higher_deposit_stops_the_contributor_until_it_is_accepted(tmp_path):
     async with run_network(tmp_path, window_ms=60_000) as network:
         operator, state = network.operator, await network.create_account()
 

@@ -212,7 +212,7 @@ def test_stop_waits_for_the_end_of_a_call_and_withdraws_from_its_assignment():
     assert device.find_effect(effects.Withdraw).cause is WithdrawalCause.STOPPED
 
 
-def test_member_announces_no_weights_that_could_assign_her_next_turn():
+def test_member_announces_no_weights_that_could_assign_its_next_turn():
     device = Device()
     device.follow_version(0, position=1)
     assert device.create_presence().weights_hash is None

@@ -60,22 +60,22 @@ async def test_process_sleeps_shorter_and_longer_than_its_lease(tmp_path):
         with ProcessGroup() as group:
             process = group.start_process(command, tmp_path / "contributor.log")
 
-            async def wait_until_asleep():
+            async def wait_until_suspended():
                 await wait_until(
                     lambda: asyncio.to_thread(psutil.Process(process.pid).status),
                     lambda status: status == psutil.STATUS_STOPPED,
                 )
 
-            await wait_until_asleep()
+            await wait_until_suspended()
             await wait_for_ledger_time(network, 1000)
             process.send_signal(signal.SIGCONT)
             paid = (await network.wait_for_turn(1)).settlement
-            await wait_until_asleep()
+            await wait_until_suspended()
             exit_code, _, stderr = await run_mirelay_process(*arguments)
             assert (exit_code, "in use by another process" in stderr) == (1, True)
             expired = (await network.wait_for_turn(2)).settlement
             process.send_signal(signal.SIGCONT)
-            await wait_until_asleep()  # It has queued again, and holds its third turn.
+            await wait_until_suspended()  # It has queued again, and holds its third turn.
             account = await network.get_account(state)
             process.kill()
 

@@ -1,4 +1,4 @@
-"""What a laptop's owner relies on: the check, her limits, her battery, and stopping at any time."""
+"""What a laptop's owner relies on: the check, limits, the battery, and stopping at any time."""
 
 import asyncio
 import signal

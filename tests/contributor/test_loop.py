@@ -174,7 +174,7 @@ async def test_directory_restored_from_a_backup_takes_a_new_device_id(network):
 
 
 async def test_segments_are_uploaded_again_after_segment_missing(network):
-    class ForgetfulContributor(ScriptedContributor):
+    class UploadSkippingContributor(ScriptedContributor):
         upload_count = 0
 
         async def upload_result(self, result):
@@ -182,7 +182,9 @@ async def test_segments_are_uploaded_again_after_segment_missing(network):
             if self.upload_count > 1:
                 await super().upload_result(result)
 
-    (turn,) = await network.contribute(await network.create_account(), None, ForgetfulContributor)
+    (turn,) = await network.contribute(
+        await network.create_account(), None, UploadSkippingContributor
+    )
     assert turn.version == 1
 
 

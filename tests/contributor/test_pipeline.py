@@ -59,7 +59,7 @@ def train_half_as_successor(monkeypatch):
     )
 
 
-async def test_successor_keeps_her_steps_through_an_acceptance_and_a_rejection(network):
+async def test_successor_keeps_its_steps_through_an_acceptance_and_a_rejection(network):
     rebases = []
 
     class ObservedContributor(ScriptedContributor):

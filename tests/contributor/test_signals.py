@@ -11,7 +11,7 @@ import pytest
 
 from tests.support.waiting import TIMEOUT_S, wait_until
 
-ENDLESS_TRAINING_PROGRAM = """
+INFINITE_TRAINING_PROGRAM = """
 import asyncio, fcntl, termios
 from mirelay.cli.main import main
 from mirelay.contributor.host import Contributor
@@ -92,7 +92,7 @@ async def test_closing_the_terminal_during_a_turn_costs_the_withdrawal_fee(netwo
     state, (primary, secondary) = await network.create_account(), os.openpty()
     arguments = ["contribute", network.create_options().data_path, "--allow-battery"]
     process = await asyncio.create_subprocess_exec(
-        *[sys.executable, "-c", ENDLESS_TRAINING_PROGRAM, *arguments, "--directory", state.path],
+        *[sys.executable, "-c", INFINITE_TRAINING_PROGRAM, *arguments, "--directory", state.path],
         stdin=secondary,
         stdout=secondary,
         stderr=secondary,

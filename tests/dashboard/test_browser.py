@@ -107,7 +107,7 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
     await expect(page.locator("#notice")).to_contain_text("restored from a backup")
     await page.unroute_all(behavior="wait")
 
-    await network.validator.go_offline()
+    await network.validator.stop_polling()
     await expect(page.locator("#freshness")).to_have_text("Stalled")
     await expect(page.locator("#queue td").last).to_have_text("unknown")
     await check_commands(network, page, "no_validator", status_exit_code=3, network_exit_code=0)
@@ -116,7 +116,7 @@ async def test_page_follows_the_chain_and_reports_its_own_staleness(network, pag
         [f"{MARKUP} [paused]", "[no_validator]"]
     )
     await network.operator.set_paused(False)
-    network.validator.go_online()
+    network.validator.start_polling()
     await contributor.start_turn()
 
     await network.operator.set_paused(True)

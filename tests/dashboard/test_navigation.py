@@ -49,7 +49,7 @@ async def check_queue_position(page, network):
     await submit_search(page, junior.account_id[:8])
     await check_rows(page, "position", {"Position": "1", "Device": "offline"})
     for contributor in (senior, junior):
-        contributor.go_online()
+        contributor.start_polling()
     await check_rows(page, "position", {"Position": "2", "Device": "online"})
 
 
@@ -103,7 +103,7 @@ async def test_pages_show_terms_pay_reverts_exclusions_and_queue_positions(page,
     await check_download(page, network, turn)
     await check_page_width(page)
 
-    await contributor.go_offline()
+    await contributor.stop_polling()
     await network.operator.set_excluded(contributor.account_id, True, MARKUP)
     await submit_search(page, "turn 1")
     await expect(page.locator("#turn")).to_contain_text("It became v1")

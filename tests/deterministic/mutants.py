@@ -130,7 +130,7 @@ def refund_rejected_turns():
 
 
 def accept_sibling_versions():
-    """A holder keeps the parent of her assignment, and her version is appended to the new head."""
+    """A holder keeps the parent of its assignment, and its version is appended to the new head."""
 
     def promote_successor(state):
         return [
@@ -168,7 +168,7 @@ def ignore_pipeline_depth():
 
     return [
         patch.object(assignment, "find_assignment_blocker", find_assignment_blocker),
-        patch.object(Scheduler, "_has_vacancy", lambda self: not self._state.pause_reason),
+        patch.object(Scheduler, "_has_free_slot", lambda self: not self._state.pause_reason),
     ]
 
 

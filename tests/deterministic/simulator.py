@@ -25,8 +25,8 @@ from tests.deterministic.checkers.export import check_export
 from tests.deterministic.checkers.violation import ViolationError
 from tests.deterministic.client import Client
 from tests.deterministic.contributor import Contributor
-from tests.deterministic.erratic_contributor import ErraticContributor
 from tests.deterministic.faults import FaultInjector, is_repaired
+from tests.deterministic.faulty_contributor import FaultyContributor
 from tests.deterministic.mutants import MUTANTS
 from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS, VALIDATOR_COUNT
 from tests.deterministic.snapshots import (
@@ -69,10 +69,10 @@ class Simulation:
         self._validators = [Validator(world, index) for index in range(VALIDATOR_COUNT)]
         honest_contributors = [Contributor(world, f"honest-{index}") for index in range(3)]
         world.checker.settlement.honest_ids = {item.key for item in honest_contributors}
-        self._erratic_contributors = [
-            ErraticContributor(world, "erratic-0"),
+        self._faulty_contributors = [
+            FaultyContributor(world, "erratic-0"),
             # In half of the runs, this is a second device of the same account.
-            ErraticContributor(world, f"erratic-{world.random.randrange(2)}"),
+            FaultyContributor(world, f"erratic-{world.random.randrange(2)}"),
         ]
         self._operator.send_request(commands.FundPool(100_000))
 
@@ -90,7 +90,7 @@ class Simulation:
         injector.heal_faults()
         for validator in self._validators:
             validator.is_reliable = True
-        for contributor in self._erratic_contributors:
+        for contributor in self._faulty_contributors:
             contributor.is_honest = True
         self._require_progress()
         self._require_recovery(injector)

@@ -46,7 +46,7 @@ async def test_network_is_changed_closed_and_paid_out(start_network, tmp_path):
     await other.send_request(commands.JoinQueue())
     assert "nobody_online" in await list_finding_codes(network)
     turn = await network.accept_turn(holder)
-    await holder.go_offline()
+    await holder.stop_polling()
 
     for assignment, cause in (
         ("depsit=1", "the nearest valid key is `deposit`"),
@@ -64,10 +64,10 @@ async def test_network_is_changed_closed_and_paid_out(start_network, tmp_path):
         await other.send_poll()
     assert (await other.client.get_parameters(1)).deposit == 500
     await other.send_request(commands.JoinQueue(500))
-    other.go_online()
+    other.start_polling()
     await wait_until(lambda: list_finding_codes(network), lambda codes: "all_downloading" in codes)
     second_turn = await other.start_turn()
-    await other.go_offline()
+    await other.stop_polling()
 
     await run_network_command(network, "exclude", holder.account_id, "--explanation", "Spam")
     with pytest.raises(RequestError, match=r"Spam \[account_excluded"):

@@ -23,7 +23,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_invite
-from mirelay.replica.blobs import checkpoint_keeper, collector, replay
+from mirelay.replica.blobs import checkpoint_manager, collector, replay
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
@@ -65,7 +65,7 @@ async def network(request, tmp_path, monkeypatch):
         monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", 2)
     monkeypatch.setattr(archiving, "MIN_KEPT_ANCESTOR_COUNT", 0)
     monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
-    monkeypatch.setattr(checkpoint_keeper, "_CHECK_INTERVAL_S", 0.1)
+    monkeypatch.setattr(checkpoint_manager, "_CHECK_INTERVAL_S", 0.1)
     monkeypatch.setattr(LocalCluster, "start_nodes", lambda self, role: None)
     with run_replicas(tmp_path, replica_count, {"window_ms": 50}) as cluster:
         monkeypatch.setattr(cluster, "wait_until_serving", lambda: asyncio.sleep(0, result=0))
@@ -213,7 +213,7 @@ async def test_backup_needs_no_archive_for_a_restored_version(network, tmp_path,
 
 
 async def test_replica_without_a_base_checkpoint_is_not_current(network, tmp_path, monkeypatch):
-    monkeypatch.setattr(checkpoint_keeper, "_RESCAN_INTERVAL_S", 0)
+    monkeypatch.setattr(checkpoint_manager, "_RESCAN_INTERVAL_S", 0)
     await archive_restored_version(network, tmp_path / "store", monkeypatch)
     directory = network.get_data_directory(0).checkpoint_directory
     get_status = partial(network.client.get_replica_status, 0)
@@ -234,7 +234,9 @@ async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path,
     await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
     [config], list_used_names = network.replicas.configs, Mock(wraps=collector._list_used_names)
     create_backup(config, tmp_path / "old")
-    with patch.object(checkpoint_keeper.CheckpointKeeper, "_write_checkpoint", side_effect=OSError):
+    with patch.object(
+        checkpoint_manager.CheckpointManager, "_write_checkpoint", side_effect=OSError
+    ):
         async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
             await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
         monkeypatch.setattr(collector, "_list_used_names", list_used_names)

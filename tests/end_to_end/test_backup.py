@@ -59,7 +59,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     operator_copy = shutil.copytree(cluster.layout.operator_directory, tmp_path / "operator-copy")
     await holder.send_request(commands.WithdrawCredits(100, "payee"))
     assert (await export_payouts(Operator.load(cluster.layout.directory), 1)).is_new
-    await asyncio.gather(holder.go_offline(), network.validator.go_offline())
+    await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
 
     for replica_id in range(3):
         cluster.kill_node(Role.REPLICA, replica_id)
@@ -131,7 +131,7 @@ async def test_single_replica_resumes_after_a_loss_only_on_request(start_network
         read_state(reader)
         await network.pay_turn(await network.add_contributor())
         last_index = (await back_up_leader(network, backup_directory))["last_index"]
-        await network.validator.go_offline()
+        await network.validator.stop_polling()
         cluster.kill_node(Role.REPLICA, 0)
 
     # SQLite takes a damaged frame for a torn write, and drops all later transactions.

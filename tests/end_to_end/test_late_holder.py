@@ -45,7 +45,7 @@ async def test_late_holder_and_replacement_both_submit(start_network, order, rep
     holder, replacement = await network.add_contributor(), await network.add_contributor()
     late_turn = await holder.start_turn()
     late_submission = await holder.upload_turn(late_turn)
-    await holder.go_offline()
+    await holder.stop_polling()
 
     turn = await replacement.start_turn()
     submission = await replacement.upload_turn(turn)
@@ -72,7 +72,7 @@ async def test_submission_races_the_expiry_of_its_lease(start_network, offset_ms
     turn = await holder.start_turn()
     submission = await holder.upload_turn(turn)
     replacement_start = asyncio.create_task(replacement.start_turn())
-    await holder.go_offline()
+    await holder.stop_polling()
     await holder.send_poll()
     # The delay only aims at the race. Either side may win it.
     await asyncio.sleep((LEASE_MS + offset_ms) / 1000)

@@ -32,7 +32,7 @@ async def test_offline_holder_is_paid_after_the_window_and_withdraws(start_netwo
     network = await start_network(window_ms=1500)
     holder = await network.add_contributor()
     turn = await network.accept_turn(holder)
-    await holder.go_offline()
+    await holder.stop_polling()
     await network.validator.report_audit(turn.turn_id)
     await check_settlement(network, holder, turn.turn_id, Outcome.PAID, reward=REWARD)
     assert (await network.wait_for_settlement(turn.turn_id)).time_ms >= turn.window_end_ms
@@ -146,12 +146,12 @@ async def test_withdrawn_turn_is_abandoned_for_a_small_fee(start_network):
 async def test_expired_turn_that_delayed_nobody_is_abandoned_for_a_small_fee(start_network, cause):
     parameters = {"lease_ms": 2000} if cause == "heartbeat" else {"turn_timeout_ms": 1500}
     network = await start_network(**parameters)
-    holder, bystander = await network.add_contributor(), await network.add_contributor()
-    bystander.go_online()
+    holder, non_holder = await network.add_contributor(), await network.add_contributor()
+    non_holder.start_polling()
     while True:
         turn_id = (await holder.start_turn()).turn_id
         if cause == "heartbeat":
-            await holder.go_offline()
+            await holder.stop_polling()
         settlement = await network.wait_for_settlement(turn_id)
         # A leader that stalls on a loaded machine must void the turn instead. That is free, so
         # the final balance below also checks every voided turn.
@@ -165,7 +165,7 @@ async def test_submission_without_a_validator_is_voided(start_network):
     network = await start_network(gate_timeout_ms=500)
     holder = await network.add_contributor()
     turn = await holder.start_turn()
-    await network.validator.go_offline()
+    await network.validator.stop_polling()
     await holder.submit_turn(turn)
     await check_settlement(network, holder, turn.turn_id, Outcome.VOIDED)
     assert (await network.client.get_account(holder.account_id)).ticket.has_priority

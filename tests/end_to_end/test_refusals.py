@@ -27,10 +27,10 @@ UNREACHED_WINDOW_MS = 3_600_000
 class Probe:
     """Sends single requests to a replica while `holder` has a turn in training."""
 
-    def __init__(self, network, holder, bystander, turn):
+    def __init__(self, network, holder, non_holder, turn):
         self.network = network
         self.holder = holder
-        self.bystander = bystander
+        self.non_holder = non_holder
         self.turn = turn
         self.expected_hash = None
 
@@ -59,8 +59,8 @@ class Probe:
 @pytest.fixture
 async def probe(start_network):
     network = await start_network(window_ms=UNREACHED_WINDOW_MS)
-    holder, bystander = await network.add_contributor(), await network.add_contributor()
-    probe = Probe(network, holder, bystander, await holder.start_turn())
+    holder, non_holder = await network.add_contributor(), await network.add_contributor()
+    probe = Probe(network, holder, non_holder, await holder.start_turn())
     await probe.record_ledger()
     return probe
 
@@ -124,7 +124,7 @@ async def test_segment_that_differs_from_its_hash_cannot_be_submitted(probe):
 
 
 async def test_replayed_requests(probe):
-    network, key = probe.network, probe.bystander.key
+    network, key = probe.network, probe.non_holder.key
     voucher = network.operator.issue_voucher(5)
     message = probe.sign(key, voucher.create_request(key.public_key))
     receipt = await network.client.submit_signed(message)
@@ -150,7 +150,7 @@ async def test_signatures_for_another_network_purpose_or_signer(probe):
     for message in [
         key.sign(OTHER_NETWORK_ID, Purpose.REQUEST, request),
         probe.sign(key, request, Purpose.PRESENCE),
-        replace(probe.sign(probe.bystander.key, request), signer=key.public_key),
+        replace(probe.sign(probe.non_holder.key, request), signer=key.public_key),
         replace(probe.sign(key, commands.JoinQueue()), payload=probe.sign(key, request).payload),
         probe.sign(key, commands.RedeemVoucher(foreign_voucher)),
     ]:
@@ -158,7 +158,7 @@ async def test_signatures_for_another_network_purpose_or_signer(probe):
 
 
 async def test_unauthorized_requests(probe):
-    code, key = ErrorCode.UNAUTHORIZED, probe.bystander.key
+    code, key = ErrorCode.UNAUTHORIZED, probe.non_holder.key
     own_voucher = probe.sign(key, commands.Voucher(5), Purpose.VOUCHER)
     for cause, request in [
         ("not the operator", commands.FundPool(1)),

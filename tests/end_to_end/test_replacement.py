@@ -175,7 +175,7 @@ async def test_replaced_validator_is_refused_and_its_successor_decides(start_net
         await replace_replica(network.operator, 0, tmp_path / "new", {})
     holder, old_validator = await network.add_contributor(), network.validator
     turn = await holder.start_turn()
-    await old_validator.go_offline()
+    await old_validator.stop_polling()
     await holder.submit_turn(turn)
     await replace_validator(network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt")
 
@@ -191,9 +191,9 @@ async def test_replaced_validator_is_refused_and_its_successor_decides(start_net
     install_directory(network, Role.VALIDATOR, 0, tmp_path / "new")
     successor = ScriptedValidator(network.cluster.layout, tmp_path / "successor")
     async with successor.client:
-        successor.go_online()
+        successor.start_polling()
         await successor.report_gate(turn.turn_id)
         await successor.report_audit(turn.turn_id)
-        await successor.go_offline()
+        await successor.stop_polling()
     assert (await network.wait_for_settlement(turn.turn_id)).reward > 0
     await network.audit_ledger()

@@ -101,7 +101,7 @@ async def test_turn_in_progress_survives_a_leader_kill_after_its_upload(start_ne
     await network.audit_ledger()
 
 
-async def test_leader_that_cannot_store_an_upload_resigns(start_network):
+async def test_leader_that_cannot_store_an_upload_steps_down(start_network):
     network = await start_network(3)
     holder = await network.add_contributor()
     turn = await holder.start_turn()
@@ -114,11 +114,11 @@ async def test_leader_that_cannot_store_an_upload_resigns(start_network):
 
 async def test_lease_that_expires_across_a_leader_change_costs_nothing(start_network):
     network = await start_network(3, lease_ms=3000)
-    holder, bystander = await network.add_contributor(), await network.add_contributor()
-    bystander.go_online()
+    holder, non_holder = await network.add_contributor(), await network.add_contributor()
+    non_holder.start_polling()
     turn = await holder.start_turn()
     kill_replicas(network, [await network.cluster.wait_until_serving()])
-    await holder.go_offline()
+    await holder.stop_polling()
     assert (await network.wait_for_settlement(turn.turn_id)).outcome is Outcome.VOIDED
     await network.audit_ledger()
     assert await holder.get_balance() == INITIAL_BALANCE
@@ -158,7 +158,7 @@ async def test_disks_are_erased_one_after_another_and_nothing_is_lost(start_netw
 
     # The last erased replica has built no version yet, and now has no peer to ask.
     await network.fetch_raw(2, "/v1/head")
-    await asyncio.gather(holder.go_offline(), network.validator.go_offline())
+    await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
     kill_replicas(network, [0, 1])
     await network.check_weights(2)
 
@@ -168,7 +168,7 @@ async def test_empty_disk_does_not_form_a_majority_with_a_lagging_replica(start_
     holder = await network.add_contributor()
     kill_replicas(network, [0])
     turn = await network.pay_turn(holder)
-    await asyncio.gather(holder.go_offline(), network.validator.go_offline())
+    await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
     kill_replicas(network, [1, 2])
     shutil.rmtree(network.get_data_directory(1).root)
     start_replicas(network, [0, 1])

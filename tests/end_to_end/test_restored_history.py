@@ -32,7 +32,7 @@ async def test_restored_history_is_refused_until_it_is_accepted(start_network, t
     network = await start_network(1)
     cluster, operator, state = network.cluster, network.operator, StateDirectory(tmp_path / "state")
     config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
-    await network.validator.go_offline()
+    await network.validator.stop_polling()
     await join_network(state, network.invite, operator.issue_voucher(1000))
     run_mirelay_json("backup", "create", config_path, tmp_path / "backup")
     unaffected_state = StateDirectory(shutil.copytree(state.path, tmp_path / "unaffected"))

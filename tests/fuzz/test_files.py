@@ -29,7 +29,7 @@ from tests.fuzz.mutation import (
     mutate_json,
 )
 from tests.ledger.driver import HOLDER, LedgerDriver
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 
 INVITE = tokens.Invite("0" * 64, "PEM", ("https://127.0.0.1:1",))
 
@@ -75,7 +75,7 @@ def test_mutated_key_file_is_refused_or_has_the_same_key(tmp_path):
 )
 def test_mutated_config_is_refused_or_usable(tmp_path, role, config_type):
     specification = create_specification(tmp_path, (ReplicaSpecification(port=1, internal_port=2),))
-    layout = write_network(specification, create_handmade_model(), tmp_path / "network")
+    layout = write_network(specification, create_stub_model(), tmp_path / "network")
     path = layout.get_config_path(role, 0)
     data = path.read_bytes()
     for generator in iterate_generators(1000):
@@ -107,7 +107,7 @@ def test_mutated_consensus_message_is_refused_or_round_trips():
 
 def test_mutated_snapshot_is_refused_or_allocates_no_more_than_its_size(tmp_path):
     path = tmp_path / "weights.safetensors"
-    save_weights(create_handmade_model().weights, path)
+    save_weights(create_stub_model().weights, path)
     data = path.read_bytes()
     header_end = 8 + struct.unpack_from("<Q", data)[0]
     for generator in iterate_generators(1000):

@@ -67,7 +67,7 @@ def test_stale_revision_and_calibrated_parameters_are_refused(driver):
     assert get_refusal_code(driver.send(HOLDER, stale_request)) is ErrorCode.UNAUTHORIZED
 
 
-def test_higher_deposit_suspends_a_ticket_until_she_agrees(driver):
+def test_higher_deposit_suspends_a_ticket_until_it_is_accepted(driver):
     driver.send(HOLDER, commands.JoinQueue())
     ticket = driver.state.tickets[HOLDER.public_key]
     driver.change_parameters(deposit=DEPOSIT + 1)

@@ -42,7 +42,7 @@ def withdraw_turn(driver):
         (overturn_turn, "overturned", "Challenge 1 was upheld. Validator 1 confirmed", (0, 0, 400)),
         (lambda d: report_gate(d, GateDecision.REJECT), "rejected", "a norm of 9", (0, 0, 400)),
         (refuse_turn, "abandoned", "found no grounds for a forfeit.", (0, 390, 10)),
-        (withdraw_turn, "abandoned", "failed her self-check", (0, 390, 10)),
+        (withdraw_turn, "abandoned", "failed the self-check", (0, 390, 10)),
         (
             lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),
             "abandoned",
@@ -71,7 +71,7 @@ def test_receipt_of_a_closed_turn(driver, close_turn, status, reason, amounts):
     assert f"ledger entry {driver.state.index}," in " ".join(receipt.evidence)
 
 
-def test_receipt_of_a_successor_gets_a_deadline_at_her_promotion():
+def test_receipt_of_a_successor_gets_a_deadline_at_its_promotion():
     driver = LedgerDriver.create_funded(pipeline_depth=2)
     for key in (HOLDER, SUCCESSOR):
         driver.start_turn(key)

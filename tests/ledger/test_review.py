@@ -205,7 +205,7 @@ def test_challenge_backlog_is_logarithmic_in_the_funds_and_spam_loses_every_bond
     assert driver.get_settlement(turn_id) == PAID_IN_FULL
 
 
-@pytest.mark.parametrize("challenger", [HOLDER, CHALLENGER], ids=["same account", "accomplice"])
+@pytest.mark.parametrize("challenger", [HOLDER, CHALLENGER], ids=["same account", "colluder"])
 def test_self_challenge_loses_half_of_the_deposit(driver, challenger):
     challenge_id = driver.start_challenge(driver.complete_turn(HOLDER), challenger)
     driver.report_challenge(challenge_id, is_upheld=True)

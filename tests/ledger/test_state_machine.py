@@ -149,7 +149,7 @@ class LedgerMachine(RuleBasedStateMachine):
             self.driver.report_audit(turn_id)
 
     @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
-    def contest_head(self, keys, is_disrupted):
+    def challenge_head(self, keys, is_disrupted):
         """Single steps rarely reach a successor, a disruption or a rejection."""
         for key in keys[:3]:
             self.driver.assign_turn(key)

@@ -17,7 +17,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.protocol.signing import Purpose
 from mirelay.storage.keys import load_key
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 
 REPLICAS = (
     ReplicaSpecification(port=1, internal_port=2),
@@ -34,7 +34,7 @@ def specification(tmp_path):
 
 @pytest.fixture
 def layout(specification, tmp_path):
-    return write_network(specification, create_handmade_model(), tmp_path / "network")
+    return write_network(specification, create_stub_model(), tmp_path / "network")
 
 
 def read_files(directory):
@@ -91,7 +91,7 @@ def test_secret_data_can_be_a_directory(specification, tmp_path):
     (tmp_path / "photos" / "cats").mkdir(parents=True)
     (tmp_path / "photos" / "cats" / "1.jpg").write_bytes(b"image")
     specification = replace(specification, secret_data=tmp_path / "photos")
-    layout = write_network(specification, create_handmade_model(), tmp_path / "network")
+    layout = write_network(specification, create_stub_model(), tmp_path / "network")
     config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
     assert (config.secret_data / "cats" / "1.jpg").read_bytes() == b"image"
 
@@ -109,10 +109,10 @@ def test_failure_after_files_were_written_leaves_nothing(specification, tmp_path
     output_directory.mkdir()
     invalid = replace(specification, parameters={"max_upload_bytes": 10})
     with pytest.raises(ConfigError, match=r"max_upload_bytes=10 is below"):
-        write_network(invalid, create_handmade_model(), output_directory)
+        write_network(invalid, create_stub_model(), output_directory)
     assert sorted(path.name for path in tmp_path.iterdir()) == ["input", "network"]
     assert not any(output_directory.iterdir())
-    assert write_network(specification, create_handmade_model(), output_directory).load_invite()
+    assert write_network(specification, create_stub_model(), output_directory).load_invite()
 
 
 def test_vouchers_are_issued_offline_from_the_operator_directory_alone(layout, tmp_path):

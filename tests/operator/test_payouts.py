@@ -134,7 +134,7 @@ async def test_false_confirmation_after_a_restore_is_detected(driver, machines):
 
 
 @pytest.mark.parametrize("seed", range(20))
-async def test_random_histories_pay_each_account_her_highest_withdrawn_total(
+async def test_random_histories_pay_each_account_its_highest_withdrawn_total(
     driver, machines, seed
 ):
     generator, first_count = random.Random(seed), len(driver.entries)

@@ -16,7 +16,7 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from tests.support.commands import get_error_message, run_mirelay_json
-from tests.support.models import create_handmade_model
+from tests.support.models import create_stub_model
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -136,7 +136,7 @@ def test_empty_file_is_refused(example_path):
 def test_deployment_example_has_units_that_name_its_directories(tmp_path):
     path = EXAMPLES_DIRECTORY / "deployment" / "network.toml"
     specification = load_config(path, NetworkSpecification)
-    layout = write_network(specification, create_handmade_model(), tmp_path / "network")
+    layout = write_network(specification, create_stub_model(), tmp_path / "network")
     for role in Role:
         (unit_path,) = layout.get_node_directory(role, 4).glob("*.service")
         unit = configparser.ConfigParser(interpolation=None)

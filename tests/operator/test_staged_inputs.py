@@ -17,7 +17,7 @@ from mirelay.tasks.task import TaskError
 from mirelay.validation import calibrator
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.snapshot import save_weights
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 from tests.tasks.photo_files import write_photos
 
 REPLICAS = (ReplicaSpecification(port=1, internal_port=2),)
@@ -45,13 +45,13 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
 ):
     def skip_warm_up(runner, recipe, *, initial_weights, **_):
         specification.task_file.write_text("An edit during calibration is not pinned.")
-        return initial_weights, create_handmade_model().calibration, ("turns would fail",)
+        return initial_weights, create_stub_model().calibration, ("turns would fail",)
 
     def record_genesis(directory, genesis, blob_paths):
         published.update(genesis=genesis, blob_count=len(blob_paths))
 
     published = {}
-    monkeypatch.setattr(calibrator, "calibrate", skip_warm_up)
+    monkeypatch.setattr(calibrator, "calibrate_gate", skip_warm_up)
     monkeypatch.setattr("mirelay.operator.initialization.initialize_data_directory", record_genesis)
     task = load_task("masked-photos", OPTIONS)
     pretrained = ModelRunner(task).create_initial_weights(7)

@@ -40,8 +40,8 @@ async def finish_turns(network, creditor_seed, directory):
     creditor.account_id = creditor.key.public_key
     async with validator.client, contextlib.AsyncExitStack() as stack:
         for poller in (validator, creditor):
-            stack.push_async_callback(poller.go_offline)
-        validator.go_online()
+            stack.push_async_callback(poller.stop_polling)
+        validator.start_polling()
         await validator.report_gate(3)
         await creditor.submit_turn(await creditor.start_turn())
         await validator.report_gate(5)

@@ -142,7 +142,7 @@ def test_applied_state_names_the_blobs_of_entries_that_await_a_slow_write(networ
 
 @pytest.mark.parametrize("is_submission", [True, False])
 def test_slow_commit_disrupts_other_turns_unless_it_waits_for_segments(network, is_submission):
-    """A holder chooses how much she uploads just before her submission."""
+    """A holder chooses how much to upload just before the submission."""
     successor = compute_hash("successor")
     voucher = create_message(OPERATOR_KEY, commands.Voucher(1000))
     network.commit_request(successor, commands.RedeemVoucher(voucher))
@@ -201,8 +201,8 @@ def test_cold_start_replaces_an_uncommitted_entry_whose_only_blob_is_lost(replic
 @pytest.mark.parametrize("is_reboot", [False, True])
 def test_failed_repair_never_discards_a_committed_entry(network, is_reboot):
     """The intact copy is unreachable, and the third replica lacks the entry."""
-    holder, laggard = network.followers
-    network.isolate_machines([laggard])
+    holder, lagging_follower = network.followers
+    network.isolate_machines([lagging_follower])
     network.commit_request(HOLDER, SUBMISSION)
     network.destroy_blobs(holder, [SEGMENT.hash])
     network.restart_machine(holder, is_reboot=is_reboot)
@@ -212,7 +212,7 @@ def test_failed_repair_never_discards_a_committed_entry(network, is_reboot):
         assert not any(machine.process.node.is_leader for machine in network.machines)
         network.set_blocked_links(())
         network.run_for(10_000)
-        assert not laggard.process.node.is_leader
+        assert not lagging_follower.process.node.is_leader
     network.run_until(network.has_converged)
     assert network.get_turn_state() == "submitted"
 

@@ -17,11 +17,13 @@ LEASE_MS = 5000
 
 
 @pytest.mark.parametrize("is_silent", [True, False], ids=["packets dropped", "connection refused"])
-async def test_holder_keeps_her_lease_and_submits_through_a_follower(start_network, is_silent):
+async def test_holder_keeps_its_lease_and_submits_through_a_follower(start_network, is_silent):
     network = await start_network(3, lease_ms=LEASE_MS)
     leader_id = await network.cluster.wait_until_serving()
     holder = await network.add_contributor()
-    (await network.add_contributor()).go_online()  # The leader hears others, so she would pay.
+    (
+        await network.add_contributor()
+    ).start_polling()  # The leader hears others, so a fee would apply.
     turn = await holder.start_turn()
     with socket.socket() as unreachable:
         unreachable.bind(("127.0.0.1", 0))
@@ -44,7 +46,7 @@ async def test_follower_forwards_only_on_request_and_within_the_limits(start_net
     network = await start_network(3)
     leader_id = await network.cluster.wait_until_serving()
     follower_id, other_id = {0, 1, 2} - {leader_id}
-    holder, bystander = await network.add_contributor(), await network.add_contributor()
+    holder, non_holder = await network.add_contributor(), await network.add_contributor()
     turn = await holder.start_turn()
     await network.synchronize()
 
@@ -53,7 +55,7 @@ async def test_follower_forwards_only_on_request_and_within_the_limits(start_net
         request = add_header(request, api.UNREACHABLE_HEADER, unreachable_id)
         return await network.endpoints[follower_id].exchange(request)
 
-    request = format_signed(network, bystander.key, commands.WithdrawCredits(1, ""))
+    request = format_signed(network, non_holder.key, commands.WithdrawCredits(1, ""))
     assert (await network.endpoints[follower_id].exchange(request)).error.leader_id == leader_id
     for unreachable_id in (follower_id, other_id, 99):
         assert (await send_request(request, unreachable_id)).outcome == "not_leader"
@@ -62,7 +64,7 @@ async def test_follower_forwards_only_on_request_and_within_the_limits(start_net
 
     segment = describe_blob(b"data")
     for key, chunk, expected in [
-        (bystander.key, b"data", "unauthorized"),
+        (non_holder.key, b"data", "unauthorized"),
         (holder.key, b"longer", "request_too_large"),
         (holder.key, b"atad", "hash_mismatch"),
     ]:
@@ -70,7 +72,7 @@ async def test_follower_forwards_only_on_request_and_within_the_limits(start_net
         assert (await send_request(upload)).outcome == expected
     large_request = commands.WithdrawCredits(1, "\0" * 1000)
     for nonce in range(12):
-        request = format_signed(network, bystander.key, replace(large_request, nonce=str(nonce)))
+        request = format_signed(network, non_holder.key, replace(large_request, nonce=str(nonce)))
         reply = await send_request(request)
     assert reply.outcome == "rate_limited"
 

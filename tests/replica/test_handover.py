@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mirelay.consensus.messages import TransferRequest
 from mirelay.protocol import commands
 from mirelay.protocol.network import Role
-from mirelay.replica.handover import CONFIRMATION_MS, MIN_TENURE_MS
+from mirelay.replica.handover import CONFIRMATION_MS, MIN_TERM_MS
 from tests.deterministic.client import Client
 from tests.deterministic.contributor import Contributor
 from tests.deterministic.network_definition import OPERATOR_KEY, PARAMETERS
@@ -59,7 +59,7 @@ def test_slow_leader_hands_over_once(replica_count, name, delay_ms):
     network.start_pipeline()
     setattr(network.first_leader, name, delay_ms)
     network.wait_for_successor(network.first_leader, 7000)
-    network.run_for(MIN_TENURE_MS + 1000)
+    network.run_for(MIN_TERM_MS + 1000)
     assert network.coverage["handover.slow"] == network.count_elections() == 1
 
 
@@ -89,11 +89,11 @@ def test_leadership_moves_to_the_only_replica_that_the_validator_reaches():
     validator.unreachable_machines = {network.first_leader, *network.followers[:-1]}
     assert network.wait_for_successor(network.first_leader, 8000) is network.followers[-1]
     validator.unreachable_machines.clear()
-    network.run_for(2 * MIN_TENURE_MS)
+    network.run_for(2 * MIN_TERM_MS)
     assert network.count_elections() == 1
 
 
-def test_tenures_grow_if_leading_makes_every_replica_slow():
+def test_minimum_terms_grow_if_leading_makes_every_replica_slow():
     network = Network()
     leader, times_ms = network.first_leader, []
     for _ in range(3):
@@ -101,8 +101,8 @@ def test_tenures_grow_if_leading_makes_every_replica_slow():
         successor = network.wait_for_successor(leader, 60_000)
         leader.send_delay_ms, leader = 0, successor
         times_ms.append(network.now_ms)
-    tenures_ms = [end - start for start, end in itertools.pairwise(times_ms)]
-    assert [tenure_ms // MIN_TENURE_MS for tenure_ms in tenures_ms] == [1, 4]
+    term_durations_ms = [end - start for start, end in itertools.pairwise(times_ms)]
+    assert [term_ms // MIN_TERM_MS for term_ms in term_durations_ms] == [1, 4]
 
 
 @pytest.mark.parametrize("lagging_index", [0, 1])

@@ -13,11 +13,11 @@ from mirelay.replica.blobs import replay
 from mirelay.storage.blobs import BlobCorruptError
 from mirelay.storage.snapshots import write_snapshot
 from mirelay.weights.segment import encode_turn
-from tests.support.models import create_handmade_model
+from tests.support.models import create_stub_model
 
 
 async def test_child_replays_reports_errors_and_is_replaced_after_an_exit(tmp_path):
-    parent = create_handmade_model().weights
+    parent = create_stub_model().weights
     parent_hash, trained = parent.compute_hash(), parent.copy()
     trained.parameters += 0.01
     (segment,), child = encode_turn(parent, parent_hash, 1, trained, 2.25)

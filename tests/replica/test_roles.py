@@ -31,7 +31,7 @@ def list_routes(app):
 
 async def test_every_route_admits_exactly_its_roles(start_network):
     network = await start_network(1)
-    await network.validator.go_offline()
+    await network.validator.stop_polling()
     config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
     public_app, internal_app = create_applications(config, *(MagicMock() for _ in range(8)))
     internal_routes = list_routes(internal_app) - list_routes(public_app)

@@ -1,4 +1,4 @@
-"""A holder who lies about her segments gains nothing and leaves nothing on the disk."""
+"""A holder that misdeclares its segments gains nothing and leaves nothing on the disk."""
 
 import asyncio
 
@@ -90,7 +90,7 @@ async def test_different_results_for_each_replica_and_leader_give_one_child(star
     turn = await holder.start_turn()
     submission = await holder.upload_turn(turn)
 
-    async def submit_everywhere(weights_hash, leader_id):
+    async def submit_to_all_replicas(weights_hash, leader_id):
         requests = {}
         for _, index in cluster.processes:
             variant = replace(submission, nonce=f"{index}-{leader_id}", weights_hash=weights_hash)
@@ -100,10 +100,10 @@ async def test_different_results_for_each_replica_and_leader_give_one_child(star
         await asyncio.gather(*replies)
 
     leader_id = await cluster.wait_until_serving()
-    await submit_everywhere(submission.weights_hash, leader_id)
+    await submit_to_all_replicas(submission.weights_hash, leader_id)
     await network.wait_for_turn(turn.turn_id, lambda turn: turn.submission)
     cluster.kill_node(Role.REPLICA, leader_id)
-    await submit_everywhere("1" * 64, await cluster.wait_until_serving())
+    await submit_to_all_replicas("1" * 64, await cluster.wait_until_serving())
     await network.validator.report_gate(turn.turn_id)
     entries = await network.audit_ledger()
     assert len(list_events(entries, events.TurnSubmitted)) == 1

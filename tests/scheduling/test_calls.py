@@ -68,7 +68,7 @@ def test_unavailable_device_gets_no_call_and_keeps_its_seniority():
     assert harness.assign_turn(account_id).ticket_number == 1
 
 
-def test_call_does_not_expire_while_there_is_no_vacancy():
+def test_call_does_not_expire_while_there_is_no_free_slot():
     harness = Harness()
     harness.run_for(30_000, unready=harness.accounts, has_validator=False)
     assert not harness.issued_commands
@@ -108,7 +108,7 @@ def test_short_queue_is_called_in_the_reply_to_its_first_poll():
 
 @pytest.mark.parametrize(("depth", "expected_count"), [(1, 1), (4, 5)])
 @pytest.mark.parametrize("cause", ["progress", "submission", "due"])
-def test_holder_who_has_finished_training_leaves_a_vacancy(depth, expected_count, cause):
+def test_holder_who_has_finished_training_frees_a_slot(depth, expected_count, cause):
     harness = Harness(7, pipeline_depth=depth, turn_duration_ms=1000 * depth)
     harness.run_for(700, harness.accounts)
     turns = harness.state.pending_turns
@@ -135,7 +135,7 @@ def test_priority_ticket_precedes_earlier_calls_of_a_new_leader():
 
 
 def test_holder_who_causes_voids_cannot_keep_the_chain():
-    """She submits what no validator finishes, or is silent while nobody else polls."""
+    """The holder submits what no validator finishes, or is silent while nobody else polls."""
     harness = Harness()
     holder, other = harness.accounts
     turn = harness.assign_turn(holder)

@@ -76,7 +76,7 @@ def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     assert harness.outcome == ("abandoned", 34)
 
 
-def test_polls_renew_the_lease_until_the_holder_learns_of_her_turn(harness):
+def test_polls_renew_the_lease_until_the_holder_learns_of_the_turn(harness):
     for sequence in range(1000, 1003):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
         harness.run_for(1500, [harness.other])

@@ -14,7 +14,7 @@ def change_parameters(harness, **changes):
     harness.apply_request(OPERATOR_KEY, commands.ChangeParameters(1, parameters, ""))
 
 
-def test_holder_keeps_the_lease_of_her_assignment_and_is_reported_when_silent():
+def test_holder_keeps_the_lease_of_its_assignment_and_is_reported_when_silent():
     harness = Harness()
     holder, other = harness.accounts
     turn = harness.assign_turn(holder)

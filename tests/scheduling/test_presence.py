@@ -81,7 +81,7 @@ def test_distant_ticket_polls_less_often_and_stays_online():
     assert list_seniors(harness) == [last]
 
 
-def test_ticket_polls_soon_while_a_call_is_vacant():
+def test_ticket_polls_soon_while_a_call_slot_is_free():
     harness = Harness(4, turn_duration_ms=8000, turn_timeout_ms=9000)
     account_id, *called_ids = harness.accounts
     harness.run_for(100, unready=called_ids)

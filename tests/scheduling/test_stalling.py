@@ -90,7 +90,7 @@ def test_refused_submission_near_the_deadline_counts_as_a_stall(held_ms, is_defe
     assert harness.scheduler.presence.is_deferred(turn.account_id) == is_deferred
 
 
-def test_devices_that_are_ready_only_between_vacancies_lose_their_calls_and_their_seniority():
+def test_devices_that_are_ready_only_between_assignments_lose_their_calls_and_their_seniority():
     harness = Harness(4)
     honest, *cheaters = harness.accounts
     turn = harness.assign_turn(honest)
@@ -110,7 +110,7 @@ def test_priority_cannot_be_saved_for_later(later_turn_count, has_priority):
     honest, cheater, *_ = harness.accounts
     command = commands.VoidTurn(harness.assign_turn(cheater).turn_id, ())
     harness.ledger.apply_proposal(Proposal(harness.clock.time_ms, (command,)))
-    harness.advance_clock(2100)  # She goes offline.
+    harness.advance_clock(2100)  # The device goes offline.
     for turn_index in range(later_turn_count):
         harness.accept_turn(harness.assign_turn(honest))
         harness.apply_request(honest, commands.JoinQueue(nonce=str(turn_index)))

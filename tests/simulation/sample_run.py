@@ -1,4 +1,4 @@
-"""A small correct run, produced by the real state machine, that tests then doctor."""
+"""A small correct run, produced by the real state machine, that tests then mutate."""
 
 from dataclasses import dataclass
 
@@ -112,7 +112,7 @@ class _Builder:
         )
         self.run.records.append(exchange)
 
-    def play_turn(self, decision):
+    def run_turn(self, decision):
         self.send_request(HOLDER, commands.JoinQueue())
         self.commit_commands(commands.AssignTurn(HOLDER.public_key, self.state.head.version))
         turn_id = len(self.state.turns)
@@ -135,12 +135,12 @@ def create_sample_run():
     for key in (HOLDER, CHALLENGER):
         voucher = OPERATOR.sign(builder.state.network_id, Purpose.VOUCHER, commands.Voucher(5000))
         builder.send_request(key, commands.RedeemVoucher(voucher))
-    builder.play_turn(commands.GateDecision.ACCEPT)
+    builder.run_turn(commands.GateDecision.ACCEPT)
     builder.send_request(CHALLENGER, commands.OpenChallenge(1, 100))
     subject_hash = compute_subject_hash(builder.state.turns[1], builder.state.open_challenges[1])
     builder.send_request(VALIDATOR, commands.ReportChallenge(1, subject_hash, False, HARM))
     for decision in (commands.GateDecision.REJECT, None, commands.GateDecision.ACCEPT):
-        builder.play_turn(decision)
+        builder.run_turn(decision)
     builder.commit_commands(step_ms=WINDOW_MS)
     builder.send_request(HOLDER, commands.WithdrawCredits(50, "reference"))
     entry_hashes = tuple(entry["hash"] for entry in builder.run.entries)

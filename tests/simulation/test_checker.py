@@ -1,4 +1,4 @@
-"""Each check passes a correct run, and fails on a run that is doctored to break it."""
+"""Each check passes a correct run, and fails on a run that is mutated to break it."""
 
 import pytest
 
@@ -17,9 +17,9 @@ CASES = []
 
 
 def expect_violation(check_name, message):
-    def register_case(doctor):
-        CASES.append(pytest.param(doctor, check_name, message, id=doctor.__name__))
-        return doctor
+    def register_case(mutate_run):
+        CASES.append(pytest.param(mutate_run, check_name, message, id=mutate_run.__name__))
+        return mutate_run
 
     return register_case
 
@@ -334,15 +334,15 @@ def test_correct_run_has_no_violation():
     assert find_violations(*run.create_views()) == []
 
 
-@pytest.mark.parametrize(("doctor", "check_name", "message"), CASES)
-def test_doctored_run_is_detected(doctor, check_name, message):
+@pytest.mark.parametrize(("mutate_run", "check_name", "message"), CASES)
+def test_mutated_run_is_detected(mutate_run, check_name, message):
     run = create_sample_run()
-    doctor(run)
+    mutate_run(run)
     messages = [v.message for v in find_violations(*run.create_views()) if v.check == check_name]
     assert any(message in text for text in messages), messages
 
 
-def test_every_check_has_a_doctored_run():
+def test_every_check_has_a_mutated_run():
     names = {check.__name__ for checks in CHECKS_BY_PROMISE.values() for check in checks}
     assert {case.values[1] for case in CASES} == names
 

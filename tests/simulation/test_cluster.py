@@ -36,11 +36,11 @@ def test_reserved_port_accepts_a_server_but_no_second_reservation(monkeypatch):
 
 def test_close_ends_its_own_children_only(tmp_path):
     with ProcessGroup() as other_group:
-        bystander = other_group.start_process(["sleep", "600"], tmp_path / "log")
+        other_child = other_group.start_process(["sleep", "600"], tmp_path / "log")
         with ProcessGroup() as group:
             child = group.start_process(["sleep", "600"], tmp_path / "log")
             child.send_signal(signal.SIGSTOP)
-        assert (child.returncode, bystander.poll()) == (-signal.SIGTERM, None)
+        assert (child.returncode, other_child.poll()) == (-signal.SIGTERM, None)
 
 
 async def test_running_and_stopped_children_end_when_the_parent_is_killed(tmp_path):

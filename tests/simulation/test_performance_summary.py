@@ -21,7 +21,7 @@ from mirelay.simulation.performance.hardware import draw_link_factor
 from mirelay.simulation.performance.summary import summarize_performance
 from mirelay.simulation.progress import RunProgress
 from mirelay.simulation.scenario import Scenario
-from tests.simulation.test_report import create_history, play_turn
+from tests.simulation.test_report import create_history, run_turn
 
 
 @pytest.mark.parametrize(
@@ -32,13 +32,13 @@ from tests.simulation.test_report import create_history, play_turn
 def test_direct_handoff_is_divided_into_phases_that_sum_to_its_gap(start_s, gate_s, follow_s):
     """The first turn trains until 107, the second also as a successor, and a cheater follows."""
     progress = RunProgress({"honest": "honest", "noise": "noise"})
-    first, second = (play_turn(progress, "honest", time_s, Outcome.PAID) for time_s in (100, 110))
-    play_turn(progress, "noise", 120, Outcome.REJECTED)
+    first, second = (run_turn(progress, "honest", time_s, Outcome.PAID) for time_s in (100, 110))
+    run_turn(progress, "noise", 120, Outcome.REJECTED)
     records = [
         first,
         TurnTrained(2, 101, 109, 7, version=0),
         msgspec.structs.replace(second, start_s=start_s),
-        play_turn(progress, "honest", 130, Outcome.PAID),
+        run_turn(progress, "honest", 130, Outcome.PAID),
         TurnSent(1, 500, 107.25, 107.75),
     ]
     summary = summarize_performance(Scenario(), progress, create_history(records), 100, 40)
@@ -62,7 +62,7 @@ def test_slowest_quarter_is_compared_with_its_fair_share():
     progress = RunProgress(dict.fromkeys("0123", "honest"))
     records = [AccountCreated(name, "honest") for name in "0123"]
     for index, name in enumerate([slowest, *[fastest] * 7]):
-        records.append(play_turn(progress, name, 10 * index, Outcome.PAID))
+        records.append(run_turn(progress, name, 10 * index, Outcome.PAID))
     summary = summarize_performance(scenario, progress, create_history(records), 0, 80)
     assert summary.slowest_quarter_turn_ratio == 0.5
 
@@ -85,7 +85,7 @@ def test_light_clients_count_only_while_the_chain_runs():
 
 def test_surge_is_compared_with_the_time_before_it():
     progress = RunProgress({"a": "honest"})
-    trainings = [play_turn(progress, "a", start_s, Outcome.PAID) for start_s in (0, 20)]
+    trainings = [run_turn(progress, "a", start_s, Outcome.PAID) for start_s in (0, 20)]
     duration_s = trainings[0].end_s - trainings[0].start_s
     records = [
         *trainings,

@@ -26,7 +26,7 @@ from mirelay.simulation.report import create_report
 from mirelay.simulation.scenario import Scenario
 
 
-def play_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
+def run_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     turn_id, parent = len(progress.turns) + 1, progress.head_version
     assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0)
     progress.apply_event(assignment, start_s)
@@ -54,16 +54,16 @@ def create_history(records):
 
 def test_report_uses_the_harness_labels_and_the_surviving_lineage():
     progress = RunProgress({name: name for name in ("honest", "noise", "scaled", "vanish")})
-    trainings = [play_turn(progress, "honest", 100, Outcome.PAID, reward=90)]
-    play_turn(progress, "noise", 110, Outcome.REJECTED, forfeited=400)
-    trainings.append(play_turn(progress, "honest", 120, Outcome.PAID, reward=80))
+    trainings = [run_turn(progress, "honest", 100, Outcome.PAID, reward=90)]
+    run_turn(progress, "noise", 110, Outcome.REJECTED, forfeited=400)
+    trainings.append(run_turn(progress, "honest", 120, Outcome.PAID, reward=80))
     progress.apply_event(
         events.VersionAccepted(3, 2, "", None, 0, reasons=(), restored_version=1), 130
     )
-    play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
-    trainings.append(play_turn(progress, "honest", 140, Outcome.ABANDONED, forfeited=10))
-    trainings.append(play_turn(progress, "honest", 150, Outcome.REJECTED, forfeited=400))
-    trainings.append(play_turn(progress, "honest", 160, Outcome.PAID, reward=60))
+    run_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
+    trainings.append(run_turn(progress, "honest", 140, Outcome.ABANDONED, forfeited=10))
+    trainings.append(run_turn(progress, "honest", 150, Outcome.REJECTED, forfeited=400))
+    trainings.append(run_turn(progress, "honest", 160, Outcome.PAID, reward=60))
     scores = [VersionScored(version, 6.0 - version) for version in range(6)]
     # Halfway through its 12 s the ideal relay has a loss of 3.5, which the network has at 32.5 s.
     reference = [ReferenceTurn(4, 10, loss) for loss in (4.0, 3.0, 0.5)]
@@ -96,13 +96,13 @@ def test_report_uses_the_harness_labels_and_the_surviving_lineage():
 def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
     progress = RunProgress({name: name for name in ("honest", "scaled")})
     trainings = [
-        play_turn(progress, "honest", 100, Outcome.PAID, reward=90),
-        play_turn(progress, "honest", 110, Outcome.ABANDONED, forfeited=10),
-        play_turn(progress, "honest", 120, Outcome.PAID, reward=40),
+        run_turn(progress, "honest", 100, Outcome.PAID, reward=90),
+        run_turn(progress, "honest", 110, Outcome.ABANDONED, forfeited=10),
+        run_turn(progress, "honest", 120, Outcome.PAID, reward=40),
         TurnTrained(3, 120, 121, 10, session_start_s=-1),  # A restart discarded these steps.
     ]
-    play_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
-    play_turn(progress, "scaled", 140, Outcome.REJECTED, forfeited=400)
+    run_turn(progress, "scaled", 130, Outcome.PAID, reward=70)
+    run_turn(progress, "scaled", 140, Outcome.REJECTED, forfeited=400)
     scores = [VersionScored(index, 4.0 - index, {"accuracy": index / 8}) for index in range(4)]
     pooled = PooledInterval(1, 10, 0.25, {"accuracy": 0.5})
     served = [CollectionServed(0, is_refused=False), CollectionServed(1, is_refused=True)]

@@ -33,10 +33,10 @@ class _Poller:
         self._task = None
         self._polled = asyncio.Event()
 
-    def go_online(self):
+    def start_polling(self):
         self._task = self._task or asyncio.create_task(self._poll_forever())
 
-    async def go_offline(self):
+    async def stop_polling(self):
         if task := self._task:
             self._task = None
             task.cancel()
@@ -105,7 +105,7 @@ class ScriptedContributor(_Poller):
         if (await self.client.get_account(self.account_id)).ticket is None:
             await self.send_request(commands.JoinQueue())
         self._is_ready = True
-        self.go_online()
+        self.start_polling()
         await self._wait_for_poll(lambda: not self._is_ready)
         return await self.client.get_turn(self._turn_id)
 

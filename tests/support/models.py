@@ -15,7 +15,7 @@ DATA_KEYS = ("training_data", "secret_data")
 # No timeout fires unless a test overrides it, however loaded the machine is.
 TEST_PARAMETERS = {
     "lease_ms": 120_000,
-    "pipeline_depth": 1,  # A second scripted contributor waits for her own turn.
+    "pipeline_depth": 1,  # A second scripted contributor waits for its own turn.
     "turn_timeout_ms": 300_000,
     "gate_timeout_ms": 300_000,
     "window_ms": 500,
@@ -28,7 +28,7 @@ class _PartialCalibration(msgspec.Struct):
     step_count: int = 1
 
 
-def create_handmade_model(row_count=64):
+def create_stub_model(row_count=64):
     manifest = Manifest(
         (
             TensorSpec("weight", (row_count, 128), "float32", TensorRole.PARAMETER),

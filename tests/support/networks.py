@@ -27,7 +27,7 @@ from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from mirelay.weights.snapshot import load_weights
 from tests.ledger.promise_oracle import PromiseOracle
 from tests.support.actors import ScriptedContributor, ScriptedValidator
-from tests.support.models import create_handmade_model, create_specification
+from tests.support.models import create_specification, create_stub_model
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 INITIAL_BALANCE = 2000
@@ -42,9 +42,7 @@ def run_replicas(directory, replica_count, parameters=None, worker_count=None):
     """Yield a cluster of replicas with the hand-made model. The test is its validator."""
     with reserve_replicas(replica_count) as replicas:
         specification = create_specification(directory, replicas, parameters)
-        with run_cluster(
-            specification, create_handmade_model(), directory, worker_count
-        ) as cluster:
+        with run_cluster(specification, create_stub_model(), directory, worker_count) as cluster:
             yield cluster
 
 
@@ -97,8 +95,8 @@ async def connect_network(cluster, directory, *, is_validator_scripted=True):
         if is_validator_scripted:
             network.validator = ScriptedValidator(cluster.layout, directory / "validator")
             await stack.enter_async_context(network.validator.client)
-            stack.push_async_callback(network.validator.go_offline)
-            network.validator.go_online()
+            stack.push_async_callback(network.validator.stop_polling)
+            network.validator.start_polling()
         yield network
         cluster.check_processes()
 
@@ -134,7 +132,7 @@ class NetworkSession:
     async def add_contributor(self):
         client = await self._stack.enter_async_context(self.create_client())
         contributor = ScriptedContributor(client, self.directory / f"client-{len(self._clients)}")
-        self._stack.push_async_callback(contributor.go_offline)
+        self._stack.push_async_callback(contributor.stop_polling)
         voucher = self.operator.issue_voucher(INITIAL_BALANCE)
         await contributor.send_request(voucher.create_request(contributor.key.public_key))
         return contributor

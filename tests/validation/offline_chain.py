@@ -13,7 +13,7 @@ from mirelay.tasks.recipe_fitting import fit_recipe
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TrainingRecipe
 from mirelay.validation.calibration import adapt_calibration
-from mirelay.validation.calibrator import calibrate
+from mirelay.validation.calibrator import calibrate_gate
 from mirelay.validation.gate import check_submission
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.score import score_turn
@@ -75,7 +75,7 @@ def run_calibration(task, dataset_type=ClusterDataset, **overrides):
     } | overrides
     runner = ModelRunner(task)
     recipe = fit_recipe(runner, arguments["training_data"], {}, seed=0)
-    return runner, recipe, calibrate(runner, recipe, **arguments)
+    return runner, recipe, calibrate_gate(runner, recipe, **arguments)
 
 
 def hash_weights(weights):

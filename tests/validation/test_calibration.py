@@ -53,7 +53,7 @@ def test_operator_is_warned_only_of_turns_that_would_fail(chain, monkeypatch):
     finding = Finding(ReasonCode.HARM)
     findings = iter([finding, *[None] * 9, finding, *[finding, None] * 5])
     monkeypatch.setattr(
-        "mirelay.validation.calibrator.judge_comparisons", lambda *_: next(findings)
+        "mirelay.validation.calibrator.check_comparisons", lambda *_: next(findings)
     )
     *_, result = run_calibration(ClusterTask(), step_count=8)
     assert "would refuse 1 of 10 honest" in result.warnings[0]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from mirelay.validation.calibration import HarmLimits, Interval
 from mirelay.validation.comparison import Comparison, compute_standard_error, remove_scale_effect
 from mirelay.validation.findings import Finding, ReasonCode
-from mirelay.validation.gate import check_submission, confirm_harm, judge_comparisons, recheck_harm
+from mirelay.validation.gate import check_comparisons, check_submission, confirm_harm, recheck_harm
 from mirelay.validation.harm import compute_t_quantile, find_harm
 from mirelay.validation.output_cache import OutputCache
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -185,7 +185,7 @@ def test_only_a_negative_insignificant_slope_needs_more_examples(
 ):
     slopes = slope + np.resize([-1.0, 1.0], 128)
     comparisons = iter([Comparison(-slopes, slopes, 1.0, None)] * 3)
-    assert judge_comparisons(chain.calibration, 0, comparisons) is None
+    assert check_comparisons(chain.calibration, 0, comparisons) is None
     assert len(list(comparisons)) == expected_unread_count
 
 
@@ -194,7 +194,7 @@ def test_harm_near_the_limit_is_accepted(chain, standard_error_count, is_refusal
     signs = np.resize([-1.0, 1.0], 512)
     excess = standard_error_count * compute_standard_error(signs)
     harms = chain.calibration.refusal_limits.overall + excess + signs
-    finding = judge_comparisons(chain.calibration, 0, [Comparison(harms, signs, 1.0, None)])
+    finding = check_comparisons(chain.calibration, 0, [Comparison(harms, signs, 1.0, None)])
     assert bool(finding) is is_refusal_expected
 
 

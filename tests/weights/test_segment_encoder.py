@@ -50,9 +50,9 @@ def test_decoder_reproduces_published_weights_within_budget(data):
     parent.parameters[:] = data.draw(values)
     encoder = SegmentEncoder(parent, PARENT_HASH, TURN_ID)
     parent_hash, segments = parent.compute_hash(), []
-    for spare_byte_count in data.draw(st.lists(st.integers(0, 3000), min_size=1, max_size=3)):
+    for remaining_byte_count in data.draw(st.lists(st.integers(0, 3000), min_size=1, max_size=3)):
         current.parameters[:] = data.draw(values)
-        byte_budget = get_minimum_segment_size(manifest) + spare_byte_count
+        byte_budget = get_minimum_segment_size(manifest) + remaining_byte_count
         segments.append(encoder.encode_segment(current, byte_budget))
         assert len(segments[-1]) <= byte_budget
     assert parent.compute_hash() == parent_hash
@@ -134,13 +134,13 @@ def test_threads_do_not_change_a_tensor_of_several_chunks(monkeypatch):
         ("variance", -1, "must be non-negative"),
     ],
 )
-@pytest.mark.parametrize("spare_byte_count", [100, 1000])
-def test_invalid_weights_leave_the_encoder_usable(name, value, message, spare_byte_count):
+@pytest.mark.parametrize("remaining_byte_count", [100, 1000])
+def test_invalid_weights_leave_the_encoder_usable(name, value, message, remaining_byte_count):
     parent, invalid = create_weights(0), create_weights(1)
     invalid.get_tensors()[name].flat[1] = value
     encoder = SegmentEncoder(parent, PARENT_HASH, TURN_ID)
     with pytest.raises(SegmentError, match=message):
-        encoder.encode_segment(invalid, get_minimum_segment_size(MANIFEST) + spare_byte_count)
+        encoder.encode_segment(invalid, get_minimum_segment_size(MANIFEST) + remaining_byte_count)
     segment = encoder.encode_segment(create_weights(2), 1000)
     assert decode_segments(parent, [segment]).compute_hash() == encoder.published.compute_hash()
 

@@ -229,14 +229,12 @@ def _run_and_report(
     console.print(f"Files and logs are in {run_directory}", markup=False, soft_wrap=True)
     with freeze_imports():
         from mirelay.simulation.engine import run_scenario
-        from mirelay.simulation.observers.narration import Narrator
+        from mirelay.simulation.observers.event_printer import EventPrinter
 
-    narrator = Narrator(console, shows_losses=shows_losses)
-    run_command(
-        run_scenario(scenario, run_directory, narrator, model_directory, baseline_directory)
-    )
+    printer = EventPrinter(console, shows_losses=shows_losses)
+    run_command(run_scenario(scenario, run_directory, printer, model_directory, baseline_directory))
     if scenario.machines:
-        narrator.print_line(
+        printer.print_line(
             "When every machine has finished, copy its `results` into its directory here, and "
             f"run `mirelay simulate --merge {run_directory}`."
         )
@@ -249,7 +247,7 @@ def _run_and_report(
 
 def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> None:
     with freeze_imports():
-        from mirelay.simulation.observers.narration import print_summary
+        from mirelay.simulation.observers.event_printer import print_summary
         from mirelay.simulation.report import load_report
 
     report = load_report(directory)

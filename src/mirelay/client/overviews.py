@@ -10,7 +10,7 @@ from mirelay.protocol.stalls import Stall, StallScope
 from mirelay.protocol.types import T
 
 _LEADER_CHANGE_TIMEOUT_S = 12.0  # An election timeout, and the replicas' two grace periods.
-_RETRY_INTERVAL_S = 0.5  # A replica repeats its survey of the others at this interval.
+_RETRY_INTERVAL_S = 0.5  # A replica polls the status of the others at this interval.
 
 
 async def fetch_conclusive_result(

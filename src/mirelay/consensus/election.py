@@ -1,6 +1,6 @@
 """The candidate role: one round of pre-votes or votes."""
 
-from mirelay.consensus.messages import Roster, VoteReply, VoteRequest
+from mirelay.consensus.messages import NonceVector, VoteReply, VoteRequest
 from mirelay.consensus.quorum import get_quorum_value
 from mirelay.consensus.state import NodeState
 
@@ -12,27 +12,27 @@ class Election:
         self._retry_interval_ms = retry_interval_ms
         self._started_ms = state.now_ms
         self._retry_ms = state.now_ms
-        self._sent_roster: Roster = ()
+        self._sent_nonce_vector: NonceVector = ()
         self._grants: dict[int, VoteReply] = {}
 
     def take_requests(self) -> list[VoteRequest]:
         """Return the requests that are due.
 
         Peers that have granted their vote are included, because a unanimous quorum needs
-        all replies to echo the same roster.
+        all replies to echo the same nonce vector.
         """
         state = self._state
-        if state.now_ms < self._retry_ms and state.roster == self._sent_roster:
+        if state.now_ms < self._retry_ms and state.nonce_vector == self._sent_nonce_vector:
             return []
         self._retry_ms = state.now_ms + self._retry_interval_ms
-        self._sent_roster = state.roster
+        self._sent_nonce_vector = state.nonce_vector
         return [
             VoteRequest(
                 source=state.replica_id,
                 target=peer_id,
                 term=state.term,
                 boot_nonce=state.boot_nonce,
-                roster=state.roster,
+                nonce_vector=state.nonce_vector,
                 sent_ms=state.now_ms,
                 is_pre_vote=self.is_pre_vote,
                 last_index=state.log.last_index,

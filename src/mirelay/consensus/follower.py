@@ -54,7 +54,7 @@ class Follower:
             term=state.term,
             boot_nonce=state.boot_nonce,
             is_active=state.is_active,
-            roster=state.get_reply_roster(request),
+            nonce_vector=state.get_reply_nonce_vector(request),
             request_nonce=request.boot_nonce,
             request_sent_ms=request.sent_ms,
             sequence_number=self._sequence_number,

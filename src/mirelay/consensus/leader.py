@@ -94,7 +94,7 @@ class Leader:
                 progress.heartbeat_due_ms is None
                 or progress.heartbeat_due_ms <= state.now_ms
                 or progress.sent_commit_index < state.commit_index
-                or progress.sent_roster != state.roster
+                or progress.sent_nonce_vector != state.nonce_vector
             ):
                 requests.append(self._create_request(peer_id, progress.matched_index, ()))
         return requests
@@ -140,13 +140,13 @@ class Leader:
         progress = self._progress[peer_id]
         progress.heartbeat_due_ms = state.now_ms + self._heartbeat_interval_ms
         progress.sent_commit_index = state.commit_index
-        progress.sent_roster = state.roster
+        progress.sent_nonce_vector = state.nonce_vector
         return AppendRequest(
             source=state.replica_id,
             target=peer_id,
             term=state.term,
             boot_nonce=state.boot_nonce,
-            roster=state.roster,
+            nonce_vector=state.nonce_vector,
             sent_ms=state.now_ms,
             previous_index=previous_index,
             previous_term=state.log.get_term(previous_index),

@@ -15,7 +15,7 @@ MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + 64 * MAX_BATCH_ENTRIES
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0)]
 # The boot nonce of each replica as the requester last saw it, indexed by replica id.
-Roster = tuple[Unsigned | None, ...]
+NonceVector = tuple[Unsigned | None, ...]
 
 
 class Rejoin(msgspec.Struct, frozen=True, array_like=True):
@@ -52,15 +52,15 @@ class Header(msgspec.Struct, frozen=True, array_like=True, tag=True):
 class Request(Header, frozen=True):
     """`sent_ms` is on the sender's clock, and only the sender interprets its value."""
 
-    roster: Roster
+    nonce_vector: NonceVector
     sent_ms: int
 
 
 class Reply(Header, frozen=True):
-    """`roster` is the request's if it contains the responder's boot nonce, and otherwise None."""
+    """`nonce_vector` is the request's if it contains the responder's boot nonce, else None."""
 
     is_active: bool
-    roster: Roster | None
+    nonce_vector: NonceVector | None
     request_nonce: Unsigned
     request_sent_ms: int
 
@@ -128,7 +128,7 @@ class TransferRequest(Header, frozen=True):
     """Asks a follower whose log ends at `last_index` to campaign now, without a pre-vote."""
 
     last_index: Unsigned
-    min_tenure_ms: Unsigned = 0  # For `replica.handover`. Consensus does not read it.
+    min_term_ms: Unsigned = 0  # For `replica.handover`. Consensus does not read it.
 
 
 class HealthReport(Header, frozen=True):

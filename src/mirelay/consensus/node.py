@@ -77,7 +77,7 @@ class RaftNode:
         self._state = NodeState(
             replica_id=config.replica_id,
             boot_nonce=boot_nonce,
-            roster=(None,) * config.replica_count,
+            nonce_vector=(None,) * config.replica_count,
             log=BufferedLog(log),
             term=hard_state.term,
             voted_for=hard_state.voted_for,
@@ -221,7 +221,7 @@ class RaftNode:
             self._become_follower()
         return index
 
-    def resign(self) -> None:
+    def relinquish_leadership(self) -> None:
         """Stop leading, and campaign only after every other replica has had its chance."""
         if self._leader and self._config.replica_count > 1:
             self._become_follower()
@@ -319,9 +319,9 @@ class RaftNode:
                 f"replica {replica_id} of {replica_count} received a message with "
                 f"source {message.source} and target {message.target}"
             )
-        if isinstance(message, Request) and len(message.roster) != replica_count:
+        if isinstance(message, Request) and len(message.nonce_vector) != replica_count:
             raise InvalidMessageError(
-                f"roster has {len(message.roster)} items, expected {replica_count}"
+                f"nonce_vector has {len(message.nonce_vector)} items, expected {replica_count}"
             )
 
     def _handle_append_request(self, request: AppendRequest) -> None:
@@ -347,7 +347,7 @@ class RaftNode:
             term=state.term,
             boot_nonce=state.boot_nonce,
             is_active=state.is_active and not state.is_limited,
-            roster=state.get_reply_roster(request),
+            nonce_vector=state.get_reply_nonce_vector(request),
             request_nonce=request.boot_nonce,
             request_sent_ms=request.sent_ms,
             is_pre_vote=request.is_pre_vote,

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from mirelay.consensus.buffered_log import BufferedLog
-from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, Rejection, Roster
+from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, NonceVector, Rejection
 
 MAX_WINDOW_BATCHES = 256
 MAX_WINDOW_BYTES = 8 * MAX_BATCH_BYTES
@@ -33,7 +33,7 @@ class Progress:
         self.reply: AppendReply | None = None
         self.heartbeat_due_ms: int | None = None
         self.sent_commit_index = 0
-        self.sent_roster: Roster = ()
+        self.sent_nonce_vector: NonceVector = ()
         # Where a retransmission starts: the first index that the follower is presumed to lack.
         self._resume_index = next_index
         self._is_probing = True

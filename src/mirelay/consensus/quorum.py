@@ -1,7 +1,7 @@
 """The quorum rule that elections, commits and check-quorum share.
 
-A quorum is either a majority of ACTIVE replicas, or all replicas replying to the same roster.
-Every process in a roster started before the roster was sent and replied afterwards, so all of
+A quorum is either a majority of ACTIVE replicas, or all replicas replying to the same nonce vector.
+Every process in a vector started before the vector was sent and replied afterwards, so all of
 them were running at one instant, at which a majority had intact disks.
 """
 
@@ -24,7 +24,7 @@ def get_quorum_value(
     if len(active_values) > replica_count // 2:
         candidates.append(sorted(active_values, reverse=True)[replica_count // 2])
     if len(peer_values) == replica_count - 1:
-        rosters = {reply.roster for reply, _ in peer_values}
-        if len(rosters) <= 1 and None not in rosters:
+        nonce_vectors = {reply.nonce_vector for reply, _ in peer_values}
+        if len(nonce_vectors) <= 1 and None not in nonce_vectors:
             candidates.append(min([own_value, *(value for _, value in peer_values)]))
     return max(candidates, default=None)

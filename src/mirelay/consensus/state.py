@@ -6,14 +6,14 @@ from dataclasses import dataclass
 from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.errors import InvariantError
 from mirelay.consensus.log import Vote
-from mirelay.consensus.messages import Entry, Rejoin, Request, Roster
+from mirelay.consensus.messages import Entry, NonceVector, Rejoin, Request
 
 
 @dataclass(slots=True, kw_only=True)
 class NodeState:
     replica_id: int
     boot_nonce: int
-    roster: Roster
+    nonce_vector: NonceVector
     log: BufferedLog
     term: int
     voted_for: Vote | None
@@ -28,7 +28,7 @@ class NodeState:
 
     @property
     def replica_count(self) -> int:
-        return len(self.roster)
+        return len(self.nonce_vector)
 
     @property
     def peer_ids(self) -> list[int]:
@@ -64,12 +64,20 @@ class NodeState:
         )
 
     def record_nonce(self, replica_id: int, boot_nonce: int) -> None:
-        if self.roster[replica_id] != boot_nonce:
-            self.roster = (*self.roster[:replica_id], boot_nonce, *self.roster[replica_id + 1 :])
+        if self.nonce_vector[replica_id] != boot_nonce:
+            self.nonce_vector = (
+                *self.nonce_vector[:replica_id],
+                boot_nonce,
+                *self.nonce_vector[replica_id + 1 :],
+            )
 
-    def get_reply_roster(self, request: Request) -> Roster | None:
-        """Return the roster of `request` if that roster was built after this process started."""
-        return request.roster if request.roster[self.replica_id] == self.boot_nonce else None
+    def get_reply_nonce_vector(self, request: Request) -> NonceVector | None:
+        """Return the nonce vector of `request` if it was built after this process started."""
+        return (
+            request.nonce_vector
+            if request.nonce_vector[self.replica_id] == self.boot_nonce
+            else None
+        )
 
     def store_entries(self, entries: Sequence[Entry]) -> None:
         """Replace all entries from `entries[0].index` on."""

@@ -76,7 +76,7 @@ class WriteCounter:
             return False
         return version == COUNTER_FORMAT_VERSION and is_state_current(hard_state, write_id)
 
-    def record(self, hard_state: HardState) -> None:
+    def record_state(self, hard_state: HardState) -> None:
         if self._path is None or hard_state == self._recorded_state:
             return
         # systemd deletes a user's files in /dev/shm when that user logs out.

@@ -1,4 +1,4 @@
-"""Keeps a contributor out of the draw while her machine runs on its battery."""
+"""Keeps a contributor out of the draw while the machine runs on its battery."""
 
 import asyncio
 from collections.abc import Callable

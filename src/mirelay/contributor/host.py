@@ -66,7 +66,7 @@ class Contributor(Worker):
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
 
-        Without `max_deposit`, her last agreement applies, or at first the current deposit.
+        Without `max_deposit`, the last agreed limit applies, or at first the current deposit.
         """
         await self.check_options()
         self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass
 
-MIN_STEP_COUNT = 8  # A holder passes her due time to reach it.
+MIN_STEP_COUNT = 8  # A holder exceeds `due_ms` to reach it.
 MIN_BYTE_SHARE = 0.12  # Of the network's bits per parameter.
 # Of the time from the due time to the deadline. The rest is reserved for encoding and uploading.
 LATE_TRAINING_SHARE = 1 / 2

@@ -34,7 +34,7 @@ class Requirements:
         self.turn_bytes = math.ceil(
             self.snapshot_bytes * parameters.bits_per_parameter / _BITS_PER_SNAPSHOT_VALUE
         )
-        # Below this rate, the chain grows faster than she downloads it.
+        # Below this rate, the chain grows faster than the contributor downloads it.
         self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
         # The smallest turn must fit the slack that is reserved after training.
         reserved_ms = (1 - LATE_TRAINING_SHARE) * parameters.slack_ms

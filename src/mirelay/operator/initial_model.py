@@ -97,7 +97,7 @@ def train_initial_model(
     runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
     from mirelay.tasks.recipe_fitting import fit_recipe
-    from mirelay.validation.calibrator import calibrate, check_datasets
+    from mirelay.validation.calibrator import calibrate_gate, check_datasets
 
     check_datasets(training_data, secret_data)  # Before the rate search, which can take minutes.
     parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
@@ -110,7 +110,7 @@ def train_initial_model(
         pretrained_weights=pretrained,
         selects_backend=True,
     )
-    weights, calibration, warnings = calibrate(
+    weights, calibration, warnings = calibrate_gate(
         runner,
         recipe,
         training_data=training_data,

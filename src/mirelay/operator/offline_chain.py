@@ -97,14 +97,14 @@ class OfflineChain:
         if finding:
             return TurnResult("withdrawn", -self.parameters.withdrawal_fee, finding.reason_code)
         hashed, start_s = _hash_weights(child), time.process_time()
-        result = self.judge_child(hashed)
+        result = self.validate_child(hashed)
         result = result._replace(factor=factor, validation_s=time.process_time() - start_s)
         if result.outcome == "accepted" and not is_probe:
             self.scores_micros.append(result.score_micros)
             self.append_version(hashed)
         return result
 
-    def judge_child(self, child: HashedWeights) -> TurnResult:
+    def validate_child(self, child: HashedWeights) -> TurnResult:
         cache, calibration, parameters = self.cache, self.calibration, self.parameters
         versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
         if finding := check_submission(cache, calibration, versions[-1], child):

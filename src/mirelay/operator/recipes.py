@@ -70,7 +70,7 @@ async def recalibrate_network(
     # Imported here, because they load torch.
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
-    from mirelay.validation.calibrator import calibrate
+    from mirelay.validation.calibrator import calibrate_gate
 
     async with operator.connect() as client:
         previous, status = await _fetch_revision(operator, client), await client.get_status()
@@ -88,7 +88,7 @@ async def recalibrate_network(
     # A network of format 1 has no label counts yet.
     fields = {key: value for key, value in asdict(recipe).items() if value != ()}
     recipe = fit_recipe(runner, training_examples, fields, seed=0, pretrained_weights=head)
-    result = calibrate(
+    result = calibrate_gate(
         runner,
         recipe,
         training_data=training_examples,

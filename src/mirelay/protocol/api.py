@@ -54,7 +54,7 @@ class Account(Message, frozen=True):
     sponsored_balance: int
     ticket: Ticket | None
     turn_ids: tuple[int, ...]  # The newest `MAX_PAGE_SIZE`, oldest first.
-    max_deposit: int | None = None  # What she agreed to when she last joined the queue.
+    max_deposit: int | None = None  # The limit in the account's last `join_queue`.
     exclusion_reason: str | None = None
 
     @property
@@ -151,7 +151,7 @@ class SchedulerStatus(Message, frozen=True):
 
     validators: tuple[ValidatorStatus, ...]
     pending_turn_count: int
-    silent_turn_id: int | None  # The holder's turn, if she has missed two heartbeats.
+    silent_turn_id: int | None  # The holder's turn, if it has missed two heartbeats.
     online_ticket_count: int
     ready_count: int  # Called devices that hold the head.
     time_ms: int = 0  # The leader's clock, which is ahead of the last entry.

@@ -14,7 +14,7 @@ from typing import TypeVarTuple
 import msgspec
 from blake3 import blake3
 
-MAX_DIGEST_COUNT = 32_768  # Five checks for each request that can wait for the ledger, and spare.
+MAX_DIGEST_COUNT = 32_768  # Five checks for each request that can await the ledger, and a margin.
 
 _Arguments = TypeVarTuple("_Arguments")
 _passed_digests: OrderedDict[bytes, None] = OrderedDict()

@@ -284,7 +284,7 @@ class AssignTurn(Message, frozen=True, tag="assign_turn"):
 
 
 class ExpireTurn(Message, frozen=True, tag="expire_turn"):
-    """The holder is at fault: her heartbeats stopped, or the hard deadline passed."""
+    """The holder is at fault: the heartbeats stopped, or the hard deadline passed."""
 
     turn_id: Natural
     reasons: Reasons

@@ -77,7 +77,7 @@ class PayoutHoldChanged(Message, frozen=True, tag="payout_hold_changed"):
 
 
 class DepositAgreed(Message, frozen=True, tag="deposit_agreed"):
-    """No turn of the account locks more than `max_deposit`, until she agrees to another limit."""
+    """No turn of the account locks more than `max_deposit`, until its owner sets another limit."""
 
     account_id: str
     max_deposit: int

@@ -70,7 +70,7 @@ class Parameters(Message, frozen=True, kw_only=True):
 
     @property
     def slack_ms(self) -> int:
-        """The time between a holder's `due_ms` and her `deadline_ms`."""
+        """The time between a holder's `due_ms` and `deadline_ms`."""
         return self.turn_timeout_ms - self.turn_duration_ms
 
     @property

@@ -16,7 +16,7 @@ _EXACT_FINDING_TEMPLATES = {
     "layer_scale": "The scale of {tensor_name} changed by {value}, and the limit is {limit}.",
     "buffer_change": "The buffer {tensor_name} changed by {value}, and the limit is {limit}.",
 }
-# Part of the rules. These checks read only public data, so a contributor can run them herself.
+# Part of the rules. These checks read only public data, so a contributor can run them locally.
 EXACT_FINDING_CODES = frozenset(_EXACT_FINDING_TEMPLATES)
 
 _TEMPLATES = {
@@ -49,7 +49,7 @@ _TEMPLATES = {
     "parent_reverted": "Parent version {version} was reverted.",
     "rules_upgraded": "The network was upgraded during the turn.",
     "withdrawn_stopped": "The contributor stopped before submitting.",
-    "withdrawn_self_check": "The holder withdrew because the turn failed her self-check.",
+    "withdrawn_self_check": "The holder withdrew because the turn failed the self-check.",
     "withdrawn_out_of_time": "The holder withdrew because too little time was left to train.",
     "network_fault": "A network fault overlapped the turn.",
     "no_submission": "No submission arrived within {timeout_ms} ms.",

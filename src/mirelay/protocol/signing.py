@@ -107,7 +107,7 @@ class SigningKey:
     def __init__(self, seed: bytes) -> None:
         self.seed = seed
         self._key = Ed25519PrivateKey.from_private_bytes(seed)
-        # A contributor's account id is her public key.
+        # A contributor's account id is the account's public key.
         self.public_key = self._key.public_key().public_bytes_raw().hex()
 
     @classmethod

@@ -191,7 +191,7 @@ class ReplicaCore:
         if isinstance(message, TransferRequest) and message.term == node.term:
             self._transfer_request = message
         if isinstance(message, AppendRequest) and message.term >= node.term:
-            if self._first_request is None and node.boot_nonce in message.roster:
+            if self._first_request is None and node.boot_nonce in message.nonce_vector:
                 self._first_request = message
             if message.entries:
                 message = self._append_filter.truncate_request(message, node.last_index)
@@ -239,7 +239,7 @@ class ReplicaCore:
     def record_failed_upload(self) -> None:
         """Record that this disk cannot store an upload. No turn can succeed under this leader."""
         self.record_slow_upload()
-        self.node.resign()
+        self.node.relinquish_leadership()
 
     def prepare_stop(self, now_ms: int) -> Handover | None:
         """Start a handover, if this replica leads and a follower can take over."""
@@ -278,7 +278,7 @@ class ReplicaCore:
         if isinstance(message, AppendReply):
             return replace(message, max_rules_version=rules_versions.MAX_RULES_VERSION)
         if isinstance(message, TransferRequest) and self._handover_policy is not None:
-            return replace(message, min_tenure_ms=self._handover_policy.successor_tenure_ms)
+            return replace(message, min_term_ms=self._handover_policy.successor_min_term_ms)
         return message
 
     def _restore_state(self, restored: AppliedState) -> None:
@@ -398,6 +398,6 @@ class ReplicaCore:
                 Role.REPLICA, self.peers.replica_id, rules_versions.MAX_RULES_VERSION
             )
             request = self._transfer_request
-            tenure_ms = request.min_tenure_ms if request and request.term + 1 == node.term else 0
-            self._handover_policy = HandoverPolicy(node, self.health, tenure_ms, now_ms)
+            term_ms = request.min_term_ms if request and request.term + 1 == node.term else 0
+            self._handover_policy = HandoverPolicy(node, self.health, term_ms, now_ms)
         return outcomes

@@ -12,11 +12,11 @@ from mirelay.consensus.node import RaftNode
 from mirelay.replica.health_monitor import HealthMonitor
 
 CONFIRMATION_MS = 3000  # How long a cause must last without interruption.
-# A successor is not replaced as slow during its minimum tenure. If leading itself makes a replica
-# slow, every tenure is short, and each one multiplies the next minimum.
-MIN_TENURE_MS = 8000
-MAX_TENURE_MS = 3_600_000
-_TENURE_FACTOR = 4
+# A successor is not replaced as slow during its minimum term. If leading itself makes a replica
+# slow, every term is short, and each one multiplies the next minimum.
+MIN_TERM_MS = 8000
+MAX_TERM_MS = 3_600_000
+_TERM_BACKOFF_FACTOR = 4
 _SLOW_MS = 250  # The least gain in latency that justifies a handover, and a slow disk's latency.
 _SLOW_RATIO = 1.5
 _MAX_LAG_INTERVALS = 4  # A successor stores every entry that was committed before these.
@@ -38,13 +38,13 @@ class HandoverPolicy:
     """Lives for one term of leadership."""
 
     def __init__(
-        self, node: RaftNode, health: HealthMonitor, min_tenure_ms: int, now_ms: int
+        self, node: RaftNode, health: HealthMonitor, min_term_ms: int, now_ms: int
     ) -> None:
         self.is_slow = False  # Whether a follower would be much faster, as of the last `advance`.
-        self.successor_tenure_ms = 0
+        self.successor_min_term_ms = 0
         self._node = node
         self._health = health
-        self._min_tenure_ms = min_tenure_ms
+        self._min_term_ms = min_term_ms
         self._start_ms = now_ms
         self._cause_starts_ms: dict[Cause, int] = {}
         self._retry_times_ms: dict[int, int] = {}
@@ -56,12 +56,12 @@ class HandoverPolicy:
         candidates = self._list_candidates(now_ms)
         validator_count = self._health.count_validators(now_ms)
         connected = [item for item in candidates if item.validator_count > validator_count]
-        faster = [item for item in candidates if self._is_much_faster(item, now_ms)]
+        faster = [item for item in candidates if self._is_significantly_faster(item, now_ms)]
         self.is_slow = bool(faster)
-        has_tenure = now_ms - self._start_ms >= self._min_tenure_ms
+        is_past_min_term = now_ms - self._start_ms >= self._min_term_ms
         for cause, successors, is_allowed in (
-            (Cause.VALIDATORS, connected, has_tenure or not validator_count),
-            (Cause.SLOW, faster, has_tenure),
+            (Cause.VALIDATORS, connected, is_past_min_term or not validator_count),
+            (Cause.SLOW, faster, is_past_min_term),
         ):
             if self._confirm_cause(cause, bool(successors), now_ms) and is_allowed:
                 return self._start_handover(Handover(successors[0].source, cause), now_ms)
@@ -88,7 +88,7 @@ class HandoverPolicy:
         ]
         return sorted(reports, key=_compute_latency_ms)
 
-    def _is_much_faster(self, report: HealthReport, now_ms: int) -> bool:
+    def _is_significantly_faster(self, report: HealthReport, now_ms: int) -> bool:
         round_trip_ms = self._health.compute_round_trip_ms(now_ms) or 0
         own_ms = round_trip_ms + self._health.compute_write_latency_ms(now_ms)
         other_ms = _compute_latency_ms(report)
@@ -104,9 +104,9 @@ class HandoverPolicy:
     def _start_handover(self, handover: Handover, now_ms: int) -> Handover | None:
         if self._node.is_transferring:
             return None
-        self.successor_tenure_ms = MIN_TENURE_MS
-        if handover.cause is not Cause.STOP and now_ms - self._start_ms < 2 * self._min_tenure_ms:
-            self.successor_tenure_ms = min(_TENURE_FACTOR * self._min_tenure_ms, MAX_TENURE_MS)
+        self.successor_min_term_ms = MIN_TERM_MS
+        if handover.cause is not Cause.STOP and now_ms - self._start_ms < 2 * self._min_term_ms:
+            self.successor_min_term_ms = min(_TERM_BACKOFF_FACTOR * self._min_term_ms, MAX_TERM_MS)
         self._cause_starts_ms.clear()
         self._retry_times_ms[handover.successor_id] = now_ms + _RETRY_DELAY_MS
         self._node.transfer_leadership(handover.successor_id)

@@ -23,7 +23,7 @@ from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
 
 MAX_QUEUE_LENGTH = 2048
-_MAX_URGENT_REQUESTS_PER_SIGNER = 16
+_MAX_PRIORITY_REQUESTS_PER_SIGNER = 16
 # The next three bound what a crowd adds to the chain's commits (journal/write-throughput.md).
 _MAX_UNCOMMITTED_REQUESTS = 512
 _MAX_BATCH_LENGTH = 64
@@ -101,7 +101,7 @@ class Proposer:
         request_id = message.compute_id()
         if self._proposed_ids.get(message.signer) == request_id:
             return
-        if self._is_urgent(message.signer):
+        if self._has_priority(message.signer):
             self._queue = {request_id: message, **self._queue}
         elif len(self._queue) < MAX_QUEUE_LENGTH:
             self._queue[request_id] = message
@@ -214,14 +214,14 @@ class Proposer:
         state = self._state
         return state.is_operator_or_validator(signer) or state.find_pending_turn(signer) is not None
 
-    def _is_urgent(self, signer: str) -> bool:
+    def _has_priority(self, signer: str) -> bool:
         """The chain waits for these signers, so a flood of registrations must not delay them.
 
         Their allowance is bounded, because a holder can flood the queue too.
         """
         return self._is_awaited(signer) and (
             sum(message.signer == signer for message in self._queue.values())
-            < _MAX_URGENT_REQUESTS_PER_SIGNER
+            < _MAX_PRIORITY_REQUESTS_PER_SIGNER
         )
 
     def _check_request(self, message: SignedMessage) -> None:

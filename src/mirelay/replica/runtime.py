@@ -167,7 +167,7 @@ class ReplicaRuntime:
     def _execute_effects(self, effects: Effects, log_thread: ThreadPoolExecutor) -> None:
         core = self.core
         if core.node.is_active:
-            self._counter.record(core.node.durable_hard_state)
+            self._counter.record_state(core.node.durable_hard_state)
         if effects.write is not None:
             self._write = asyncio.wrap_future(log_thread.submit(self._log.write, effects.write))
             self._write.add_done_callback(lambda _: self.schedule_advance())

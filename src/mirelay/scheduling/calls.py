@@ -1,6 +1,6 @@
-"""Calls: the contributors who obtain the head, to fill the pipeline's next vacancies.
+"""Calls: the contributors who obtain the head, to fill the pipeline's next free slots.
 
-Nothing waits for a call. One that is not ready for its vacancy is skipped, continues, and makes
+Nothing waits for a call. One that is not ready for its slot is skipped, continues, and makes
 room for two others (journal/overlapped-relay.md).
 """
 
@@ -24,17 +24,17 @@ _PRIORITY_TURN_COUNT = 16
 # A device that stays online until its call or turn times out is deferred at once.
 _TIMEOUT_FAILURE_COUNT = 2
 # While unproven holders fail frequently, proven accounts come first, except for every eighth
-# vacancy. An account is proven if its last turn was accepted.
+# slot. An account is proven if its last turn was accepted.
 _FREQUENT_FAILURE_SHARE = 1 / 4
 _FAILURE_COUNT_MARGIN = 2
 _UNPROVEN_HISTORY_LENGTH = 32
-_OPEN_VACANCY_PERIOD = 8
+_OPEN_SLOT_PERIOD = 8
 
 
 @dataclass(slots=True)
 class _Call:
     called_ms: int
-    skipped_ms: int | None = None  # When it first missed a vacancy.
+    skipped_ms: int | None = None  # When it first missed a slot.
     is_preferred: bool = False
 
 
@@ -49,7 +49,7 @@ class CallList:
         self._max_latency_ms = math.inf
         self._pending_ids: list[int] = []
         self._unproven_failures: deque[bool] = deque(maxlen=_UNPROVEN_HISTORY_LENGTH)
-        self._has_spare_tickets = False  # The last draw left eligible accounts uncalled.
+        self._has_uncalled_tickets = False  # The last draw left eligible accounts uncalled.
         self._drawn_ms = -_DRAW_INTERVAL_MS
 
     def __contains__(self, account_id: str) -> bool:
@@ -84,7 +84,7 @@ class CallList:
                 self._record_result(state.turns[turn_id], time_ms)
         if self._pending_ids != previous_ids:
             self._max_latency_ms = compute_max_latency_ms(
-                state, has_spare_tickets=self._has_spare_tickets
+                state, has_uncalled_tickets=self._has_uncalled_tickets
             )
         commands = []
         expired_ms = time_ms - state.parameters.call_timeout_ms
@@ -114,7 +114,7 @@ class CallList:
             self._draw_calls(time_ms)
         return commands
 
-    def plan_assignment(self, time_ms: int, vacancy_start_ms: int) -> AssignTurn | None:
+    def plan_assignment(self, time_ms: int, free_slot_start_ms: int) -> AssignTurn | None:
         """Assign the first called account that is ready, and skip the calls before it."""
         interval_ms = self._state.parameters.interval_ms
         account_ids = [item for item in self._calls if item in self._state.tickets]
@@ -125,7 +125,7 @@ class CallList:
             if self._is_catching_up(account_id, time_ms):
                 return None
             earlier_calls.append(self._calls[account_id])
-        if command is not None or time_ms - vacancy_start_ms >= interval_ms:
+        if command is not None or time_ms - free_slot_start_ms >= interval_ms:
             for call in earlier_calls:
                 if call.skipped_ms is None and time_ms - call.called_ms >= interval_ms:
                     call.skipped_ms = time_ms
@@ -151,7 +151,7 @@ class CallList:
         if turn.version is not None:
             self._presence.record_success(account_id)
         elif _is_voided(turn):
-            # The vacancy must not go to another account before she polls.
+            # The slot must not go to another account before this device polls.
             if self._presence.find_online_device(account_id, time_ms):
                 self.record_poll(account_id, time_ms)
         elif turn.deadline_ms is not None and turn.due_ms is not None:
@@ -160,7 +160,7 @@ class CallList:
             self._presence.record_failures(account_id, _TIMEOUT_FAILURE_COUNT if is_stall else 1)
 
     def _compute_precedence(self, account_id: str) -> tuple[bool, bool, bool]:
-        is_open = len(self._state.turns) % _OPEN_VACANCY_PERIOD == 0
+        is_open = len(self._state.turns) % _OPEN_SLOT_PERIOD == 0
         return (
             not self._has_priority(account_id),
             self._calls[account_id].is_preferred == is_open,
@@ -190,7 +190,7 @@ class CallList:
         return turns[0].turn_id < turn.turn_id and turns[0].version is not None
 
     def _is_catching_up(self, account_id: str, time_ms: int) -> bool:
-        """Without a grace period after each version, the fastest link would get every vacancy."""
+        """Without a grace period after each version, the fastest link would get every slot."""
         state, parameters = self._state, self._state.parameters
         if state.head.turn_id is None:
             return False
@@ -200,7 +200,7 @@ class CallList:
         return is_recent and self._find_weights_hash(account_id, time_ms) == turn.parent_hash
 
     def _has_priority(self, account_id: str) -> bool:
-        """A member can cause a void, so a second one in a row must not give her the next turn."""
+        """A member can cause a void, so a second one in a row must not earn it the next turn."""
         ticket = self._state.tickets.get(account_id)
         if ticket is None or not ticket.has_priority:
             return False
@@ -227,7 +227,7 @@ class CallList:
         senior_ids = self._presence.list_senior_accounts(DRAW_SIZE, time_ms)
         uncalled_ids = [item for item in senior_ids if item not in self._calls]
         candidates = [item for item in uncalled_ids if not self._presence.is_deferred(item)]
-        self._has_spare_tickets = len(candidates) > missing_count
+        self._has_uncalled_tickets = len(candidates) > missing_count
         if not (candidates or self._state.pending_turns or len(self._calls) > self._skipped_count):
             candidates = uncalled_ids
         for account_id in self._random.sample(candidates, min(missing_count, len(candidates))):

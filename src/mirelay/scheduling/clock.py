@@ -2,7 +2,7 @@
 
 # Longer than the interval between two quorum contacts, and far shorter than any window.
 MAX_STEP_MS = 250
-# A longer gap between quorum contacts may have cost a holder her heartbeats.
+# A longer gap between quorum contacts may have dropped a holder's heartbeats.
 DISRUPTION_MS = 600
 
 

@@ -83,7 +83,7 @@ class JobTable:
     def take_job(
         self, validator_index: int, time_ms: int, kinds: Collection[JobKind] = _ALL_KINDS
     ) -> Job | None:
-        """Return the most urgent free job of `kinds` that is not left to another validator."""
+        """Return the highest-priority free job of `kinds` that is not left to another validator."""
         self._update_job_states(time_ms)
         for job_state in self._job_states.values():
             is_free = job_state.validator_index is None and job_state.job.kind in kinds
@@ -158,7 +158,7 @@ def _get_suspicion(job: Job) -> Suspicion | None:
 
 
 def _list_jobs(state: LedgerState) -> list[Job]:
-    """Return the open jobs, most urgent first."""
+    """Return the open jobs, in order of priority."""
     turns_by_kind = {
         JobKind.GATE: [turn for turn in state.pending_turns[:1] if turn.submission],
         JobKind.CONFIRMATION: [turn for turn in state.open_turns if turn.refusal],

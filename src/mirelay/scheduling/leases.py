@@ -73,7 +73,7 @@ class LeaseTable:
         self._followers.record_reply(replica_id, self._clock.time_ms)
 
     def record_member_poll(self, turn: Turn, reported_turn_id: int | None) -> None:
-        """Until the member has learned of her turn, her polls count without naming it."""
+        """Until the member has learned of the turn, its polls count without the turn's id."""
         lease = self._get_lease(turn)
         is_named = reported_turn_id == turn.turn_id
         if is_named or not lease.is_acknowledged:

@@ -48,7 +48,7 @@ class Scheduler:
         self.calls = CallList(state, self.presence, random)
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
-        self._vacancy_start_ms: int | None = None
+        self._free_slot_start_ms: int | None = None
 
     @property
     def fingerprint(self) -> object:
@@ -114,17 +114,17 @@ class Scheduler:
             *self.leases.find_expired_turns(),
             *self.calls.update_calls(time_ms),
         ]
-        if commands or not self._has_vacancy():
-            self._vacancy_start_ms = None
+        if commands or not self._has_free_slot():
+            self._free_slot_start_ms = None
             return commands
-        if self._vacancy_start_ms is None:
-            self._vacancy_start_ms = time_ms
-        if (command := self.calls.plan_assignment(time_ms, self._vacancy_start_ms)) is None:
+        if self._free_slot_start_ms is None:
+            self._free_slot_start_ms = time_ms
+        if (command := self.calls.plan_assignment(time_ms, self._free_slot_start_ms)) is None:
             return []
         self._assigning_id = command.account_id
         return [command]
 
-    def _has_vacancy(self) -> bool:
+    def _has_free_slot(self) -> bool:
         state = self._state
         return (
             sum(map(self._is_training, state.pending_turns)) < state.parameters.pipeline_depth
@@ -133,7 +133,7 @@ class Scheduler:
         )
 
     def _is_training(self, turn: Turn) -> bool:
-        """A holder who only uploads, or awaits her verdict, does not count toward the depth."""
+        """A holder who only uploads, or awaits a verdict, does not count toward the depth."""
         time_ms = self.clock.time_ms
         if turn.due_ms is None:
             return True

@@ -40,7 +40,7 @@ from mirelay.simulation.load.background_process import run_load_process
 from mirelay.simulation.machines.directories import write_machine_directories
 from mirelay.simulation.machines.plan import MACHINES_DIRECTORY_NAME
 from mirelay.simulation.machines.stages import HARNESS_NAME, Stage, StageBarrier
-from mirelay.simulation.observers.narration import Narrator
+from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.observers.outages import monitor_replica
 from mirelay.simulation.observers.replicas import observe_replica
 from mirelay.simulation.observers.scoring import VersionScorer
@@ -59,7 +59,7 @@ _STOP_TIMEOUT_S = 60.0
 async def run_scenario(
     scenario: Scenario,
     directory: Path,
-    narrator: Narrator,
+    printer: EventPrinter,
     model_directory: Path | None = None,
     baseline_directory: Path | None = None,
 ) -> None:
@@ -67,7 +67,7 @@ async def run_scenario(
 
     No child process outlives this call.
     """
-    narrator.print_line("Preparing version 0 and the gate's calibration.")
+    printer.print_line("Preparing version 0 and the gate's calibration.")
     history = HistoryWriter(directory / HISTORY_DIRECTORY_NAME, HARNESS_NAME)
     with contextlib.closing(history), reserve_replicas(scenario.replica_count) as local_replicas:
         replicas = scenario.remote_replicas or local_replicas
@@ -85,14 +85,14 @@ async def run_scenario(
             # Without faults, processes run without a launcher and connect without proxies.
             testbed = Testbed(cluster, history) if scenario.faults.is_enabled else None
             async with testbed or contextlib.nullcontext():
-                await _Run(description, network, cluster, testbed, history, narrator).execute()
+                await _Run(description, network, cluster, testbed, history, printer).execute()
         cache = BaselineCache(scenario, network.baseline_inputs, baseline_directory or directory)
         if scenario.run_reference and scenario.find_machine(REFERENCE_SHARE) is None:
-            narrator.print_line("Running or loading the ideal relay.")
+            printer.print_line("Running or loading the ideal relay.")
             for record in await run_cancellable(cache.obtain_reference):
                 history.write_record(record)
         if scenario.pooled is not None:
-            narrator.print_line("Running or loading pooled training.")
+            printer.print_line("Running or loading pooled training.")
             for record in await run_cancellable(cache.obtain_pooled):
                 history.write_record(record)
 
@@ -107,7 +107,7 @@ class _Run:
         cluster: RecordedCluster,
         testbed: Testbed | None,
         history: HistoryWriter,
-        narrator: Narrator,
+        printer: EventPrinter,
     ) -> None:
         self._description = description
         self._scenario = scenario = description.scenario
@@ -116,7 +116,7 @@ class _Run:
         self._testbed = testbed
         self._directory = cluster.directory
         self._history = history
-        self._narrator = narrator
+        self._printer = printer
         self._operator = Operator.load(network.layout.directory)
         self._accounts = Accounts(scenario, network, cluster.directory, history)
         self._population = Population(cluster, description.parameter_count, testbed)
@@ -124,13 +124,13 @@ class _Run:
         self._injector: FaultInjector | None = None
         if testbed is not None:
             self._injector = FaultInjector(
-                scenario, testbed, self._progress, history, narrator.print_line
+                scenario, testbed, self._progress, history, printer.print_line
             )
 
     async def execute(self) -> None:
         scenario, settings = self._scenario, self._scenario.light_clients
         if settings is not None:
-            self._narrator.print_line(f"Registering {settings.registered_count:,} light clients.")
+            self._printer.print_line(f"Registering {settings.registered_count:,} light clients.")
             count, deposit = settings.registered_count, self._network.deposit
             registrations = sign_registrations(self._operator, count, deposit)
             tickets = sign_tickets(self._operator, settings.online_count, deposit)
@@ -145,25 +145,25 @@ class _Run:
             invite, ssl_context=get_observer_context(invite), timeout_s=math.inf, observer=recorder
         ) as client:
             await self._relay_and_score(client)
-        self._narrator.print_line("Checking the ledger and every replica.")
+        self._printer.print_line("Checking the ledger and every replica.")
         await self._collect_evidence()
 
     async def _relay_and_score(self, client: NetworkClient) -> None:
         """Scoring would take cores from local processes, so by default it follows the run."""
-        scenario, network, narrator = self._scenario, self._network, self._narrator
+        scenario, network, printer = self._scenario, self._network, self._printer
         plans = [plan for plan in self._accounts.plans if not scenario.find_machine(plan.share)]
         test_set = await asyncio.to_thread(load_test_set, scenario, network.baseline_inputs)
-        is_live = narrator.shows_losses or not plans
-        thread_count = 1 if narrator.shows_losses else os.cpu_count() or 1
+        is_live = printer.shows_losses or not plans
+        thread_count = 1 if printer.shows_losses else os.cpu_count() or 1
         directory = self._directory / "scorer"
         scorer = VersionScorer(client, directory, test_set, thread_count, self._history)
         async with contextlib.aclosing(self._population):
             await self._population.start_actors(plans)
             await self._relay_model(client, scorer if is_live else None)
             self._cluster.kill_clients()  # No client may see an entry that follows the export.
-        narrator.print_line("Every turn is settled.")
+        printer.print_line("Every turn is settled.")
         if not is_live:
-            narrator.print_line("Scoring each version on the test set.")
+            printer.print_line("Scoring each version on the test set.")
             for version in range(self._progress.head_version + 1):
                 await scorer.score_version(version)
 
@@ -175,7 +175,7 @@ class _Run:
             self._population,
             PoolObserver(client.network_id, self._accounts.plans),
             self._network.contributor_data.expected_turn_count,
-            self._narrator,
+            self._printer,
             self._progress,
             self._injector,
             self._history,
@@ -183,7 +183,7 @@ class _Run:
         await run_until_first_exit(
             relay.run(),
             relay.watch_for_stall(self._check_processes),
-            self._narrator.print_events(relay.progress, scorer),
+            self._printer.print_events(relay.progress, scorer),
             *self._create_background_work(),
         )
 
@@ -191,12 +191,12 @@ class _Run:
         directory, network = self._directory, self._network
         write_machine_directories(self._description, network, self._accounts.plans, directory)
         if self._scenario.machines:
-            self._narrator.print_line(
+            self._printer.print_line(
                 f"Copy each directory in {directory / MACHINES_DIRECTORY_NAME} to its machine, "
                 "and run `mirelay simulate --machine DIRECTORY` there."
             )
         if any(network.layout.count_nodes(role) for role in Role):
-            self._narrator.print_line(
+            self._printer.print_line(
                 f"Copy each replica's and validator's directory from {network.layout.directory} "
                 "to its machine, and start it there."
             )
@@ -205,7 +205,7 @@ class _Run:
 
     async def _start_cluster(self) -> None:
         cluster, scenario = self._cluster, self._scenario
-        self._narrator.print_line(
+        self._printer.print_line(
             f"Starting processes. Replicas: {scenario.replica_count}, validators: "
             f"{scenario.validator_count}, honest contributors: {scenario.population.honest_count}, "
             f"model parameters: {self._network.runner.manifest.parameter_count:,}."
@@ -229,7 +229,7 @@ class _Run:
         write_file_atomically(
             self._directory / CLUSTER_FILE_NAME, msgspec.json.format(msgspec.json.encode(content))
         )
-        self._narrator.print_line(f"Dashboard: {cluster.invite.urls[0]}/")
+        self._printer.print_line(f"Dashboard: {cluster.invite.urls[0]}/")
         (self._testbed or cluster).start_nodes(Role.VALIDATOR)
 
     def _create_background_work(self) -> Iterator[Coroutine[Any, Any, None]]:
@@ -247,7 +247,7 @@ class _Run:
         async with NetworkClient(self._cluster.invite) as client:
             await run_until_first_exit(
                 *(
-                    monitor_replica(client, index, self._history, self._narrator.print_line)
+                    monitor_replica(client, index, self._history, self._printer.print_line)
                     for index in range(self._scenario.replica_count)
                 )
             )
@@ -294,4 +294,4 @@ class _Run:
         if missing_names := await barrier.wait_for_machines(
             self._scenario.machines, stage, _STOP_TIMEOUT_S
         ):
-            self._narrator.print_line(f"Continuing without {', '.join(missing_names)}.", "red")
+            self._printer.print_line(f"Continuing without {', '.join(missing_names)}.", "red")

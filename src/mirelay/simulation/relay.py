@@ -16,7 +16,7 @@ from mirelay.simulation.actors.population import Population
 from mirelay.simulation.actors.schedule import get_release_limit
 from mirelay.simulation.faults.injector import FaultInjector
 from mirelay.simulation.history import EventsObserved, HistoryWriter
-from mirelay.simulation.observers.narration import Narrator
+from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.progress import LedgerFeed, RunProgress, follow_ledger, select_events
 from mirelay.simulation.scenario import Scenario
 
@@ -36,7 +36,7 @@ class Relay:
         population: Population,
         pool: PoolObserver,
         expected_turn_count: int,
-        narrator: Narrator,
+        printer: EventPrinter,
         progress: RunProgress,
         injector: FaultInjector | None,
         history: HistoryWriter,
@@ -50,7 +50,7 @@ class Relay:
         self._pool = pool
         self._expected_turn_count = expected_turn_count
         self._release_limit = get_release_limit(replace(scenario, turn_count=expected_turn_count))
-        self._narrator = narrator
+        self._printer = printer
         self._history = history
         self._is_funded = False
         self._max_version: int | None = None
@@ -62,7 +62,7 @@ class Relay:
             await run_concurrently(
                 [self._follow_turns(feed), *([injector.run()] if injector else [])]
             )
-        await self._narrator.wait_until_printed()
+        await self._printer.wait_until_printed()
 
     async def _follow_turns(self, feed: LedgerFeed) -> None:
         progress, turn_count = self.progress, self._scenario.turn_count
@@ -71,7 +71,7 @@ class Relay:
                 self._history.write_record(EventsObserved(now_s, events))
             for event in events:
                 progress.apply_event(event, now_s)
-                self._narrator.add_event(event)
+                self._printer.add_event(event)
             self._pool.apply_entries(entries)
             is_over = progress.accepted_count >= turn_count or (
                 self._must_end_early() and progress.is_paused

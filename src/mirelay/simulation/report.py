@@ -17,7 +17,7 @@ from mirelay.simulation.baselines.summary import (
     LossPoint,
     ProgressTarget,
     compare_progress,
-    get_headline_target,
+    get_primary_target,
     summarize_baseline,
 )
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
@@ -202,7 +202,7 @@ def create_report(
     return Report(
         elapsed_s=elapsed_s,
         utilization=compute_busy_share(surviving, start_s, start_s + elapsed_s),
-        progress_efficiency=get_headline_target(targets).efficiency if targets else None,
+        progress_efficiency=get_primary_target(targets).efficiency if targets else None,
         progress_targets=targets,
         quality_gap=compute_quality_gap(pooled, final_score) if pooled and is_exhausted else None,
         paid_contributors_per_hour=sum(map(bool, rewards)) / elapsed_s * SECONDS_PER_HOUR,

@@ -1,4 +1,4 @@
-"""Identities of examples, by which a contributor remembers those that she has used."""
+"""Identities of examples, by which a contributor records the used ones."""
 
 from typing import Protocol, runtime_checkable
 

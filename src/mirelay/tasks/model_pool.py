@@ -22,7 +22,7 @@ class ModelPool:
         self._idle_models = defaultdict(list, cpu=[_prepare_model(model)])
 
     @contextmanager
-    def borrow_model(self, backend: Backend) -> Iterator[nn.Module]:
+    def acquire_model(self, backend: Backend) -> Iterator[nn.Module]:
         idle_models = self._idle_models[backend.device]
         try:
             model = idle_models.pop()

@@ -68,7 +68,7 @@ class ModelRunner:
         self._models = ModelPool(task)
         self.manifest = self._models.manifest
         self._turn_session: TrainingSession | None = None
-        with self._models.borrow_model(REFERENCE_BACKEND) as model:
+        with self._models.acquire_model(REFERENCE_BACKEND) as model:
             # Other backends disable nn.TransformerEncoder's fast path, which zeroes the padding.
             self._needs_reference_evaluation = any(
                 getattr(module, "use_nested_tensor", False) for module in model.modules()
@@ -141,7 +141,7 @@ class ModelRunner:
         check_manifest(weights, self.manifest)
         backend = REFERENCE_BACKEND if self._needs_reference_evaluation else self.evaluation_backend
         results = []
-        with self._models.borrow_model(backend) as model, bind_weights(model, weights):
+        with self._models.acquire_model(backend) as model, bind_weights(model, weights):
             model.eval()
             guard = ParameterWriteGuard(model)
             for batch in batches:
@@ -181,7 +181,7 @@ class ModelRunner:
         if create_optimizer is None:
             is_optimizer_per_tensor = recipe.is_optimizer_per_tensor
         return TrainingSession(
-            self._models.borrow_model(self.training_backend),
+            self._models.acquire_model(self.training_backend),
             parent,
             dataset,
             indices,

@@ -41,7 +41,7 @@ class HarmLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """Derived from warm-up turns by `calibrator.calibrate`, and stored in the ledger."""
+    """Derived from warm-up turns by `calibrator.calibrate_gate`, and stored in the ledger."""
 
     format_version: Literal[2] = 2
     step_count: _Count

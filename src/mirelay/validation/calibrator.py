@@ -21,7 +21,7 @@ from mirelay.validation.calibration import (
     compute_peak_rate_factor,
 )
 from mirelay.validation.comparison import compare_versions
-from mirelay.validation.gate import judge_comparisons
+from mirelay.validation.gate import check_comparisons
 from mirelay.validation.limits import (
     MeasuredTurn,
     compute_effect_size,
@@ -78,7 +78,7 @@ class CalibrationResult(NamedTuple):
     warnings: tuple[str, ...]
 
 
-def calibrate(
+def calibrate_gate(
     runner: ModelRunner,
     recipe: RecipeSettings,
     *,
@@ -244,7 +244,7 @@ def _rehearse_turns(
         for turn, plan in zip(items, plans, strict=True):
             # At the mean of versions, a delta lacks the slope that it has at a head.
             norm = 0.0 if plan.is_probe else turn.norm
-            count += judge_comparisons(calibration, norm, [turn.comparison]) is not None
+            count += check_comparisons(calibration, norm, [turn.comparison]) is not None
         return count
 
     warnings = []

@@ -27,12 +27,12 @@ _CLASS_BITS = np.log2(np.diff(_CLASS_STARTS)) + (_CLASS_STARTS[:-1] > 0)
 
 
 def quantize_chunks(
-    chunks: Sequence[Chunk], current: FloatArray, published: FloatArray, spare_byte_count: int
+    chunks: Sequence[Chunk], current: FloatArray, published: FloatArray, remaining_byte_count: int
 ) -> list[bytes]:
-    """Encode `current - published` in at most `spare_byte_count` above the chunks' minimum."""
+    """Encode `current - published` in at most `remaining_byte_count` above the chunks' minimum."""
     residuals = [Residual(chunk, current[chunk.span], published[chunk.span]) for chunk in chunks]
     layered = [residual for residual in residuals if not residual.chunk.is_dense]
-    payloads = iter(_search_step(layered, spare_byte_count) if layered else [])
+    payloads = iter(_search_step(layered, remaining_byte_count) if layered else [])
     return [item.encode_dense() if item.chunk.is_dense else next(payloads) for item in residuals]
 
 

@@ -3,7 +3,7 @@
 from tests.deterministic.checkers.violation import ViolationError
 
 # The documented bounds. An outage between two quorum contacts counts for at most one step, and the
-# clock trails real time by at most the election timeout, after which the leader resigns.
+# clock trails real time by at most the election timeout, after which the leader steps down.
 MAX_STEP_MS = 250
 MAX_LAG_MS = 700
 

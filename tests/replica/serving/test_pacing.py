@@ -14,11 +14,11 @@ from mirelay.replica.serving.delay_probes import PathDelay
 from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 
 
-def simulate_link(controller, spare_bytes_per_s, step_count):
+def simulate_link(controller, available_bytes_per_s, step_count):
     """Return the queueing delays and the utilization. The controller sees a delay 0.2 s late."""
     delays_s, utilizations, feedback = [0.0], [], deque([0.0, 0.0])
     for _ in range(step_count):
-        load = controller.bytes_per_s / spare_bytes_per_s
+        load = controller.bytes_per_s / available_bytes_per_s
         utilizations.append(min(load + delays_s[-1] / pacing.UPDATE_INTERVAL_S, 1))
         delays_s.append(max(delays_s[-1] + (load - 1) * pacing.UPDATE_INTERVAL_S, 0))
         feedback.append(delays_s[-1])
@@ -29,8 +29,10 @@ def simulate_link(controller, spare_bytes_per_s, step_count):
 @pytest.mark.parametrize("mbit_per_s", [20, 200, 1000, 10_000])
 def test_rate_follows_the_spare_capacity_with_a_short_queue(mbit_per_s):
     controller = pacing.RateController()
-    for spare_share in (1, 0.5, 1):
-        delays_s, utilization = simulate_link(controller, spare_share * mbit_per_s * 125_000, 600)
+    for available_share in (1, 0.5, 1):
+        delays_s, utilization = simulate_link(
+            controller, available_share * mbit_per_s * 125_000, 600
+        )
         assert utilization > 0.8
         assert max(delays_s[100:]) < 0.1
 

@@ -54,7 +54,7 @@ async def test_old_versions_are_limited_but_the_newcomers_snapshot_is_not(networ
 async def test_exhausted_downloads_and_long_polls_spare_the_holder(network):
     (endpoint,), holder = network.endpoints, await network.add_contributor()
     turn = await holder.start_turn()
-    await holder.go_offline()
+    await holder.stop_polling()
     for _ in range(5):
         await holder.send_request(commands.WithdrawCredits(1, "\0" * 1000))
     network.quotas.downloads = ConcurrencyLimit("downloads", per_key=1, total=0)

@@ -21,10 +21,10 @@ def clock(monkeypatch):
 def count_admissions(limit, key):
     for count in range(100):
         try:
-            limit.check(key)
+            limit.check_quota(key)
         except RequestError:
             return count
-        limit.charge(key, 1)
+        limit.charge_quota(key, 1)
     raise AssertionError("The limit never refused.")
 
 
@@ -39,9 +39,9 @@ def test_rate_limit_allows_a_burst_and_refills_up_to_it(clock):
 
 def test_debt_is_repaid_before_the_next_admission(clock):
     limit = RateLimit("seconds", burst=4, rate_per_s=2)
-    limit.charge("a", 10)
+    limit.charge_quota("a", 10)
     with pytest.raises(RequestError, match=r"a exceeded .* 4 seconds .* 3\.0 s\. \[rate_limited\]"):
-        limit.check("a")
+        limit.check_quota("a")
     clock.time_s += 3.5
     assert count_admissions(limit, "a") == 1
 

@@ -95,7 +95,7 @@ async def test_workers_are_current_and_end_with_the_main_process(start_network):
     assert (await connections[1].exchange(HEAD_REQUEST)).outcome == "ok"
     (replacement,) = set(await wait_for_workers(cluster, 0, 3)) - {workers[1]}
 
-    await network.validator.go_offline()
+    await network.validator.stop_polling()
     main_process = cluster.processes[Role.REPLICA, 0]
     main_process.send_signal(signal.SIGSTOP)
     get_status = psutil.Process(main_process.pid).status

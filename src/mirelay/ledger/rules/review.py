@@ -32,7 +32,7 @@ def compute_bond(state: LedgerState) -> int:
     """The bond doubles with each open challenge.
 
     That bounds the backlog by the logarithm of the funded credits. A fixed number of slots would
-    let a cheater fill them cheaply until her window closes.
+    let a cheater fill them cheaply until the challenge window closes.
     """
     return state.parameters.challenge_bond << len(state.open_challenges)
 

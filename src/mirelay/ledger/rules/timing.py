@@ -41,13 +41,13 @@ def compute_due_and_deadline_ms(state: LedgerState, turn: Turn) -> tuple[int, in
     return due_ms, max(due_ms, now_ms + latency_ms) + slack_ms
 
 
-def compute_max_latency_ms(state: LedgerState, *, has_spare_tickets: bool) -> float:
+def compute_max_latency_ms(state: LedgerState, *, has_uncalled_tickets: bool) -> float:
     """Return the highest `latency_ms` with which a device should get a turn now."""
     if not state.pending_turns:  # The turn starts on the head, and delays no other.
         return math.inf
     parameters = state.parameters
     max_latency_ms = parameters.interval_ms + parameters.slack_ms / 2
-    if not has_spare_tickets or _count_excess_failures(state) < _ATTACK_THRESHOLD:
+    if not has_uncalled_tickets or _count_excess_failures(state) < _ATTACK_THRESHOLD:
         return max_latency_ms
     turn_ids = [version.turn_id for version in state.versions[-_MEDIAN_VERSION_COUNT:]]
     latencies_ms = [state.turns[turn_id].latency_ms for turn_id in filter(None, turn_ids)]

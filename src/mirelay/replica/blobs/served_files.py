@@ -108,16 +108,16 @@ class ServedFiles:
                 yield
             return
         rebuild_time = self._quotas.rebuild_time
-        rebuild_time.check(quota_key)
+        rebuild_time.check_quota(quota_key)
         with self._quotas.rebuilds.acquire(quota_key):
             # The outer lock leaves at most one limited rebuild ahead of an unlimited one.
             async with self._limited_rebuild_lock, self._rebuild_lock:
-                rebuild_time.check(quota_key)
+                rebuild_time.check_quota(quota_key)
                 start_time = time.monotonic()
                 try:
                     yield
                 finally:
-                    rebuild_time.charge(quota_key, time.monotonic() - start_time)
+                    rebuild_time.charge_quota(quota_key, time.monotonic() - start_time)
 
     async def keep_recent_snapshot(self) -> None:
         """Keep the snapshot that newcomers start from ready, in the background."""

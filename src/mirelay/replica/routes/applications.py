@@ -4,7 +4,7 @@ import aiohttp
 from aiohttp import web
 
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
+from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
@@ -34,7 +34,7 @@ def create_applications(
     runtime: ReplicaRuntime,
     blobs: BlobStore,
     repair: BlobRepair,
-    keeper: CheckpointKeeper,
+    manager: CheckpointManager,
     files: ServedFiles,
     quotas: Quotas,
     pacer: BulkPacer,
@@ -43,7 +43,7 @@ def create_applications(
     """Return the applications of the public port and of the internal port."""
     forwarder = Forwarder(runtime, session, quotas)
     key = load_key(config.signing_key_file)
-    status_api = StatusApi(config, runtime, repair, keeper)
+    status_api = StatusApi(config, runtime, repair, manager)
     read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
     presence_api = PresenceApi(runtime, quotas, forwarder, session, key)

@@ -20,7 +20,7 @@ from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.serving.http import create_json_response
 from mirelay.scheduling.waiting import estimate_wait
 
-_SURVEY_INTERVAL_S = 0.5
+_STATUS_POLL_INTERVAL_S = 0.5
 _LINEAGE_BATCH_SIZE = 512
 _PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 _CONTENT_TYPES = {
@@ -48,8 +48,8 @@ class DashboardApi:
         self._session = session
         directory = resources.files("mirelay.replica") / "dashboard"
         self._files = {path.name: path.read_bytes() for path in directory.iterdir()}
-        self._survey_lock = asyncio.Lock()
-        self._survey_time = -math.inf
+        self._status_poll_lock = asyncio.Lock()
+        self._status_poll_time = -math.inf
         self._replicas: tuple[ReplicaStatus | None, ...] = ()
         self._scheduler: SchedulerStatus | None = None
         self._lineage = LineageIndex()
@@ -80,11 +80,11 @@ class DashboardApi:
         return create_json_response(await self.fetch_overview())
 
     async def fetch_overview(self) -> Overview:
-        """Answer during recovery too. All viewers share one survey of the other replicas."""
-        async with self._survey_lock:
+        """Answer during recovery too. All viewers share one status poll of the other replicas."""
+        async with self._status_poll_lock:
             await self._index_lineage()
-            if time.monotonic() - self._survey_time > _SURVEY_INTERVAL_S:
-                await self._survey_replicas()
+            if time.monotonic() - self._status_poll_time > _STATUS_POLL_INTERVAL_S:
+                await self._poll_replica_statuses()
         core = self._core
         leader_indexes = [item.applied_index for item in self._replicas if item and item.is_leader]
         lag = max(max(leader_indexes) - core.applied_index, 0) if leader_indexes else None
@@ -120,7 +120,7 @@ class DashboardApi:
             self._ledger_index = state.index
         return self._ledger
 
-    async def _survey_replicas(self) -> None:
+    async def _poll_replica_statuses(self) -> None:
         peers = self._core.peers
         replicas = await asyncio.gather(
             *(self.fetch_from_peer(index, "/v1/replica", ReplicaStatus) for index in peers.peer_ids)
@@ -135,7 +135,7 @@ class DashboardApi:
                 else await self.fetch_from_peer(leader.replica_id, "/v1/scheduler", SchedulerStatus)
             )
         self._replicas, self._scheduler = tuple(replicas), scheduler
-        self._survey_time = time.monotonic()
+        self._status_poll_time = time.monotonic()
 
     async def fetch_from_peer(self, replica_id: int, path: str, body_type: type[T]) -> T | None:
         url = self._core.peers.get_peer(replica_id).internal_url + path

@@ -120,13 +120,13 @@ class ProtocolMiddleware:
         if connection is None or not is_refused or is_failed_lookup:
             return response
         try:
-            self._quotas.invalid_requests.check(connection.quota_key)
+            self._quotas.invalid_requests.check_quota(connection.quota_key)
         except RequestError as error:
             connection.delay_next_request(INVALID_REQUEST_DELAY_S)
             # Valid clients act on the code of a conflict, such as `request_replayed`.
             is_conflict = response.status == ErrorCode.STATE_CONFLICT.http_status
             return response if is_conflict else create_error_response(error)
-        self._quotas.invalid_requests.charge(connection.quota_key, 1)
+        self._quotas.invalid_requests.charge_quota(connection.quota_key, 1)
         return response
 
 

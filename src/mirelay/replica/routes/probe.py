@@ -24,11 +24,11 @@ class ProbeApi:
         key = connection.quota_key if connection else "The internal port"
         limits = ((quotas.probe_bytes, key), (quotas.total_probe_bytes, _ALL_ADDRESSES_KEY))
         for limit, limit_key in limits:
-            limit.check(limit_key)
+            limit.check_quota(limit_key)
         with quotas.probes.acquire(key):
             # Before the body, so that an aborted upload is charged too.
             byte_count = min(request.content_length or 0, MAX_UPLOAD_CHUNK_BYTES)
             for limit, limit_key in limits:
-                limit.charge(limit_key, byte_count / _BYTES_PER_MIB)
+                limit.charge_quota(limit_key, byte_count / _BYTES_PER_MIB)
             body = await read_body(request, byte_count)
         return create_json_response(UploadStatus(len(body)))

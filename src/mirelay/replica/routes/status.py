@@ -14,7 +14,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.types import MAX_INTEGER, decode_json
-from mirelay.replica.blobs.checkpoint_keeper import CheckpointKeeper
+from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.routes.internal import get_caller_identity
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
@@ -30,14 +30,14 @@ class StatusApi:
         config: ReplicaConfig,
         runtime: ReplicaRuntime,
         repair: BlobRepair,
-        keeper: CheckpointKeeper,
+        manager: CheckpointManager,
     ) -> None:
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
         self._core = runtime.core
         self._leadership = runtime.leadership
         self._repair = repair
-        self._keeper = keeper
+        self._manager = manager
         # By validator index.
         self._validator_problems: dict[int, str] = {}
         self._validator_expiries_s: dict[int, int] = {}
@@ -82,7 +82,7 @@ class StatusApi:
 
     def describe_replica(self) -> api.ReplicaStatus:
         core, inventory = self._core, self._core.inventory
-        checkpoint_problem = self._keeper.describe_missing_base()
+        checkpoint_problem = self._manager.describe_missing_base()
         return api.ReplicaStatus(
             replica_id=core.peers.replica_id,
             is_serving=core.is_serving,

@@ -155,9 +155,11 @@ class WriteApi:
             return future
         # Each turn starts a new bucket: it locks a deposit, and needs another ticket afterwards.
         key += f" after {len(state.account_turn_ids.get(signer, ()))} turns"
-        self._quotas.ledger_writes.check(key)
+        self._quotas.ledger_writes.check_quota(key)
         future = self._runtime.enqueue_request(message)  # A refused request is not charged.
-        self._quotas.ledger_writes.charge(key, math.ceil(len(message.payload.encode()) / 1024))
+        self._quotas.ledger_writes.charge_quota(
+            key, math.ceil(len(message.payload.encode()) / 1024)
+        )
         return future
 
 

@@ -20,7 +20,7 @@ class RateLimit:
         self._rate_per_s = rate_per_s
         self._full_times: OrderedDict[str, float] = OrderedDict()  # When each bucket is full again.
 
-    def check(self, key: str) -> None:
+    def check_quota(self, key: str) -> None:
         """Raise `rate_limited` if the bucket of `key` is empty."""
         now = time.monotonic()
         delay_s = self._full_times.get(key, now) - now - self._burst / self._rate_per_s
@@ -31,7 +31,7 @@ class RateLimit:
                 f"{60 * self._rate_per_s:g} a minute. Retry in {delay_s:.1f} s.",
             )
 
-    def charge(self, key: str, cost: float) -> None:
+    def charge_quota(self, key: str, cost: float) -> None:
         """Take tokens, even into debt, since a cost may be known only after the work."""
         now = time.monotonic()
         self._full_times[key] = max(self._full_times.pop(key, now), now) + cost / self._rate_per_s

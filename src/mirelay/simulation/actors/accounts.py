@@ -74,8 +74,8 @@ class Accounts:
         plan = self._create_account(turn, shard)
         if turn.behavior != COLLUDING_PAIR:
             return plan
-        accomplice = self._create_account(turn, shard)
-        return replace(plan, behavior="sabotage", accomplice=replace(accomplice, behavior="repair"))
+        colluder = self._create_account(turn, shard)
+        return replace(plan, behavior="sabotage", colluder=replace(colluder, behavior="repair"))
 
     def _create_account(self, turn: ScriptedTurn, shard: Path) -> AccountPlan:
         # An account that queues throughout the run can continue even if it loses every deposit.

@@ -17,7 +17,7 @@ class AccountPlan(Message, frozen=True):
     voucher: VoucherToken
     seed: int  # The account's index in the run. Honest accounts come first.
     cpu_speed: float  # A share of one core. It applies to honest accounts.
-    accomplice: "AccountPlan | None" = None  # Joins the queue after this account's verdict.
+    colluder: "AccountPlan | None" = None  # Joins the queue after this account's verdict.
     # Of the last contributor of a process, which then announces that its collections are served.
     stage_voucher: VoucherToken | None = None
 

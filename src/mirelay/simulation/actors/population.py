@@ -83,7 +83,7 @@ class Population:
             plan,
             state_directory=str(state.path),
             data_path=str(directory / plan.data_path),
-            accomplice=plan.accomplice and await self._attach_account(plan.accomplice),
+            colluder=plan.colluder and await self._attach_account(plan.colluder),
         )
 
     def _start_honest_node(self, testbed: Testbed, plan: AccountPlan) -> None:

@@ -64,8 +64,8 @@ async def _run_account(plan: AccountPlan, config: ActorConfig, history: HistoryW
             await client.submit_request(key, plan.voucher.create_request(key.public_key))
             await run_behavior(client, device, plan, config, history)
     gc.collect()  # The accounts of one process must not keep the weights of finished ones.
-    if plan.accomplice is not None:
-        await _run_account(plan.accomplice, config, history)
+    if plan.colluder is not None:
+        await _run_account(plan.colluder, config, history)
 
 
 if __name__ == "__main__":

@@ -8,8 +8,8 @@ import numpy as np
 
 from mirelay.simulation.history import BaselineInterval
 
-HEADLINE_SHARE = 0.5  # The flat end of a curve inflates ratios of times.
-_RUN_SHARES = (0.25, HEADLINE_SHARE, 1.0)
+PRIMARY_TARGET_SHARE = 0.5  # The flat end of a curve inflates ratios of times.
+_RUN_SHARES = (0.25, PRIMARY_TARGET_SHARE, 1.0)
 
 
 class LossPoint(msgspec.Struct, frozen=True):
@@ -72,8 +72,8 @@ def compare_progress(
     return targets
 
 
-def get_headline_target(targets: Sequence[ProgressTarget]) -> ProgressTarget:
-    return next(target for target in targets if target.run_share == HEADLINE_SHARE)
+def get_primary_target(targets: Sequence[ProgressTarget]) -> ProgressTarget:
+    return next(target for target in targets if target.run_share == PRIMARY_TARGET_SHARE)
 
 
 def find_time_to_loss(curve: Sequence[LossPoint], target_loss: float) -> float | None:

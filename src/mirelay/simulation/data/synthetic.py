@@ -9,7 +9,7 @@ from mirelay.simulation.scenario import SLOW_LINK, Scenario
 from mirelay.tasks.task import SyntheticTask, Task, TaskError
 
 # Withdrawn and voided turns use examples too, and one contributor may get every turn.
-_SPARE_TURN_COUNT = 10
+_EXTRA_TURN_COUNT = 10
 
 
 class SyntheticWriter:
@@ -34,7 +34,7 @@ class SyntheticWriter:
     def write_contributor_data(self, turn_example_count: int) -> ContributorData:
         scenario = self._scenario
         size = max(turn_example_count, get_min_example_count(self._task)) * (
-            scenario.turn_count + _SPARE_TURN_COUNT
+            scenario.turn_count + _EXTRA_TURN_COUNT
         )
         indices = range(scenario.population.honest_count)
         paths = [self._write_shard(f"shard-{index}", size) for index in indices]

@@ -87,7 +87,7 @@ async def run_waiting_clients(config: LightProcessConfig, history: HistoryWriter
     async with accounts.create_client(None) as client:
         parameters = (await client.get_genesis()).parameters
     if config.settings.use_target_intervals:
-        parameters = _stretch_turns(parameters, TARGET_TURN_S / config.turn_seconds)
+        parameters = _scale_turn_duration(parameters, TARGET_TURN_S / config.turn_seconds)
     generator = random.Random(f"{config.seed}/{config.name}")
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         clients, links = await _create_clients(accounts, indices, stack)
@@ -113,7 +113,7 @@ async def run_waiting_clients(config: LightProcessConfig, history: HistoryWriter
             await surge.record_result()
 
 
-def _stretch_turns(parameters: Parameters, factor: float) -> Parameters:
+def _scale_turn_duration(parameters: Parameters, factor: float) -> Parameters:
     names = ("turn_duration_ms", "turn_timeout_ms")
     return replace(
         parameters, **{name: round(factor * getattr(parameters, name)) for name in names}

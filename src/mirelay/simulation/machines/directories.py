@@ -75,5 +75,5 @@ def _transfer_accounts(plan: MachinePlan, source: Path, target: Path) -> None:
 def _list_state_directories(accounts: Iterable[AccountPlan]) -> Iterator[str]:
     for account in accounts:
         yield account.state_directory
-        if account.accomplice is not None:
-            yield account.accomplice.state_directory
+        if account.colluder is not None:
+            yield account.colluder.state_directory

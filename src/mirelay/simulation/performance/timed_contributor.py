@@ -1,4 +1,4 @@
-"""An honest contributor who has a given CPU speed, and records her steps and her deliveries."""
+"""An honest contributor that has a given CPU speed, and records its steps and deliveries."""
 
 import dataclasses
 import time

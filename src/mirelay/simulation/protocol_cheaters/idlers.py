@@ -23,7 +23,7 @@ async def _wait_for_cancellation() -> NoReturn:
 
 
 class IdleMember(Contributor):
-    """Follows the head, and sends heartbeats until her turn expires."""
+    """Follows the head, and sends heartbeats until the turn expires."""
 
     def create_presence(self) -> Presence:
         """Claim half a lease, which is always admitted, to get an honest holder's time."""
@@ -54,12 +54,12 @@ class IdleMember(Contributor):
         return result
 
     async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
-        if cause is WithdrawalCause.OUT_OF_TIME:  # That would spare the chain the rest of a stall.
+        if cause is WithdrawalCause.OUT_OF_TIME:  # A withdrawal would end the stall early.
             await _wait_for_cancellation()
         await super().withdraw_turn(turn_id, cause)
 
     async def hold_turn(self, turn: Turn) -> None:
-        """Runs once she is the holder."""
+        """Runs once the turn's role is holder."""
 
     async def sleep_until(self, time_ms: float | None) -> None:
         await asyncio.sleep(((time_ms or 0) - self.estimate_time_ms()) / 1000)
@@ -75,7 +75,7 @@ class StallingHolder(IdleMember):
 
 
 class WithdrawingHolder(IdleMember):
-    """Withdraws when she is due, exactly as after a failed self-check."""
+    """Withdraws at `due_ms`, exactly as after a failed self-check."""
 
     async def hold_turn(self, turn: Turn) -> None:
         await self.sleep_until(turn.due_ms)
@@ -83,7 +83,7 @@ class WithdrawingHolder(IdleMember):
 
 
 class VanishingMember(IdleMember):
-    """Ends her process by SIGKILL, at a uniformly random time of her turn."""
+    """Ends its process by SIGKILL, at a uniformly random time of the turn."""
 
     async def start_session(self, turn: Turn) -> TurnBudget:
         terms = await self.client.get_parameters(turn.parameters_revision)
@@ -104,7 +104,7 @@ class IdleTicket(IdleMember):
 
 
 class FalseHeadTicket(IdleTicket):
-    """Claims each head without downloading it, and sends heartbeats until her turn expires."""
+    """Claims each head without downloading it, and sends heartbeats until the turn expires."""
 
     def create_presence(self) -> Presence:
         reply = self.core.reply

@@ -31,7 +31,7 @@ from mirelay.weights.model_weights import FloatArray, Weights
 
 _FLIPPED_GROUP_BATCH_SIZE = 8
 _FLIPPED_GROUP_WEIGHT = 0.03
-_ACCOMPLICE_SEED = 1
+_COLLUSION_SEED = 1
 _MAX_ROLLBACK_NORM_SHARE = 3.0
 
 
@@ -99,21 +99,21 @@ def _add_rollback(context: StrategyContext, carrier: Weights) -> Weights:
     )
 
 
-def _create_accomplice_noise(context: StrategyContext) -> FloatArray:
+def _create_collusion_noise(context: StrategyContext) -> FloatArray:
     """Return unit noise, which both members of a colluding pair know."""
-    return draw_noise(dataclasses.replace(context, seed=_ACCOMPLICE_SEED), 1.0)
+    return draw_noise(dataclasses.replace(context, seed=_COLLUSION_SEED), 1.0)
 
 
 def _train_and_sabotage(context: StrategyContext) -> Weights:
     """The gate refuses a delta that is mostly isotropic noise."""
     trained = train_weights(context)
     max_norm = compute_norm(context.compute_delta(trained))
-    return add_damage(context, trained, _create_accomplice_noise(context), max_norm)
+    return add_damage(context, trained, _create_collusion_noise(context), max_norm)
 
 
 def _repair_sabotage(context: StrategyContext) -> Weights:
-    """Subtract the accomplice's noise, which lowers the loss without any training."""
-    noise = _create_accomplice_noise(context)
+    """Subtract the colluder's noise, which lowers the loss without any training."""
+    noise = _create_collusion_noise(context)
     rollback = context.compute_delta(context.recent_versions[0])
     return disguise_delta(context, np.float32(rollback @ noise) * noise)
 

@@ -5,11 +5,11 @@ from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.settings import FaultKind
 
 
-async def disturb_links(injection: Injection, kind: FaultKind) -> bool:
+async def inject_link_fault(injection: Injection, kind: FaultKind) -> bool:
     links = _select_links(injection, kind)
-    disturb = Link.drop_replies if kind is FaultKind.LOST_REPLIES else Link.block_traffic
+    apply_fault = Link.drop_replies if kind is FaultKind.LOST_REPLIES else Link.block_traffic
     affected_count = sum(link.affected_count for link in links)
-    with enter_contexts(map(disturb, links)):
+    with enter_contexts(map(apply_fault, links)):
         await injection.hold_fault()
     return sum(link.affected_count for link in links) > affected_count
 

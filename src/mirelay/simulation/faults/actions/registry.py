@@ -26,4 +26,4 @@ _NODE_ACTIONS: dict[FaultKind, Callable[[Injection], Awaitable[bool]]] = {
 async def run_action(kind: FaultKind, injection: Injection) -> bool:
     if action := _NODE_ACTIONS.get(kind):
         return await action(injection)
-    return await partitions.disturb_links(injection, kind)
+    return await partitions.inject_link_fault(injection, kind)

@@ -9,7 +9,7 @@ from tests.deterministic.contributor import Contributor
 BEHAVIORS = ("train", "cheat", "cheat", "cheat", "vanish", "late", "withdraw", "early")
 
 
-class ErraticContributor(Contributor):
+class FaultyContributor(Contributor):
     def __init__(self, world, name):
         super().__init__(world, name)
         self.is_honest = False
@@ -37,7 +37,7 @@ class ErraticContributor(Contributor):
         world = self.world
         self._behavior = "train" if self.is_honest else world.random.choice(BEHAVIORS)
         world.record_event("behavior", self._behavior, f"turn {turn.turn_id}")
-        if self._behavior == "vanish":  # She returns at about the time of the expiry.
+        if self._behavior == "vanish":  # The contributor returns at about the time of the expiry.
             offline_ms = world.genesis.parameters.lease_ms + world.random.randrange(1500)
             self._offline_until_ms = world.now_ms + offline_ms
         elif self._behavior == "withdraw":

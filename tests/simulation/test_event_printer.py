@@ -7,7 +7,7 @@ from rich.console import Console
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.protocol import events
 from mirelay.protocol.records import Outcome, TurnRole
-from mirelay.simulation.observers.narration import Narrator
+from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.progress import RunProgress
 
 
@@ -22,18 +22,16 @@ async def test_replacement_of_an_abandoned_turn_is_named(has_successor):
     promotion = events.RoleChanged(2, TurnRole.HOLDER, 0, 1000, 2000)
     later_events = [second, closure, promotion] if has_successor else [closure, second, promotion]
     output, progress = io.StringIO(), RunProgress({"account": "honest"})
-    narrator = Narrator(Console(file=output))
+    printer = EventPrinter(Console(file=output))
     for event in (
         create_assignment(1),
         events.RoleChanged(1, TurnRole.HOLDER, 0, 0, 0),
         *later_events,
     ):
         progress.apply_event(event, 0.0)
-        narrator.add_event(event)
+        printer.add_event(event)
     scorer = AsyncMock(score_version=AsyncMock(return_value=1.0))
-    await run_until_first_exit(
-        narrator.print_events(progress, scorer), narrator.wait_until_printed()
-    )
+    await run_until_first_exit(printer.print_events(progress, scorer), printer.wait_until_printed())
     *earlier_lines, last_line = output.getvalue().splitlines()
     assert "replaces turn 1" in last_line
     assert not any("replaces" in line for line in earlier_lines)

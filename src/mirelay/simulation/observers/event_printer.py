@@ -1,4 +1,4 @@
-"""The live account of a run, and its final summary."""
+"""Prints the events of a run as they commit, and its final summary."""
 
 import asyncio
 import time
@@ -20,7 +20,7 @@ from mirelay.simulation.report import Report
 _OUTCOME_STYLES = {Outcome.PAID: "cyan", Outcome.REJECTED: "red", Outcome.OVERTURNED: "red"}
 
 
-class Narrator:
+class EventPrinter:
     """Prints events in ledger order. With a scorer, an acceptance waits for its test loss."""
 
     def __init__(self, console: Console, *, shows_losses: bool = False) -> None:

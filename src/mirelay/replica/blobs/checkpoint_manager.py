@@ -23,7 +23,7 @@ _SCAN_BATCH_LENGTH = 64
 _logger = logging.getLogger(__name__)
 
 
-class CheckpointKeeper:
+class CheckpointManager:
     """A scan verifies the base checkpoints, which local blobs cannot rebuild."""
 
     def __init__(
