@@ -51,6 +51,9 @@ One classification turn still expired, 5.3 s after its assignment. The probable 
 that start beyond one interval now counts toward the latency. In five runs of the two classifiers on seeds 31 to 33, 2 of 572 honest turns paid
 before all these changes, and none afterwards. That is too few to establish a rate, and it includes the seeds that exposed the faults.
 
+The whole classification run kept the old pace until version 192, and then needed 121 s instead of 54 s. The probable cause is the simulation's
+pool: a process serves its accounts in order, so one that is too slow for a full pipeline delays the later ones until the end.
+
 ## What a turn involves
 
 The release also had standby and spot check fees, a discount with a quota, overtime, and timers for the self-check, the regular hold

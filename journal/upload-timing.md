@@ -99,6 +99,7 @@ machine. Both share version 0 and the ideal relay. The runs on seed 31 also had 
 
 **It was removed.** Versions came up to 13% faster, each was worth about that much less, and the network used more people's data for
 the same loss. The first runs, at 7.2 against 6.4 and 3.9 against 2.9, misled: the crossing of the halfway loss is too noisy for one run.
+The last loss is noisy too: after the removal, the first row had 1.228, and the second 1.441.
 
 With those shorter uploads, depths 5 and 6 gave a version every 0.9 to 1.1 s on text and the classifiers. At the loss after 100%, text had 4.3 and 4.6 against
 4.5 at depth 4, fine-tuning 3.3 and 3.8 against 3.5, and classification 8.2 and 8.7 against 7.0. The load average was 7 to 9, so
