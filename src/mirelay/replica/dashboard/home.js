@@ -96,19 +96,18 @@ function formatInstallCommand({ task_name, task_options_json }) {
 function createJoinSteps(page, { close_reason }) {
   if (close_reason !== null) return [createNote("The network is closed, and assigns no more turns.")];
   const isBuiltIn = TASK_DESCRIPTIONS.has(page.task_name);
-  const taskFile = isBuiltIn ? "" : "for the code TASK, which you should read before you run it, ";
+  const taskNote = isBuiltIn ? "" : " TASK is the operator's code. Read it before you run it.";
   const workArguments = isBuiltIn ? "DATA" : "DATA --task TASK";
-  const layout = page.task_name === "photo-classes" ? " DATA has a subdirectory of photos for each class that you have." : "";
+  const layout = page.task_name === "photo-classes" ? " It has one subdirectory per class." : "";
   const createStep = (text, ...commands) =>
     createElement("li", {}, text, ...commands.map((command) => createElement("pre", { tabindex: 0 }, command)));
   return [
     createElement(
       "ol",
       { class: "steps" },
-      createStep(`Ask the operator for Mirelay's wheel, ${taskFile}and for a voucher that covers the deposit.`),
-      createStep("Install it in a Python virtual environment. A click selects the whole command.", formatInstallCommand(page)),
-      createStep("Join.", `mirelay join --voucher 'VOUCHER' '${page.invite}'`),
-      createStep(`Test your computer and your data at the path DATA, for free.${layout}`, `mirelay check ${workArguments}`),
+      createStep("Get Mirelay's WHEEL from the operator, and install it.", formatInstallCommand(page)),
+      createStep("Get a VOUCHER that covers the deposit, and join. A click selects the whole command.", `mirelay join --voucher 'VOUCHER' '${page.invite}'`),
+      createStep(`Test your computer and your data at the path DATA, for free.${layout}${taskNote}`, `mirelay check ${workArguments}`),
       createStep("Queue, train and get paid. Keep the computer online.", `mirelay contribute ${workArguments}`),
     ),
   ];
