@@ -110,6 +110,8 @@ def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:
         ledger verify ledger.jsonl
         backup create {layout.get_config_path(Role.REPLICA, 0)} backup
         backup verify backup
+        network recipe
+        network set-recipe export_version_count=8 --explanation benchmark
         network activate-rules
         network accept-restore
         mirror publish mirror --invite {invite}
@@ -127,7 +129,7 @@ def time_command(arguments: list[str], directory: Path) -> None:
     _, status, usage = os.wait4(process.pid, 0)
     if status:
         raise click.ClickException(f"{arguments[:2]} failed.")
-    label = " ".join(argument for argument in arguments[:4] if len(argument) < 14)
+    label = " ".join(argument for argument in arguments[:4] if len(argument) < 16)
     cpu_s = usage.ru_utime + usage.ru_stime
     click.echo(f"{label:<40}{time.monotonic() - start_time:7.2f} s {cpu_s:7.2f} CPU s")
 

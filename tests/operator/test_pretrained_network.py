@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import shutil
+import sys
 
 import numpy as np
 import torch
 from msgspec.structs import replace
 
+from mirelay.operator.recipes import fetch_recipe
 from mirelay.operator.staged_inputs import stage_inputs
 from mirelay.protocol.tokens import encode_invite
 from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
@@ -61,6 +63,9 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
             await network.contribute(await network.create_account(), options)
             turn = await network.wait_for_turn(1)
             assert (turn.version, turn.settlement.outcome) == (1, "paid"), turn.settlement
+            with monkeypatch.context() as patch:  # Reading the recipe must not load the library.
+                patch.setitem(sys.modules, "transformers", None)
+                assert (await fetch_recipe(network.operator)).learning_rate == 0.004
             for version in "01":
                 await asyncio.to_thread(
                     run_mirelay_json,

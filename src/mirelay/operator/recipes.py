@@ -15,7 +15,7 @@ from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.recipe import RecipeSettings, encode_recipe
+from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
 from mirelay.tasks.task import Task
 from mirelay.validation.calibration import encode_calibration
 from mirelay.validation.turn_settings import load_turn_settings
@@ -26,7 +26,6 @@ _UNCALIBRATED_KEYS = ("learning_rate", "decay_version_count", "export_version_co
 
 class _Revision(NamedTuple):
     number: int
-    task: Task
     recipe: RecipeSettings
     calibration_json: str
 
@@ -74,7 +73,8 @@ async def recalibrate_network(
 
     async with operator.connect() as client:
         previous, status = await _fetch_revision(operator, client), await client.get_status()
-        recipe, task = _replace_settings(previous.recipe, values), previous.task
+        recipe = _replace_settings(previous.recipe, values)
+        task = await _load_task(operator, client)
         secret_examples = await asyncio.to_thread(task.load_dataset, secret_data)
         if (fingerprint := secret_examples.compute_fingerprint()) != status.secret_data_hash:
             raise ConfigError(
@@ -109,10 +109,17 @@ async def recalibrate_network(
 
 async def _fetch_revision(operator: Operator, client: NetworkClient) -> _Revision:
     number = (await client.get_status()).recipe_revision
-    specification, record = (await client.get_genesis()).task, await client.get_recipe(number)
-    task = await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
-    recipe, _ = load_turn_settings(task, record)
-    return _Revision(number, task, recipe, record.calibration_json)
+    record = await client.get_recipe(number)
+    if record.recipe_json is not None:
+        recipe = decode_recipe(record.recipe_json)
+    else:  # Only a network of format 1 needs the task, whose imports take seconds.
+        recipe, _ = load_turn_settings(await _load_task(operator, client), record)
+    return _Revision(number, recipe, record.calibration_json)
+
+
+async def _load_task(operator: Operator, client: NetworkClient) -> Task:
+    specification = (await client.get_genesis()).task
+    return await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
 
 
 def _replace_settings(recipe: RecipeSettings, values: Mapping[str, object]) -> RecipeSettings:
