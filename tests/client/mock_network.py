@@ -13,7 +13,7 @@ from aiohttp.test_utils import TestServer
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import describe_blob
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.protocol import api
 from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.entries import Proposal
@@ -76,7 +76,11 @@ class MockNetwork:
         task = TaskSpecification("mock", "{}", "{}", "0" * 64, describe_blob(b"public"))
         snapshot = describe_blob(self.encode_snapshot(0))
         self.ledger = Ledger(
-            Genesis("mock", "0" * 64, tuple(self.members), PARAMETERS, task, weights_hash, snapshot)
+            create_genesis_entry(
+                Genesis(
+                    "mock", "0" * 64, tuple(self.members), PARAMETERS, task, weights_hash, snapshot
+                )
+            )
         )
         self.network_id = self.ledger.genesis_entry.hash
         self.entries = [self.ledger.genesis_entry]

@@ -43,7 +43,7 @@ def test_missing_invite_names_the_next_command(tmp_path):
 def test_unreadable_file_is_named(state, content):
     (state.path / "index.json").write_text(content)
     with pytest.raises(CheckpointFileError, match=r"index\.json"):
-        state.load_index()
+        state.checkpoint_file.load_checkpoint()
 
 
 def test_index_never_decreases_with_two_writers(state):

@@ -6,7 +6,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.entries import Proposal, decode_body
@@ -96,7 +96,7 @@ class LedgerDriver:
     """Each method appends one entry. The `complete_` and `start_` methods require success."""
 
     def __init__(self, **overrides):
-        self.ledger = Ledger(create_genesis(**overrides))
+        self.ledger = Ledger(create_genesis_entry(create_genesis(**overrides)))
         self.state = self.ledger.state
         self.entries = [self.ledger.genesis_entry]
         self._nonces = map(str, itertools.count())

@@ -12,7 +12,7 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger.decisions import decide_command
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.operator.payout_files import Payment, PayoutError, encode_payments
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol import commands
@@ -52,7 +52,10 @@ class MockMachine:
 
 
 def restore_ledger(driver, entry_count):
-    entries, driver.ledger = driver.entries[1:entry_count], Ledger(driver.state.genesis)
+    entries, driver.ledger = (
+        driver.entries[1:entry_count],
+        Ledger(create_genesis_entry(driver.state.genesis)),
+    )
     driver.state, driver.entries = driver.ledger.state, driver.entries[:entry_count]
     for entry in entries:
         driver.ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))

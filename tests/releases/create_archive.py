@@ -42,6 +42,10 @@ _NETWORK_WINDOW_MS = 3000
 _LONG_HISTORY_TURN_COUNT = 200  # Enough versions for an archive.
 
 
+def _get_latest_index(accounts):
+    return max(item.checkpoint_file.load_checkpoint().ledger_index for item in accounts)
+
+
 async def _contribute(network, account, turn_count=1, **options):
     options = network.create_options(turn_count=32, **options)
     return await network.contribute(account, options, turn_count=turn_count)
@@ -57,7 +61,7 @@ async def _run_turns(network):
     await asyncio.gather(
         *(_contribute(network, item, 2, seed=seed) for seed, item in enumerate(accounts, start=1))
     )
-    head = await network.client.get_head(min_index=max(item.load_index() for item in accounts))
+    head = await network.client.get_head(min_index=_get_latest_index(accounts))
     await network.operator.revert_version(head.version, "An example of a revert.")
     (turn,) = await _contribute(network, accounts[0], seed=3)
     await network.wait_for_turn(turn.turn_id)
@@ -86,7 +90,7 @@ async def _store_network(directory):
         await withdraw_credits(accounts[1], 50, "second payment")  # In no batch yet.
         await operator.change_parameters({"window_ms": 60_000}, "A longer window.")
         statements = [await fetch_statement(item) for item in accounts]
-        await client.get_head(min_index=max(item.load_index() for item in accounts))
+        await client.get_head(min_index=_get_latest_index(accounts))
         head = await export_ledger(client, directory / "ledger.jsonl")
         await export_model(client, directory / "model.safetensors", head.version)
     layout = NetworkLayout(directory / "network")

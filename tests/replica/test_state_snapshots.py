@@ -24,7 +24,7 @@ from mirelay.consensus.log import HardState, LogWrite
 from mirelay.consensus.log_files import backup_log, remove_database, verify_log_batch
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.ledger.tables import AppendOnlyList
 from mirelay.protocol import commands
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER
@@ -93,7 +93,9 @@ class RestartingMachine(LedgerMachine):
 
     @invariant()
     def check_restored_ledger(self):
-        ledger = self._ledger = self._ledger or Ledger(self.driver.state.genesis)
+        ledger = self._ledger = self._ledger or Ledger(
+            create_genesis_entry(self.driver.state.genesis)
+        )
         for entry in self.driver.entries[ledger.state.index :]:
             assert ledger.apply_proposal(Proposal(entry.time_ms, entry.commands)) == entry
         state = create_applied_state(ledger)

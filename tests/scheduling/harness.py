@@ -6,7 +6,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.protocol import commands, events
 from mirelay.protocol.api import Presence
 from mirelay.protocol.entries import Proposal
@@ -32,7 +32,9 @@ class Harness:
     """Lease 1,600 ms, deadline 5,000 ms and gate timeout 2,000 ms."""
 
     def __init__(self, account_count=2, seed=0, **parameters):
-        self.ledger = Ledger(create_genesis(1, replace(PARAMETERS, **parameters)))
+        self.ledger = Ledger(
+            create_genesis_entry(create_genesis(1, replace(PARAMETERS, **parameters)))
+        )
         self.state = self.ledger.state
         self._random = random.Random(seed)
         self._sequences = itertools.count()

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
@@ -73,7 +73,7 @@ class _Builder:
     """Ledger time equals the recorder's clock, and one client reads after every entry."""
 
     def __init__(self):
-        self.ledger = Ledger(GENESIS)
+        self.ledger = Ledger(create_genesis_entry(GENESIS))
         self.state = self.ledger.state
         self.run = SampleRun([self.ledger.genesis_entry.to_stored_entry()], [])
 

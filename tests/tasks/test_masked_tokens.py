@@ -6,12 +6,20 @@ import torch
 
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.synthetic.token_options import TINY_TOKEN_OPTIONS
 from mirelay.tasks.task import TaskError
 from mirelay.weights.manifest import TensorRole
 from tests.tasks.example_tasks import create_dataset
 
 INDICES = np.arange(2560)
+TINY_TOKEN_OPTIONS = {
+    "sequence_length": 8,
+    "vocabulary_size": 64,
+    "topic_count": 32,
+    "phrases_per_topic": 32,
+    "embedding_size": 16,
+    "hidden_size": 128,
+    "learning_rate": 0.005,
+}
 
 
 @pytest.fixture

@@ -126,7 +126,7 @@ def test_pack_equals_its_directory_and_has_no_names(class_runner, masked_runner,
     pack_path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
     assert task.load_dataset(pack_path).compute_fingerprint() != pack.compute_fingerprint()
     pack_path.write_bytes(content[:-1])
-    with pytest.raises(TaskError, match="neither a directory of photos nor a photo pack"):
+    with pytest.raises(TaskError, match="neither a directory of photo files nor a photo pack"):
         task.load_dataset(pack_path)
 
 

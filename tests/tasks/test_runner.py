@@ -2,6 +2,7 @@ import itertools
 import math
 import weakref
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -66,20 +67,20 @@ def test_slow_machine_completes_a_shorter_schedule(runner, monkeypatch):
     monkeypatch.setattr(
         "mirelay.tasks.runner.time", SimpleNamespace(monotonic=itertools.count().__next__)
     )
-    parent, progress_values = runner.create_initial_weights(0), []
-    result = train_turn(runner, parent, time_limit_s=4, on_step=progress_values.append)
-    assert progress_values == [0.25, 0.5, 0.75, 1.0]
+    with patch("mirelay.tasks.runner._compute_rate_factor", return_value=1.0) as compute_factor:
+        result = train_turn(runner, runner.create_initial_weights(0), time_limit_s=4)
+    assert [call.args[0] for call in compute_factor.call_args_list] == [0, 0.25, 0.5, 0.75]
     assert (result.step_count, result.used_example_count) == (4, 256)
 
 
 def test_cancelled_turn_does_not_affect_the_next(runner):
-    def cancel_turn(progress):
-        raise InterruptedError
-
     parent = runner.create_initial_weights(0)
     expected = train_turn(runner, parent).weights.compute_hash()
-    with pytest.raises(InterruptedError):
-        train_turn(runner, parent, on_step=cancel_turn)
+    with (
+        patch("mirelay.tasks.runner._compute_rate_factor", side_effect=[1.0, InterruptedError]),
+        pytest.raises(InterruptedError),
+    ):
+        train_turn(runner, parent)
     assert train_turn(runner, parent).weights.compute_hash() == expected
 
 
@@ -96,18 +97,18 @@ def test_invalid_arguments_are_refused(runner):
 
 
 def test_live_weights_follow_training_without_a_copy(runner):
-    observations = []
-
-    def record_weights(progress):
-        weights = runner.get_live_weights()
-        observations.append((weights, weights.compute_hash()))
-        assert weights.buffers["1.num_batches_tracked"] == len(observations)
-
-    child = train_turn(runner, runner.create_initial_weights(0), on_step=record_weights).weights
-    assert len({weights_hash for _, weights_hash in observations}) == 20
-    assert observations[-1] == (child, child.compute_hash())
-    with pytest.raises(RuntimeError, match="outside train_turn"):
-        runner.get_live_weights()
+    hashes = []
+    with runner.start_session(
+        runner.create_initial_weights(0), DATASET, INDICES, seed=0
+    ) as session:
+        for step_count in range(1, 21):
+            session.run_step()
+            weights = session.get_live_weights()
+            hashes.append(weights.compute_hash())
+            assert weights.buffers["1.num_batches_tracked"] == step_count
+        assert weights is session.get_live_weights()
+        assert session.take_snapshot().compute_hash() == hashes[-1]
+    assert len(set(hashes)) == 20
 
 
 def test_initial_weights_have_no_subnormal_parameter():

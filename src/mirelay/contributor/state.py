@@ -132,10 +132,6 @@ class StateDirectory:
             timeout_s=timeout_s,
         )
 
-    def load_index(self) -> int:
-        checkpoint = self.checkpoint_file.load_checkpoint()
-        return checkpoint.ledger_index if checkpoint else 0
-
     @contextmanager
     def lock_device(self) -> Iterator["Device"]:
         """Raise `DirectoryLockedError` if another process trains with this directory."""

@@ -57,10 +57,9 @@ def create_genesis_entry(genesis: Genesis) -> LedgerEntry:
 class Ledger:
     """The state after `last_entry`. A `LedgerInvariantError` leaves it unusable."""
 
-    def __init__(self, genesis: Genesis | LedgerEntry) -> None:
-        entry = create_genesis_entry(genesis) if isinstance(genesis, Genesis) else genesis
-        rules_versions.require_known_rules(entry.rules_version)
-        self.state, self.last_entry = LedgerState.from_genesis_entry(entry), entry
+    def __init__(self, genesis_entry: LedgerEntry) -> None:
+        rules_versions.require_known_rules(genesis_entry.rules_version)
+        self.state, self.last_entry = LedgerState.from_genesis_entry(genesis_entry), genesis_entry
 
     @classmethod
     def restore(cls, state: LedgerState, last_entry: LedgerEntry) -> Self:

@@ -1,7 +1,6 @@
 """Evaluates and trains the model of a task."""
 
 import math
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -67,7 +66,6 @@ class ModelRunner:
         """`mirelay.tasks.backend_selection` replaces both with faster ones."""
         self._models = ModelPool(task)
         self.manifest = self._models.manifest
-        self._turn_session: TrainingSession | None = None
         with self._models.acquire_model(REFERENCE_BACKEND) as model:
             # Other backends disable nn.TransformerEncoder's fast path, which zeroes the padding.
             self._needs_reference_evaluation = any(
@@ -203,16 +201,11 @@ class ModelRunner:
         step_count: int,
         time_limit_s: float,
         seed: int,
-        on_start: Callable[[], None] = lambda: None,
-        on_step: Callable[[float], None] = lambda progress: None,
-        stop_event: threading.Event | None = None,
     ) -> TrainingResult:
         """Train from `parent` with a new optimizer, reading `indices` in order and cyclically.
 
         Progress is the larger of the shares of `step_count` and of `time_limit_s` that are used,
-        so a slow machine completes a shorter schedule. At least one step runs. `on_step` receives
-        the progress in (0, 1] after each step, and may raise to cancel the turn. `on_start`
-        precedes the first step. Once `stop_event` is set, the current step is the last.
+        so a slow machine completes a shorter schedule. At least one step runs.
         """
         if step_count < 1 or not time_limit_s > 0 or len(indices) == 0:
             raise TaskError(
@@ -220,28 +213,19 @@ class ModelRunner:
                 f"indices ({len(indices)}) must all be positive"
             )
         warmup_fraction, progress = self.task.recipe.warmup_fraction, 0.0
-        self._turn_session = session = self.start_session(parent, dataset, indices, seed=seed)
-        try:
-            on_start()
+        with self.start_session(parent, dataset, indices, seed=seed) as session:
             # The clock starts here because the first optimizer of a process triggers slow imports.
             start_time = time.monotonic()
-            while True:
+            while progress < 1:
                 session.run_step(_compute_rate_factor(progress, 1 / step_count, warmup_fraction))
-                step, elapsed_s = session.step_count, time.monotonic() - start_time
-                progress = min(1.0, max(step / step_count, elapsed_s / time_limit_s))
-                on_step(progress)
-                if progress == 1.0 or (stop_event is not None and stop_event.is_set()):
-                    weights = session.get_live_weights()
-                    return TrainingResult(weights, step, session.used_example_count, elapsed_s)
-        finally:
-            self._turn_session = None
-            session.close()
-
-    def get_live_weights(self) -> Weights:
-        """Return the weights in training, without a copy. Call it only from `on_step`."""
-        if self._turn_session is None:
-            raise RuntimeError("get_live_weights was called outside train_turn")
-        return self._turn_session.get_live_weights()
+                elapsed_s = time.monotonic() - start_time
+                progress = max(session.step_count / step_count, elapsed_s / time_limit_s)
+            return TrainingResult(
+                session.get_live_weights(),
+                session.step_count,
+                session.used_example_count,
+                elapsed_s,
+            )
 
     def _create_task_optimizer(self, model: torch.nn.Module) -> torch.optim.Optimizer:
         parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]

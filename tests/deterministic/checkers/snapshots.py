@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from mirelay.ledger.machine import Ledger
+from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.protocol.entries import Proposal
 from tests.deterministic.checkers.violation import ViolationError
 
@@ -37,7 +37,7 @@ class SnapshotChecker:
         machines = [machine for machine in machines if machine.process.snapshots.restored_state]
         if not machines:
             return
-        ledger = Ledger(self._genesis)
+        ledger = Ledger(create_genesis_entry(self._genesis))
         for entry in entries[1:]:
             ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))
         expected_state = convert_state(ledger.state)

@@ -11,8 +11,8 @@ import safetensors.numpy
 import torch
 from blake3 import blake3
 from numpy.typing import NDArray
-from safetensors import SafetensorError, safe_open
 
+from mirelay.tasks.packs import read_pack_tensors
 from mirelay.tasks.photos.decoding import Pixels
 from mirelay.tasks.photos.index import PhotoIndex, compute_photo_hash, update_index
 from mirelay.tasks.photos.options import PhotoOptions
@@ -138,19 +138,8 @@ def _describe_pack(options: PhotoOptions) -> str:
 
 
 def _read_pack(path: Path, options: PhotoOptions) -> tuple[Pixels, Indices]:
-    try:
-        with safe_open(path, "numpy") as file:
-            description = (file.metadata() or {}).get(_METADATA_KEY)
-            if description != _describe_pack(options):
-                raise TaskError(
-                    f"{path} is described as {description}, expected a photo pack with "
-                    f"{_describe_pack(options)}"
-                )
-            images, labels = file.get_tensor("images"), file.get_tensor("labels")
-    except (OSError, SafetensorError) as error:
-        raise TaskError(
-            f"{path} is neither a directory of photos nor a photo pack: {error}"
-        ) from error
+    metadata = {_METADATA_KEY: _describe_pack(options)}
+    images, labels = read_pack_tensors(path, "photo", metadata, "images", "labels")
     size, label_count = options.resolve_preset().image_size, len(options.get_class_names()) or 1
     if (
         (images.dtype, images.shape) != (np.uint8, (labels.size, size, size, 3))

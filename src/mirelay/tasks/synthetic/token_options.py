@@ -1,7 +1,6 @@
 """Options of `masked-tokens`. Importing this module does not import torch."""
 
-from collections.abc import Mapping
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 from msgspec import Meta
@@ -18,15 +17,3 @@ class MaskedTokenOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     hidden_size: Annotated[int, Meta(ge=2, le=32768)] = 512
     batch_size: Annotated[int, Meta(ge=2, le=8192)] = 128
     learning_rate: Annotated[float, Meta(gt=0, le=1)] = 0.002
-
-
-# For tests, like `image_options.TINY_TASK_OPTIONS`.
-TINY_TOKEN_OPTIONS: Mapping[str, Any] = {
-    "sequence_length": 8,
-    "vocabulary_size": 64,
-    "topic_count": 32,
-    "phrases_per_topic": 32,
-    "embedding_size": 16,
-    "hidden_size": 128,
-    "learning_rate": 0.005,
-}

@@ -9,8 +9,8 @@ import safetensors.numpy
 import torch
 from blake3 import blake3
 from numpy.typing import NDArray
-from safetensors import SafetensorError, safe_open
 
+from mirelay.tasks.packs import read_pack_tensors
 from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 
@@ -98,18 +98,7 @@ def _read_text_file(path: Path, max_bytes: int) -> bytes:
 
 
 def _read_pack(path: Path, sequence_length: int) -> TextDataset:
-    try:
-        with safe_open(path, "numpy") as file:
-            if file.metadata() != _PACK_METADATA:
-                raise TaskError(
-                    f"{path} has metadata {file.metadata()}, expected a text pack with "
-                    f"{_PACK_METADATA}"
-                )
-            sequences, sources = file.get_tensor("sequences"), file.get_tensor("sources")
-    except (OSError, SafetensorError) as error:
-        raise TaskError(
-            f"{path} is neither a directory of text files nor a text pack: {error}"
-        ) from error
+    sequences, sources = read_pack_tensors(path, "text", _PACK_METADATA, "sequences", "sources")
     if (
         (sequences.dtype, sequences.shape) != (np.uint8, (sources.size, sequence_length))
         or (sources.dtype, sources.ndim) != (np.int64, 1)
