@@ -43,8 +43,9 @@ test-lower-bounds:
 	$(PYTHON) -m venv --clear $(LOWEST)
 	$(LOWEST)/bin/python scripts/print_lower_bounds.py > $(LOWEST)/constraints.txt
 	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt .
-	$(LOWEST)/bin/python scripts/import_all_modules.py
 	$(LOWEST)/bin/mirelay demo --directory $(LOWEST)/demo --turn-count 3
+	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt '.[s3]'
+	$(LOWEST)/bin/python scripts/import_all_modules.py
 	$(LOWEST)/bin/pip install --quiet --constraint $(LOWEST)/constraints.txt '.[dev]'
 	$(LOWEST)/bin/pytest --numprocesses 4 --dist worksteal $(TESTS)
 
