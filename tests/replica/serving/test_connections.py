@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import sys
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 from aiohttp import web
@@ -231,3 +232,11 @@ def test_file_descriptor_limit_on_macos_stays_within_open_max(monkeypatch):
     monkeypatch.setattr(resource, "setrlimit", lambda _, limits: requested_limits.append(limits))
     assert listeners.raise_file_descriptor_limit() == 7168
     assert requested_limits == [(10_240, unlimited)]
+
+
+async def test_socket_that_is_accepted_without_an_address_is_closed():
+    """macOS returns one for a connection that was reset in the backlog."""
+    with socket.socket() as client:
+        listener = Mock(**{"accept.side_effect": [(client, None), BlockingIOError]})
+        admission.Admission(Mock(), None)._accept_sockets(listener)
+        assert client.fileno() == -1

@@ -90,7 +90,10 @@ class Admission:
                 self._loop.remove_reader(listener)
                 self._loop.call_later(_ACCEPT_RETRY_S, self._resume_accepting, listener)
                 return
-            self._enqueue_socket(client, address[0])
+            if address is None:  # On macOS, if the client has already reset the connection.
+                client.close()
+            else:
+                self._enqueue_socket(client, address[0])
 
     def _enqueue_socket(self, client: socket.socket, host: str) -> None:
         client.setblocking(False)
