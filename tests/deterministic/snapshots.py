@@ -77,7 +77,7 @@ class SnapshotHost:
 class MemorySnapshotDatabase:
     """A `SnapshotDatabase` whose content is `machine.snapshot`."""
 
-    read_error = None
+    fatal_error = None
 
     def __init__(self, world, machine):
         self._world, self._machine = world, machine

@@ -177,6 +177,16 @@ def test_write_bypasses_the_write_ahead_log(tmp_path):
         assert [path.stat().st_size for path in tmp_path.glob("*.log")] == [0]
 
 
+async def test_flush_error_that_stops_all_writes_is_not_reported_as_retryable(tmp_path):
+    with closing(SnapshotDatabase(tmp_path / "state")) as database:
+        (tmp_path / "state").rename(tmp_path / "moved")  # The flush cannot create its file.
+        with pytest.raises(UnusableSnapshotError, match="No such file"):
+            async with asyncio.timeout(30):
+                while True:
+                    database.write_values({b"key": b"value"})
+                    await asyncio.sleep(0.01)
+
+
 def test_schema_changes_with_a_nested_field():
     def describe_with(*fields):
         item = msgspec.defstruct("Item", fields)

@@ -20,10 +20,16 @@ _MEMTABLE_BYTES = 8 << 20
 _BLOCK_CACHE_BYTES = 16 << 20
 _ITEMS_PER_READ = 128
 _BLOOM_BITS_PER_KEY = 10  # Most lookups of a new request or account find nothing.
+# After any other error of a flush or a compaction, RocksDB refuses writes until it is reopened.
+_RETRYABLE_STATUSES = (
+    "Result incomplete",
+    "Operation failed. Try again",
+    "IO error: No space left on device",
+)
 
 
 class UnusableSnapshotError(Exception):
-    """The snapshot is damaged, or from another release. The log has everything that it held."""
+    """The snapshot is damaged, read-only or from another release. The log has all its data."""
 
 
 def remove_snapshot(path: Path) -> None:
@@ -37,7 +43,7 @@ class SnapshotDatabase:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._flush_time = -math.inf
-        self.read_error: UnusableSnapshotError | None = None
+        self.fatal_error: UnusableSnapshotError | None = None
         options, write_options = _create_options(), rocksdict.WriteOptions()
         write_options.disable_wal = True  # type: ignore[assignment, method-assign]
         write_options.no_slowdown = True  # Fail instead of blocking the event loop.
@@ -56,7 +62,7 @@ class SnapshotDatabase:
         try:
             return self._database.get(key)
         except Exception as error:
-            raise self._record_read_error(error) from error
+            raise self._record_fatal_error(error) from error
 
     def iterate_items(self, start_key: bytes) -> Iterator[tuple[bytes, bytes]]:
         while items := self._read_items(start_key):
@@ -75,8 +81,8 @@ class SnapshotDatabase:
             self._database.write(batch)
             self._start_due_flush()
         except Exception as error:
-            if str(error).startswith("Corruption"):  # A compaction found it.
-                raise self._record_read_error(error) from error
+            if not str(error).startswith(_RETRYABLE_STATUSES):
+                raise self._record_fatal_error(error) from error
             raise OSError(f"cannot write state snapshot {self._path}: {error}") from error
 
     def _read_items(self, start_key: bytes) -> list[tuple[bytes, bytes]]:
@@ -89,7 +95,7 @@ class SnapshotDatabase:
                 iterator.next()
             iterator.status()  # A damaged block only makes the iterator invalid.
         except Exception as error:
-            raise self._record_read_error(error) from error
+            raise self._record_fatal_error(error) from error
         finally:
             del iterator  # In a traceback, it would keep the database open and locked.
         return items
@@ -101,9 +107,9 @@ class SnapshotDatabase:
             self._flush_time = time.monotonic()
             self._database.flush(wait=False)
 
-    def _record_read_error(self, error: Exception) -> UnusableSnapshotError:
-        self.read_error = UnusableSnapshotError(f"state snapshot {self._path}: {error}")
-        return self.read_error
+    def _record_fatal_error(self, error: Exception) -> UnusableSnapshotError:
+        self.fatal_error = UnusableSnapshotError(f"state snapshot {self._path}: {error}")
+        return self.fatal_error
 
 
 def _create_options() -> rocksdict.Options:

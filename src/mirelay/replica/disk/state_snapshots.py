@@ -85,8 +85,8 @@ class StateSnapshots:
 
     def advance(self, core: ReplicaCore, entries: Sequence[LedgerEntry]) -> None:
         """Call this after each step of `core`, with the entries that it applied."""
-        if self._database.read_error is not None:
-            raise self._database.read_error  # A request handler found it.
+        if self._database.fatal_error is not None:
+            raise self._database.fatal_error  # A request handler found it.
         self._unsaved_count += sum(1 + len(entry.commands) for entry in entries)
         if self._pending_write is None and self._unsaved_count >= SNAPSHOT_INTERVAL_COUNT:
             self._pending_write = self._encode_changes(core.get_applied_state())
