@@ -4,7 +4,6 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from mirelay.tasks.task import TaskError
@@ -12,8 +11,8 @@ from mirelay.tasks.task import TaskError
 
 def read_pack_tensors(
     path: Path, kind: str, expected_metadata: Mapping[str, str], *tensor_names: str
-) -> list[NDArray[Any]]:
-    """`kind`, such as "photo", names the type of data in an error."""
+) -> list[Any]:
+    """Return NumPy arrays of unchecked types. `kind`, such as "photo", appears in errors."""
     try:
         with safe_open(path, "numpy") as file:
             if not expected_metadata.items() <= (file.metadata() or {}).items():
