@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 from functools import partial
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import pytest
 
@@ -24,6 +24,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tokens import encode_invite
 from mirelay.replica.blobs import checkpoint_manager, collector, replay
+from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.server import run_replica
 from mirelay.simulation.cluster.local import LocalCluster
@@ -232,15 +233,16 @@ async def test_replica_without_a_base_checkpoint_is_not_current(network, tmp_pat
 
 async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path, monkeypatch):
     await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
-    [config], list_used_names = network.replicas.configs, Mock(wraps=collector._list_used_names)
+    [config] = network.replicas.configs
     create_backup(config, tmp_path / "old")
     with patch.object(
         checkpoint_manager.CheckpointManager, "_write_checkpoint", side_effect=OSError
     ):
         async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
             await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
-        monkeypatch.setattr(collector, "_list_used_names", list_used_names)
-        await wait_until(lambda: asyncio.sleep(0, result=list_used_names.call_count >= 4))
+        method = ReplicaCore.list_reserved_hashes  # Each pass of the collector calls it once.
+        with patch.object(ReplicaCore, method.__name__, autospec=True, side_effect=method) as spy:
+            await wait_until(lambda: asyncio.sleep(0, result=spy.call_count >= 4))
         store = network.get_data_directory(0).blob_directory
         assert get_blob_path(store, network.versions[1].segments[0].hash).exists()
     await wait_for_files(network, 0, (4, 5), checkpoints=(4,))

@@ -99,7 +99,7 @@ async def test_all_five_replicas_move_while_old_invites_and_configurations_work(
     remaining_ids = set(range(5))
     async with create_validator_client(validator_config) as validator_client:
         with reserve_replicas(5) as addresses:
-            # The leader replaces itself first. Later ones run, are dead, or wake up afterwards.
+            # The leader replaces itself first. Later ones run, are dead, or resume afterwards.
             for fault in (None, signal.SIGKILL, signal.SIGSTOP, None, signal.SIGKILL):
                 leader_id = await network.cluster.wait_until_serving()
                 is_leader_replaced = fault is None and leader_id in remaining_ids

@@ -82,7 +82,7 @@ async def run_replica(
         rebuilder = VersionRebuilder(
             blobs, snapshots, SnapshotCache(directory.checkpoint_directory), replay_process
         )
-        manager = CheckpointManager(core, rebuilder, session)
+        checkpoint_manager = CheckpointManager(core, rebuilder, session)
         quotas = Quotas()
         files = ServedFiles(runtime, blobs, rebuilder, repair, quotas)
         state_descriptor = stack.enter_context(create_state_file())
@@ -91,7 +91,7 @@ async def run_replica(
         connections = ConnectionTable(raise_file_descriptor_limit())
         workers = WorkerPool(config, connections, runtime, state_descriptor)
         public_app, internal_app = create_applications(
-            config, runtime, blobs, repair, manager, files, quotas, pacer, session
+            config, runtime, blobs, repair, checkpoint_manager, files, quotas, pacer, session
         )
         credentials = (config.certificate_file, config.tls_key_file)
         public_context = tls_contexts.create_public_server_context(*credentials)
@@ -112,7 +112,7 @@ async def run_replica(
         serving = _run_until_failure(
             runtime,
             repair,
-            manager,
+            checkpoint_manager,
             files,
             connections.close_expired_connections(),
             workers.run(public_handler),
@@ -163,7 +163,7 @@ def _create_core(
 async def _run_until_failure(
     runtime: ReplicaRuntime,
     repair: BlobRepair,
-    manager: CheckpointManager,
+    checkpoint_manager: CheckpointManager,
     files: ServedFiles,
     *serving_loops: Coroutine[None, None, None],
 ) -> None:
@@ -171,8 +171,8 @@ async def _run_until_failure(
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(runtime.run())
             tasks.create_task(runtime.transport.run())
-            tasks.create_task(repair.run(manager.is_blob_protected))
-            tasks.create_task(manager.run())
+            tasks.create_task(repair.run(checkpoint_manager.is_blob_protected))
+            tasks.create_task(checkpoint_manager.run())
             scrub_index = random.randint(1, runtime.core.node.last_index + 1)
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
             if not runtime.core.node.is_active and runtime.snapshots.restored_state:

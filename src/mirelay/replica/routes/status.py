@@ -30,14 +30,14 @@ class StatusApi:
         config: ReplicaConfig,
         runtime: ReplicaRuntime,
         repair: BlobRepair,
-        manager: CheckpointManager,
+        checkpoint_manager: CheckpointManager,
     ) -> None:
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
         self._core = runtime.core
         self._leadership = runtime.leadership
         self._repair = repair
-        self._manager = manager
+        self._checkpoint_manager = checkpoint_manager
         # By validator index.
         self._validator_problems: dict[int, str] = {}
         self._validator_expiries_s: dict[int, int] = {}
@@ -82,7 +82,7 @@ class StatusApi:
 
     def describe_replica(self) -> api.ReplicaStatus:
         core, inventory = self._core, self._core.inventory
-        checkpoint_problem = self._manager.describe_missing_base()
+        checkpoint_problem = self._checkpoint_manager.describe_missing_base()
         return api.ReplicaStatus(
             replica_id=core.peers.replica_id,
             is_serving=core.is_serving,
