@@ -169,3 +169,65 @@ Commit 2343354 has the scripts that were deleted because no current figure or te
 `benchmarks/{entry_cost,photo_copies,photo_presets,plain_classifier,step_precision,step_speed,upload_timing}.py`,
 `benchmarks/plain_classifier.toml`, `benchmarks/serving/proxies.py` and
 `scenarios/{benchmark,paused-validators}.toml`.
+
+## Review of the size
+
+The source had 51,335 lines, against a target of 38,000. The released commit 4cd41ba has 38,820. This review
+searched all of it with tools, and read what they reported:
+
+| Search | Result |
+|---|---|
+| vulture on the source alone, and again without `simulation` | 39 names. Most are callbacks, registry entries or fields of a format, and six serve only tests or benchmarks. |
+| Optional parameters that no production call passes | Three of `train_turn`, and four that benchmarks or tests set |
+| Fields, network parameters and error codes that nothing reads | No parameter and no code. The fields belong to reports, replies, stored files and compared records. |
+| A clone detector, from 8 lines | 28 pairs. One of the 25 largest was repeated logic. |
+
+**The deletions came to about 30 lines.** The guess that a quarter of the source was residue was wrong, as it was
+for the simulation. The growth is features.
+
+| Finding | Change |
+|---|---|
+| `Ledger` also accepted a `Genesis`, for tests. | It takes only the first entry. |
+| `ModelRunner.train_turn` had two callbacks, a stop event and a field for live weights, from the time when contributors ran it. | Deleted |
+| Only tests used `StateDirectory.load_index` and `TINY_TOKEN_OPTIONS`. | Removed from the source |
+| Text and photo packs were opened by the same code. | `tasks/packs.py` |
+| Metaphors: `roster`, `Narrator`, `vacancy`, `tenure`, `uphill`, `CheckpointKeeper`, `survey`, `accomplice`, `spare`, `judge`, and in tests `bystander`, `doctor`, `handmade`, `erratic` and `go_online` | `nonce_vector`, `EventPrinter`, `free_slot`, `min_term_ms`, `negative_slope`, `CheckpointManager`, `status_poll`, `colluder`, `uncalled` or `remaining`, `check` or `validate`, `non_holder`, `mutate_run`, `stub`, `faulty` and `start_polling`. Consensus messages are arrays, so their bytes are unchanged. |
+| Functions without a noun: `calibrate`, `resign`, `check`, `charge`, `record` | `calibrate_gate`, `relinquish_leadership`, `check_quota`, `charge_quota`, `record_state` |
+
+| Left alone | Why |
+|---|---|
+| `train_turn` itself, which only tests and one benchmark call | The released manual names it. So it does `MissingAbilityError`. |
+| `kill_node`, `compute_mean_loss`, `load_usage` and `TINY_TASK_OPTIONS` | Tests and benchmarks share them, and together they have about 25 lines. |
+| Two unread fields of `device.json` | Released state directories contain them, and an unknown field must stay an error. |
+| Two Ed25519 libraries | libsodium is strict and twice as fast. Committed entries may have signatures that only OpenSSL accepts. |
+| The token bucket, the fair queue and the workers' channel are hand-written. | The bucket is charged after the work, the queue sizes its batches by the event loop's time, and the channel sends one frame for each iteration. No library was tried. |
+
+### What 38,000 lines would cost
+
+It needs 13,300 fewer. **All rows but the last sum to 12,526**, so the photo tasks would have to go too.
+The counts are of whole files, without the callers' lines.
+
+| Feature | Lines | Why it stays |
+|---|---|---|
+| Fault injection in `simulate` | 1,761 | It is the evidence for the promises on real processes, and its scenario keys are released. |
+| Dashboard | 1,501 | It is part of the released interface. |
+| The rules of ledger format 1 | 1,054 | A released ledger could not be opened. |
+| Worker processes and download pacing | 1,007 | A crowd would share one core and one link with consensus (serving-workers.md, bulk-pacing.md). |
+| Light clients and background load | 835 | Only they put a crowd beside real training. |
+| Simulated hardware and performance figures | 739 | The report's handoff and resource figures |
+| Accelerators, faster kernels and memory savings | 736 | They set the steps of a turn, and the largest model that a laptop can train. |
+| Mirrors and the archive | 682 | Every replica would keep every segment for ever. |
+| `mirelay check` | 542 | A contributor would first learn of a slow machine from a fee. |
+| State snapshots | 519 | Restart time and memory would grow with the ledger. |
+| Simulation on several machines | 500 | The full-size run |
+| Baselines | 461 | Nothing else compares the relay with ordinary training. |
+| Pretrained timm and transformers models | 438 | Operators would write a task for each. |
+| Text and token tasks | 437 | They are the only evidence that the gate is not specific to images. |
+| Replacing members and rotating keys | 415 | A lost machine would be permanent. |
+| Payouts | 357 | Nobody would be paid. |
+| Rehearsal | 323 | An operator would learn only after the launch whether a task gains. |
+| Leader handover | 219 | A slow leader would slow every turn. |
+| The other photo code | 1,902 | It is the task for ordinary people's data. |
+
+The light clients, the rehearsal and the pretrained models would go first, since no promise rests on them.
+Moving `simulation` to its own distribution would remove 10,373 lines from the count, and none from the project.

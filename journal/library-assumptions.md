@@ -81,7 +81,7 @@ above the minimums of `pyproject.toml`. Nothing had run those minimums, or a Pyt
 | conda-forge's Python 3.11.17 with SQLite 3.54.1, after the fix | `replica`, `storage`, `consensus`, `protocol`, `client`, `contributor` and the demo | 472 passed |
 | The first release of each minimum (safetensors 0.6.1), but aiohttp 3.14.0 and prometheus-client 0.24 | All but the deterministic simulator, the browser, `end_to_end/test_faults.py` and `consensus/test_safety.py` | 1,662 passed. The 2 that failed set the last two minimums, and pass with them. |
 
-No continuous check runs the minimums, so a new call can outdate one again.
+`make test-lower-bounds` now runs the minimums.
 
 Reading the installed sources and the documentation confirmed these assumptions of the latest code:
 
@@ -91,3 +91,37 @@ Reading the installed sources and the documentation confirmed these assumptions 
 | `MADV_DONTNEED` loses no weights. | `ACCESS_READ` maps the file as shared and read-only, so the pages are read again. |
 | A cached read may return 0 before the end of the file. | The download then reads in a thread, as after `EAGAIN`. |
 | A shed socket is a `ConnectionResetError`, also if it closes without a reset. | asyncio reports an end of file during the TLS handshake as that error. |
+
+## RocksDB, worker processes and the newer dependencies
+
+These checks cover the code that followed commit 4cd41ba. Again, no Mac was available.
+
+| Assumption | What holds, and the source | Change |
+|---|---|---|
+| A failed write to the state snapshot can be retried. | After a failed flush, RocksDB is read-only until it is reopened, and recovers by itself only from `ENOSPC` (its wiki, "Background Error Handling"). After 0.5 s of `EMFILE` or `EFBIG`, writes still failed 6 s later. The replica would have kept every later change in memory. | Only a write stall and `ENOSPC` are retried. Any other error rebuilds the snapshot from the log. Reopening in place would be wrong: without a write-ahead log, it loses writes that the tables have already evicted. |
+| `accept` returns an address. | macOS can return none for a connection that was reset (Go's `syscall.Accept` handles it), and Python then gives `None`. The replica would log a `TypeError`. | The socket is closed. |
+| yarl 1.17 suffices. | aiohttp 3.14.4 requires 1.25.1, so `make test-lower-bounds` could not install. | 1.25.1 |
+| Every module imports without an extra. | `operator/object_store.py` needs `s3`, so that target failed at its next step too. | The demo runs without extras, and the imports with `s3`. The minimums of all extras are pinned. |
+
+| Confirmed | Source or check |
+|---|---|
+| Damage to a snapshot never gives a wrong state. | 300 flipped bits, truncations and deleted files, with RocksDB 9.8.4: 173 errors, 119 intact states, 5 complete older states and 3 empty ones |
+| Raising the slowdown trigger of level 0 also raises the stop trigger. | The database's `OPTIONS` file has 1,000 for both. |
+| The new dependencies need no compiler on macOS. | rocksdict, PyNaCl, wakepy and obstore have arm64 wheels for Python 3.11, 3.13 and 3.14. rocksdict has none for 3.15, which the manual excludes. |
+| A replica makes no Linux-only call on macOS. | `TCP_INFO`, `TCP_DEFER_ACCEPT`, `TCP_NOTSENT_LOWAT` and `sched_getaffinity` check the platform. Without `/dev/shm`, the shared state is a temporary file. No workers start. |
+| A probe survives `setsockopt` on a reset socket. | macOS returns `EINVAL` (dotnet/corefx pull request 7506), and any `OSError` only marks the peer as unreachable. |
+| `TCP_NOTSENT_LOWAT` is 25, and `tcpi_rtt` is at offset 68. | `linux/tcp.h` |
+| Nothing in the package forks without `exec`. | Workers and rebuilds are new interpreters. Only the tests use a fork server, which loads no torch. |
+| wakepy leaves nothing after SIGKILL on macOS. | It runs `caffeinate cat` on a pipe (`wakepy/methods/macos.py`). It warns if another thread exits a mode, and one thread does both. |
+| An object appears atomically, and the timeout covers a whole request. | obstore's `_put.pyi` and `_client.pyi`. The default would be 30 s. |
+| A contended `FileLock` raises `TimeoutError`. | `filelock.Timeout` is a subclass. |
+| PyNaCl refuses small-order keys, and raises only `CryptoError`. | Tried with the identity point, a short key and a short signature |
+| bfloat16 autocast on MPS is optional. | It needs macOS 14 (PyTorch issue 139386), and a backend that raises in its practice run is skipped. |
+| MPS needs no float64 and no decomposition. | Results move to the CPU before `double`, and `qr`, `eigh` and `cholesky_ex` run there. |
+| timm 1.1.0 has the functions that the backbones call. | Its wheel has `resolve_model_input_args`, `get_model_args`, and `data_config` in `save_for_hf`. They were read, not run. |
+
+| Left as it is | Why |
+|---|---|
+| peft also matches each of `target_modules` as a suffix. | The names are full paths, so only a model that repeats one inside another module would get a further adapter. |
+| `worker_count` starts workers on macOS too, where passing a socket is unreliable. | It is off by default, and the manual says not to set it. Two tests of workers set it, and may fail there. |
+| The dispatcher builds `web.Request` from a stub protocol. | aiohttp has no public constructor for a relayed request. `tests/replica/serving` shows whether a new release still fits. |
