@@ -325,7 +325,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | [Segments](../docs/weights.md#segment) | 2 | Bytes 4 to 7 |
 | [Tensor manifests](../docs/weights.md#manifest) | 1 | `format_version` |
 | [Weight snapshots](../docs/weights.md#snapshot) and exported models | 1 | The metadata key `mirelay.format_version` |
-| Calibration, in entry 1 | 1 | `format_version` |
+| Calibration, in entry 1 | 2 | `format_version` |
 | Photo packs | 1 | `format_version` in their safetensors metadata |
 | Synthetic datasets and trigger evidence | 1 | `format_version` |
 | Signing keys and key backups | 1 | `format_version` |
@@ -340,13 +340,13 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | JSON logs | 1 | `format_version` of each line |
 | Simulation reports | 3 | `format_version` |
 | Text packs | 1 | The metadata key `mirelay_text_format_version` |
-| Scenarios, and a simulation's `cluster.json`, `run.json`, `machine.json` and `clock.json` | 1 | `format_version` |
-| A simulation's history files | 1 | `format_version` in the first line |
+| Scenarios, and a simulation's `cluster.json`, `machine.json` and `clock.json` | 1 | `format_version` |
+| A simulation's `run.json` and history files | 2 | `format_version`, which a history has in its first line |
 
 | Cache | Version | Where the version is |
 |---|---|---|
 | The state snapshot, `state/`, a RocksDB database | 3 | Its root record has a hash of the version and of the state's fields |
-| An unsubmitted turn, `submission.msgpack` | 3 | `format_version` |
+| An unsubmitted turn, `submission.msgpack` | 4 | `format_version` |
 | Learned addresses, `replicas.json` | 1 | `format_version` |
 | Photo indexes | 1 | Hashed into the file's name |
 
