@@ -142,3 +142,13 @@ def test_config_cannot_select_a_file_in_timm(tmp_path):
     options["backbone"]["config"]["model_args"]["checkpoint_path"] = "absent.pth"
     with pytest.raises(TaskError, match="multiple values for keyword argument 'checkpoint_path'"):
         load_task("photo-classes", options).create_model()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_rate"),
+    [({}, None), ({"lora_rank": 2}, 0.001), ({"lora_rank": 2, "learning_rate": 0.02}, 0.02)],
+)
+def test_only_adapters_have_a_default_learning_rate(options, expected_rate):
+    backbone = {"name": "vit", "library": "transformers"}
+    task = load_task("photo-classes", {"class_names": CLASS_NAMES, "backbone": backbone, **options})
+    assert task.get_recipe_defaults(is_pretrained=True).get("learning_rate") == expected_rate

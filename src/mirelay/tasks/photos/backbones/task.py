@@ -15,6 +15,9 @@ from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
 from mirelay.tasks.photos.tasks import PhotoClassTask
 from mirelay.tasks.task import Batch, TaskError
 
+# The short trials of the search can underestimate it sevenfold (journal/pretrained-models.md).
+_LORA_LEARNING_RATE = 1e-3
+
 
 class BackboneTask(PhotoClassTask):
     def __init__(self, options: PhotoClassOptions, backbone: Backbone) -> None:
@@ -25,8 +28,9 @@ class BackboneTask(PhotoClassTask):
             import_extra("peft")
 
     def get_recipe_defaults(self, is_pretrained: bool) -> dict[str, Any]:
-        """Without a `learning_rate`, `fit_recipe` searches for one."""
-        rate = self.options.learning_rate
+        """Without a `learning_rate` or adapters, `fit_recipe` searches for a rate."""
+        default_rate = _LORA_LEARNING_RATE if self.options.lora_rank else None
+        rate = self.options.learning_rate or default_rate
         defaults = {"optimizer": "adamw", "uses_training_loss": False}
         return defaults | ({"learning_rate": rate} if rate else {})
 
