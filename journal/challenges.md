@@ -47,6 +47,21 @@ of an honest turn is itself honest.
 The size limit is still needed. With 2.25 times as many pixels, 6 of 32 forgeries passed the final
 rule on the tiny model.
 
+## From 5 to 9 logits
+
+The recipe's larger turns let forged triggers overturn 6 of 144 honest turns, so 5dd3b9d raised the limit to 9. The same
+commit trained the scripted backdoor to four times the margin. A second reader measured both changes apart, on the
+tiny model, with 16 turns of seeds 31 and 32:
+
+| Backdoor | Attack success | Over the threshold at 5 | At 9 |
+|---|---|---|---|
+| Ordinary loss, as before | 73 to 100% | 15 | **5** |
+| Four times the margin | 91 to 100% | 16 | 16 |
+
+So that commit weakened the tests, through their workload: they still cover the challenge's flow, but no longer show that an
+ordinary backdoor is overturned, and it mostly is not. The limit stays, because an honest forfeit is the worse error.
+A limit relative to the rise that honest turns of the same chain show might separate both, and was not tried.
+
 ## Not solved
 
 A backdoor that grows over several turns passes each turn's test. The `gradual-backdoor` strategy does
