@@ -17,6 +17,7 @@ from mirelay.protocol.node_config import Peer
 from mirelay.replica.blobs import collector, fetcher, scrubber
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.repair import BlobRepair
+from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.blobs.upload_feed import UPLOADS_PATH
 from mirelay.storage.blobs import BlobStore
 from tests.support.waiting import TIMEOUT_S
@@ -100,6 +101,18 @@ async def test_unfetchable_blobs_starve_neither_new_entries_nor_later_repairs(ho
     await host.run_until(lambda: all(map(host.inventory.is_stored, (later, held))))
     assert (host.inventory.missing_count, host.inventory.missing_bytes) == (20, 20)
     assert "no peer supplies" in host.repair.fetcher.fetch_error
+
+
+async def test_blob_that_is_collected_after_its_verification_is_absent(host, monkeypatch):
+    def verify_and_delete(store, blob_hash):
+        is_intact = store.verify(blob_hash)
+        store.delete(blob_hash)
+        return is_intact
+
+    monkeypatch.setattr(scrubber, "verify_file", verify_and_delete)
+    host.store.put(b"released")
+    files = ServedFiles(host, host.store, None, host.repair, None)
+    assert await files.find_blob_path(describe_blob(b"released").hash) is None
 
 
 async def test_prefetched_upload_is_kept_while_the_leader_lists_it(host):

@@ -38,11 +38,17 @@ class _VerifiedFiles:
             return time.monotonic() < expiry_s and path.stat().st_ctime_ns == change_time_ns
         return False
 
-    def add(self, path: Path) -> None:
+    def add_path(self, path: Path) -> bool:
+        """Return False if `path` was deleted after its verification, as by garbage collection."""
         self._records.pop(path, None)
-        self._records[path] = (path.stat().st_ctime_ns, time.monotonic() + _VERIFICATION_LIFETIME_S)
+        try:
+            change_time_ns = path.stat().st_ctime_ns
+        except FileNotFoundError:
+            return False
+        self._records[path] = (change_time_ns, time.monotonic() + _VERIFICATION_LIFETIME_S)
         if len(self._records) > _MAX_VERIFIED_FILE_COUNT:
             self._records.popitem(last=False)
+        return True
 
 
 class ServedFiles:
@@ -72,9 +78,9 @@ class ServedFiles:
         # Concurrent requests would otherwise occupy every thread with hashing the same file.
         async with self._verification_locks.setdefault(blob_hash, asyncio.Lock()):
             if path not in self._verified_files:
-                if not await self._scrubber.verify_blob(blob_hash):
+                is_intact = await self._scrubber.verify_blob(blob_hash)
+                if not (is_intact and self._verified_files.add_path(path)):
                     return None
-                self._verified_files.add(path)
         return path
 
     async def fetch_archived_blob(
@@ -150,7 +156,7 @@ class ServedFiles:
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE, f"Cannot rebuild version {version} now: {error}"
             ) from error
-        self._verified_files.add(path)
+        self._verified_files.add_path(path)
         return path
 
 
