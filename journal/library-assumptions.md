@@ -101,6 +101,7 @@ These checks cover the code that followed commit 4cd41ba. Again, no Mac was avai
 | A failed write to the state snapshot can be retried. | After a failed flush, RocksDB is read-only until it is reopened, and recovers by itself only from `ENOSPC` (its wiki, "Background Error Handling"). After 0.5 s of `EMFILE` or `EFBIG`, writes still failed 6 s later. The replica would have kept every later change in memory. | Only a write stall and `ENOSPC` are retried. Any other error rebuilds the snapshot from the log. Reopening in place would be wrong: without a write-ahead log, it loses writes that the tables have already evicted. |
 | `accept` returns an address. | macOS can return none for a connection that was reset (Go's `syscall.Accept` handles it), and Python then gives `None`. The replica would log a `TypeError`. | The socket is closed. |
 | yarl 1.17 suffices. | aiohttp 3.14.4 requires 1.25.1, so `make test-lower-bounds` could not install. | 1.25.1 |
+| click 8.2 suffices. | huggingface-hub 2.10, which the extras for pretrained models install, requires 8.4.2. | 8.4.2 |
 | Every module imports without an extra. | `operator/object_store.py` needs `s3`, so that target failed at its next step too. | The demo runs without extras, and the imports with `s3`. The minimums of all extras are pinned. |
 
 | Confirmed | Source or check |
@@ -125,3 +126,6 @@ These checks cover the code that followed commit 4cd41ba. Again, no Mac was avai
 | peft also matches each of `target_modules` as a suffix. | The names are full paths, so only a model that repeats one inside another module would get a further adapter. |
 | `worker_count` starts workers on macOS too, where passing a socket is unreliable. | It is off by default, and the manual says not to set it. Two tests of workers set it, and may fail there. |
 | The dispatcher builds `web.Request` from a stub protocol. | aiohttp has no public constructor for a relayed request. `tests/replica/serving` shows whether a new release still fits. |
+
+With those minimums, the demo and the imports passed. So did 493 tests of `protocol`, `storage`, `client`, `weights`,
+`replica`, the backbones and sleep inhibition, with 6 skipped. The other tests were not run with them.

@@ -98,7 +98,7 @@ def test_secret_data_can_be_a_directory(specification, tmp_path):
 
 def test_existing_network_is_refused_before_calibration(layout, specification):
     files = read_files(layout.directory)
-    # The task "handmade" does not exist, so calibration would raise a different error.
+    # The task "stub" does not exist, so calibration would raise a different error.
     with pytest.raises(FileExistsError, match="never overwritten"):
         initialize_network(specification, layout.directory)
     assert read_files(layout.directory) == files

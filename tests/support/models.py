@@ -50,7 +50,7 @@ def create_specification(directory, replicas, parameters=None, **fields):
             fields[key].write_text(key)
     defaults = {
         "name": "test",
-        "task": "handmade",
+        "task": "stub",
         "turn_seconds": 1.0,
         "initial_training_seconds": 0,
         "validator_count": 1,
