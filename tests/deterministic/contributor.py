@@ -163,6 +163,7 @@ class Contributor(Client):
         self._attempt_call(effect, partial(self._put_segments, effect.result), self._upload_result)
 
     def _put_segments(self, result, process):
+        self._require_ledger_index(process)
         for segment in result.references:
             process.put_segment(self.key, UploadDeclaration(result.turn_id, segment))
         return True
@@ -214,9 +215,13 @@ class Contributor(Client):
         presence = self.core.create_presence(self._device_id, self._sequence)
         self._attempt_call(effect, partial(self._post_presence, presence), self._send_poll)
 
-    def _post_presence(self, presence, process):
+    def _require_ledger_index(self, process):
+        """The header `Mirelay-Min-Index` does this for every request of the real client."""
         if process.core.applied_index < self._ledger_index:
             raise RequestError(ErrorCode.NOT_LEADER, "The replica is behind the client.")
+
+    def _post_presence(self, presence, process):
+        self._require_ledger_index(process)
         reply = process.post_presence(self.key, presence)
         self._ledger_state = process.core.get_applied_state().ledger_state
         self._ledger_index = self._ledger_state.index
