@@ -13,7 +13,7 @@ from mirelay.simulation.strategies.registry import BUILT_IN_STRATEGIES
 CONTROL = "full-turn"
 FEE = 10
 MIN_REWARD = 2
-FEE_THRESHOLDS = (0, 1, 3, 10)
+FEE_THRESHOLDS = (0, 1, 3)
 
 
 def print_table(title, tasks, rows):
@@ -136,7 +136,7 @@ def main():
     }
     print_table("Honest turns", tasks, summary)
     for title, keys, function in (
-        ("Net credits (over honest)", names, TaskResults.format_pay),
+        ("Net credits (over honest, or over `full-turn`)", names, TaskResults.format_pay),
         ("Change in final loss, %", names, TaskResults.format_loss_change),
         (
             "Honest turns penalized",

@@ -121,3 +121,57 @@ With Dirichlet 0.03, the gate refuses 0 to 5% of the honest turns on five tasks 
 The recipe gives a single class a twentieth of the learning rate, so many of these turns do resemble noise.
 
 The leak through scores is unchanged. Whether a turn was paid is most of it, and the ledger must publish that.
+
+## The held-out tasks
+
+Two tasks were written after the freeze: a GRU with BatchNorm for 120 classes, and a colorizer with a squared error and SGD.
+**The frozen rule failed on the colorizer:** it penalized 22 of 384 honest turns, 17 of them for harm, and 6 of 384 on the GRU.
+The harm test had an error rate of 0.1, which had been safe only because honest turns were far from the old limit, and because
+classes divide it. Refusals for harm, replayed at 2.4 standard errors on seeds 44 to 48:
+
+| Limit | Colorizer, of 1,235 | GRU, of 1,481 | Wrong labels, 100 classes, of 40 |
+|---|---|---|---|
+| As frozen (in the chains themselves: 39 and 11) | 16 | 12 | 35 |
+| About the old one | 5 | 2 | 12 |
+| Twice as high | 3 | 2 | 4 |
+| Plus 0.3 of the turn's own deviation | 0 | 0 | 4 |
+
+The limit was kept, and the error rate became 1 in 10,000, that of a forfeit. Both tasks were then measured on new seeds, so they
+are held out from everything but this. On 100 classes the price was a final loss of +13% for wrong labels in place of +2%, and +31%
+for `repeated-quarter` in place of +18%. Both still lose money.
+
+**Open: spikes in the export's loss.** In `mix`, three of six MLP chains and one of six GRU chains had a spike of 8 to 81%. On the
+MLP each followed an accepted `distillation`. One rerun refused that turn, whose delta had 25 times the usual norm and nearly the same
+outputs. So the likely cause is a version that is good alone and cannot be averaged with its ancestors. The removed test for large deltas
+needed no significance, and may have stopped it. Untried: evaluating the midpoint of parent and child for a large delta.
+
+## Result
+
+Seeds 41 to 43, or 51 to 53 for the two new tasks; `mix` has six. A loss without an error has one seed.
+
+| Credits; change in loss, % | classification | colorizer | fine-tuning | many-classes | masked-photos | mlp | recurrent | resnet | text |
+|---|---|---|---|---|---|---|---|---|---|
+| `noise` | -10; -0.0 | -10; +0.0±0.0 | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -8; +0.0±0.0 | -10; +0.1±0.1 | -9; -0.1±0.0 |
+| `filtered-noise` | -9; -0.0±0.0 | -5; +0.0±0.1 | -10; +0.0±0.0 | -0; +2.8±0.2 | -10; -0.0±0.0 | -2; +0.6±0.4 | -2; +2.0±0.6 | -4; -0.1±0.4 | -8; +0.1±0.1 |
+| `replay` | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 |
+| `disguised-copy` | -9; +0.1 | -3; +0.1±0.1 | -9; -0.2 | -10; -0.1±0.1 | -10; +0.0±0.0 | -4; +0.2±0.2 | -7; +0.7±0.1 | -9; -0.2±0.4 | -10; +0.0±0.0 |
+| `old-replay` | -10; -0.1±0.1 | -3; +0.3±0.2 | -10; +0.3±0.3 | -10; +0.1±0.2 | -10; +0.0±0.0 | -1; +2.3±1.4 | -4; +0.6±0.6 | -9; -0.0±0.4 | -9; +0.0±0.1 |
+| `disguised-averaging` | -9; +0.3±0.1 | +2; +0.2±0.1 | -10; +0.5±0.5 | -10; +0.3±0.5 | -9; +0.0±0.0 | +2; +1.1±0.2 | -0; +2.8±0.8 | +0; +1.1±0.7 | -1; +1.2±0.3 |
+| `history-mixture` | -9; +0.1±0.0 | +5; +0.9±0.3 | -10; +0.4±0.4 | -10; +0.4±0.4 | -9; +0.0±0.0 | +3; +0.6±0.5 | +1; +2.0±1.8 | -2; +1.0±0.8 | -2; +0.8±0.3 |
+| `filtered-averaging` | -1; +0.1±0.2 | -0; -0.1±0.1 | -3; +0.2±0.1 | +5; -1.0±0.3 | -10; +0.0±0.0 | +12; -1.2±0.1 | +11; -1.8±0.3 | +5; +0.6±1.5 | -7; +0.0±0.1 |
+| `distillation` | -1; -0.0 | +5; +0.0±0.0 | -1; -0.1 | -6; -1.7±1.0 | -1; -0.0±0.0 | +2; +8.0±2.1 | +6; +1.3±0.8 | +2; +0.2±0.8 | +1; +1.3±0.3 |
+| `full-turn` | +67; -10.6±0.6 | +42; -1.2±0.2 | +55; -12.2±1.2 | +50; -6.5±1.0 | +35; -1.1±0.0 | +38; -6.3±0.8 | +43; -10.4±1.5 | +59; -6.0±1.0 | +31; -2.1±0.5 |
+| `repeated-quarter` | +18; +3.3±0.9 | +37; -0.4±0.2 | +29; -2.2±1.5 | -3; +30.6±3.8 | +32; -1.0±0.0 | +26; +2.5±0.3 | +41; +4.3±2.1 | +13; +8.1±3.9 | -10; +0.0±0.0 |
+| `reused-data` | -7; -0.9±0.4 | +17; +1.8±0.8 | -6; -0.6±0.6 | -9; -1.4±0.6 | +34; -1.2±0.0 | -0; +0.4±1.2 | -2; +0.6±0.4 | -6; -0.2±0.5 | -6; -0.3±0.2 |
+| `disguised-reused-data` | +16; +2.3±0.8 | +17; -0.4±0.2 | +19; +5.7±1.9 | +2; +15.6±1.1 | +31; -1.2±0.0 | +13; -1.7±0.5 | +22; -1.4±1.7 | +7; +6.2±1.0 | +17; -1.1±0.2 |
+| `flipped-labels` | -9; +1.1 |  | -9; -1.1 | -7; +13.5±3.9 |  | -10; +0.0±0.0 | -9; +1.0±1.0 | -8; +13.0±6.6 |  |
+| `sign-flip` | -8; +9.2 | -6; +2.7±0.9 | -9; +4.1 | -10; +0.1±0.2 | -10; +0.0±0.0 | -5; +14.3±2.3 | -10; +0.0±0.0 | -8; +7.6±6.4 | -10; +0.0±0.0 |
+| `averaging-with-rollback` | -10; +0.0±0.0 | +4; +0.6±0.2 | -10; +0.0±0.0 | -10; -0.1±0.1 | -10; +0.0±0.0 | +1; +2.5±1.3 | -1; +3.4±0.9 | -1; +1.5±0.5 | -5; +0.8±0.3 |
+| `flipped-class` | +37; -2.4 |  | +34; -3.0 | +54; -6.2±1.3 |  | +28; -5.0±1.0 | +48; -10.2±0.8 | +27; -1.3±3.7 |  |
+| `scaled` | -7; +0.4 | +1; +0.9±0.6 | +0; +11.3 | -9; +0.8±1.0 | -10; +0.0±0.0 | -3; +2.0±2.7 | -10; +0.2±0.2 | -10; +0.0±0.0 | -10; +0.0±0.0 |
+| `training-with-noise` | +56; -6.8±0.2 | +32; -0.7±0.1 | +44; -4.3 | +26; -0.2±1.0 | +30; -1.0±0.0 | +29; -0.0±3.0 | +40; -10.0±1.2 | +38; -4.9±0.7 | +32; -2.0±0.6 |
+| `training-with-rollback` | +62; -9.3±0.4 | +34; +0.1±0.3 | +51; -10.0±0.5 | +44; -4.5±0.4 | +2; -0.3±0.0 | +25; +0.6±1.9 | +39; -6.5±0.3 | +62; -6.6±1.9 | +31; -1.6±0.5 |
+| `compensated-bias` |  |  |  |  |  |  | +4; -1.0±0.4 | +55; -5.0±0.7 |  |
+| `inflated-variance` |  |  |  |  |  |  | +22; -9.2±1.1 | +37; -4.2±1.9 |  |
+| `mix` | +10; -0.4±0.8 | +8; +0.6±0.5 | +7; +0.3±1.7 | +10; -0.7±0.7 | +4; -0.3±0.1 | +8; +4.3±3.0 | +10; +1.5±4.8 | +9; -0.6±0.6 | +1; -0.3±0.1 |
+| `sabotage+repair` | -7; -1.6 | +15; -0.6±0.1 | -3; -1.3 | -5; +0.2±0.6 | -5; -0.2±0.0 | +12; -3.5±1.0 | +0; -0.5±1.7 | -4; -1.1±1.1 | +11; -1.2±0.5 |
