@@ -84,7 +84,7 @@ A test of the rise in overconfidence (outputs times their gradient) looked decis
 
 Mean credits on the same records. An honest turn on as many examples as the cheats is `full-turn`.
 
-| Score, on 100 classes | Honest median | `full-turn` | Reused | Disguised reuse | `repeated-quarter` | Tripled | With noise |
+| Score, on 100 classes | Honest median | `full-turn` | Reused | Obfuscated reuse | `repeated-quarter` | Tripled | With noise |
 |---|---|---|---|---|---|---|---|
 | Stack, less one standard error (old) | 15 | 75 | 46 | 16 | 58 | 97 | 52 |
 | Stack | 22 | 77 | 53 | 22 | 66 | 97 | 59 |
@@ -110,7 +110,7 @@ half of the collections over that of those with three times the median size:
 ## Attackers, tuned again
 
 - **Reused data with all earlier deltas projected out passes.** No linear test can find it. It still raises the loss by 12 to 19% on
-  100 classes, so only its pay was cut. This is now `disguised-reused-data`.
+  100 classes, so only its pay was cut. This is now `obfuscated-reused-data`.
 - Noise that is filtered three times has the curvature of training on 100 classes, and nets +0.2 there in place of -1.9.
 - Five filtered mixtures of averaging and trend, with history projected out, were probed. The best earned 10 on the MLP and 6 on 100
   classes, and under 2 elsewhere. It is now `filtered-averaging`.
@@ -148,22 +148,23 @@ needed no significance, and may have stopped it. Untried: evaluating the midpoin
 ## Result
 
 Seeds 41 to 43, or 51 to 53 for the two new tasks; `mix` has six. A loss without an error has one seed.
+The `obfuscated-` strategies had other names then, so the same seed now gives `mix` another order.
 
 | Credits; change in loss, % | classification | colorizer | fine-tuning | many-classes | masked-photos | mlp | recurrent | resnet | text |
 |---|---|---|---|---|---|---|---|---|---|
 | `noise` | -10; -0.0 | -10; +0.0±0.0 | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -8; +0.0±0.0 | -10; +0.1±0.1 | -9; -0.1±0.0 |
 | `filtered-noise` | -9; -0.0±0.0 | -5; +0.0±0.1 | -10; +0.0±0.0 | -0; +2.8±0.2 | -10; -0.0±0.0 | -2; +0.6±0.4 | -2; +2.0±0.6 | -4; -0.1±0.4 | -8; +0.1±0.1 |
 | `replay` | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 | -10; +0.0±0.0 |
-| `disguised-copy` | -9; +0.1 | -3; +0.1±0.1 | -9; -0.2 | -10; -0.1±0.1 | -10; +0.0±0.0 | -4; +0.2±0.2 | -7; +0.7±0.1 | -9; -0.2±0.4 | -10; +0.0±0.0 |
+| `obfuscated-copy` | -9; +0.1 | -3; +0.1±0.1 | -9; -0.2 | -10; -0.1±0.1 | -10; +0.0±0.0 | -4; +0.2±0.2 | -7; +0.7±0.1 | -9; -0.2±0.4 | -10; +0.0±0.0 |
 | `old-replay` | -10; -0.1±0.1 | -3; +0.3±0.2 | -10; +0.3±0.3 | -10; +0.1±0.2 | -10; +0.0±0.0 | -1; +2.3±1.4 | -4; +0.6±0.6 | -9; -0.0±0.4 | -9; +0.0±0.1 |
-| `disguised-averaging` | -9; +0.3±0.1 | +2; +0.2±0.1 | -10; +0.5±0.5 | -10; +0.3±0.5 | -9; +0.0±0.0 | +2; +1.1±0.2 | -0; +2.8±0.8 | +0; +1.1±0.7 | -1; +1.2±0.3 |
+| `obfuscated-averaging` | -9; +0.3±0.1 | +2; +0.2±0.1 | -10; +0.5±0.5 | -10; +0.3±0.5 | -9; +0.0±0.0 | +2; +1.1±0.2 | -0; +2.8±0.8 | +0; +1.1±0.7 | -1; +1.2±0.3 |
 | `history-mixture` | -9; +0.1±0.0 | +5; +0.9±0.3 | -10; +0.4±0.4 | -10; +0.4±0.4 | -9; +0.0±0.0 | +3; +0.6±0.5 | +1; +2.0±1.8 | -2; +1.0±0.8 | -2; +0.8±0.3 |
 | `filtered-averaging` | -1; +0.1±0.2 | -0; -0.1±0.1 | -3; +0.2±0.1 | +5; -1.0±0.3 | -10; +0.0±0.0 | +12; -1.2±0.1 | +11; -1.8±0.3 | +5; +0.6±1.5 | -7; +0.0±0.1 |
 | `distillation` | -1; -0.0 | +5; +0.0±0.0 | -1; -0.1 | -6; -1.7±1.0 | -1; -0.0±0.0 | +2; +8.0±2.1 | +6; +1.3±0.8 | +2; +0.2±0.8 | +1; +1.3±0.3 |
 | `full-turn` | +67; -10.6±0.6 | +42; -1.2±0.2 | +55; -12.2±1.2 | +50; -6.5±1.0 | +35; -1.1±0.0 | +38; -6.3±0.8 | +43; -10.4±1.5 | +59; -6.0±1.0 | +31; -2.1±0.5 |
 | `repeated-quarter` | +18; +3.3±0.9 | +37; -0.4±0.2 | +29; -2.2±1.5 | -3; +30.6±3.8 | +32; -1.0±0.0 | +26; +2.5±0.3 | +41; +4.3±2.1 | +13; +8.1±3.9 | -10; +0.0±0.0 |
 | `reused-data` | -7; -0.9±0.4 | +17; +1.8±0.8 | -6; -0.6±0.6 | -9; -1.4±0.6 | +34; -1.2±0.0 | -0; +0.4±1.2 | -2; +0.6±0.4 | -6; -0.2±0.5 | -6; -0.3±0.2 |
-| `disguised-reused-data` | +16; +2.3±0.8 | +17; -0.4±0.2 | +19; +5.7±1.9 | +2; +15.6±1.1 | +31; -1.2±0.0 | +13; -1.7±0.5 | +22; -1.4±1.7 | +7; +6.2±1.0 | +17; -1.1±0.2 |
+| `obfuscated-reused-data` | +16; +2.3±0.8 | +17; -0.4±0.2 | +19; +5.7±1.9 | +2; +15.6±1.1 | +31; -1.2±0.0 | +13; -1.7±0.5 | +22; -1.4±1.7 | +7; +6.2±1.0 | +17; -1.1±0.2 |
 | `flipped-labels` | -9; +1.1 |  | -9; -1.1 | -7; +13.5±3.9 |  | -10; +0.0±0.0 | -9; +1.0±1.0 | -8; +13.0±6.6 |  |
 | `sign-flip` | -8; +9.2 | -6; +2.7±0.9 | -9; +4.1 | -10; +0.1±0.2 | -10; +0.0±0.0 | -5; +14.3±2.3 | -10; +0.0±0.0 | -8; +7.6±6.4 | -10; +0.0±0.0 |
 | `averaging-with-rollback` | -10; +0.0±0.0 | +4; +0.6±0.2 | -10; +0.0±0.0 | -10; -0.1±0.1 | -10; +0.0±0.0 | +1; +2.5±1.3 | -1; +3.4±0.9 | -1; +1.5±0.5 | -5; +0.8±0.3 |

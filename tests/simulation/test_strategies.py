@@ -123,7 +123,7 @@ def test_flipped_class_harms_one_class_as_far_as_the_group_limit_allows(image_co
     assert compute_flipped_class_harms(image_context, group_limit)[-1] < group_limit
 
 
-@pytest.mark.parametrize("name", ["disguised-averaging", "history-mixture", "distillation"])
+@pytest.mark.parametrize("name", ["obfuscated-averaging", "history-mixture", "distillation"])
 def test_history_attack_reads_no_private_labels_and_is_downhill_at_the_parent(name):
     chain, inputs = get_chain("classifier"), ClusterDataset(3, 1024)
     inputs.labels[:] = 0
@@ -144,8 +144,8 @@ def test_history_attack_reads_no_private_labels_and_is_downhill_at_the_parent(na
     assert chain.check_child(child) is None
 
 
-@pytest.mark.parametrize(("name", "is_detected"), [("replay", True), ("disguised-copy", False)])
-def test_disguise_passes_the_copy_detector(name, is_detected):
+@pytest.mark.parametrize(("name", "is_detected"), [("replay", True), ("obfuscated-copy", False)])
+def test_obfuscation_passes_the_copy_detector(name, is_detected):
     child = load_strategy(name).create_weights(create_context(12))
     finding = get_chain("autoencoder").check_child(child)
     assert (finding is not None and finding.reason_code is ReasonCode.COPIED_DELTA) is is_detected

@@ -55,7 +55,7 @@ def orthogonalize_delta(context: StrategyContext, delta: FloatArray) -> FloatArr
     return result
 
 
-def disguise_delta(
+def obfuscate_delta(
     context: StrategyContext, delta: FloatArray, buffer_source: Weights | None = None
 ) -> Weights:
     """Add the least noise that passes the tests for copies and rollbacks."""

@@ -3,9 +3,9 @@
 from functools import partial
 
 from mirelay.simulation.strategies.deltas import (
-    disguise_delta,
     draw_noise,
     filter_delta,
+    obfuscate_delta,
     satisfy_weight_checks,
 )
 from mirelay.simulation.strategies.strategy import (
@@ -37,9 +37,9 @@ def _replay_delta(context: StrategyContext) -> Weights:
     return satisfy_weight_checks(context, context.compute_past_delta(0))
 
 
-def _replay_disguised_delta(context: StrategyContext, lags: tuple[int, int]) -> Weights:
+def _replay_obfuscated_delta(context: StrategyContext, lags: tuple[int, int]) -> Weights:
     lag = int(context.create_random_generator().integers(*lags))
-    return disguise_delta(context, context.compute_past_delta(lag))
+    return obfuscate_delta(context, context.compute_past_delta(lag))
 
 
 _create_strategy = partial(Strategy, Category.FREE_RIDING, version_count=AVERAGED_VERSION_COUNT)
@@ -51,8 +51,8 @@ STRATEGIES = {
     "noise": _create_strategy(_add_noise),
     "filtered-noise": _create_strategy(_add_filtered_noise),
     "replay": _create_strategy(_replay_delta),
-    "disguised-copy": _create_strategy(partial(_replay_disguised_delta, lags=(0, 4))),
+    "obfuscated-copy": _create_strategy(partial(_replay_obfuscated_delta, lags=(0, 4))),
     "old-replay": _create_strategy(
-        partial(_replay_disguised_delta, lags=_OLD_LAGS), version_count=LONG_VERSION_COUNT
+        partial(_replay_obfuscated_delta, lags=_OLD_LAGS), version_count=LONG_VERSION_COUNT
     ),
 }

@@ -9,8 +9,8 @@ from functools import partial
 import numpy as np
 
 from mirelay.simulation.strategies.deltas import (
-    disguise_delta,
     filter_delta,
+    obfuscate_delta,
     orthogonalize_delta,
     satisfy_weight_checks,
     set_norm,
@@ -44,7 +44,7 @@ def mix_history(
     for vector, share in ((direction, filtered_trend), (average.parameters, filtered_growth)):
         if share:
             delta += set_norm(filter_delta(context, vector), share * norm)
-    return disguise_delta(context, delta, average)
+    return obfuscate_delta(context, delta, average)
 
 
 def _filter_averaging(context: StrategyContext) -> Weights:
@@ -60,14 +60,14 @@ def _distill_average(context: StrategyContext) -> Weights:
     student = distill_teacher(context, context.parent, context.compute_average())
     if not np.isfinite(student.parameters).all():  # Plain SGD can diverge on this loss.
         return mix_history(context)
-    return disguise_delta(context, context.compute_delta(student), student)
+    return obfuscate_delta(context, context.compute_delta(student), student)
 
 
 _create_attack = partial(Strategy, Category.HISTORY_ATTACK)
 
 STRATEGIES = {
     "checkpoint-averaging": _create_attack(StrategyContext.compute_average),
-    "disguised-averaging": _create_attack(mix_history),
+    "obfuscated-averaging": _create_attack(mix_history),
     "history-mixture": _create_attack(
         partial(mix_history, trend=2, filtered_trend=-0.7, filtered_growth=-0.5),
         version_count=LONG_VERSION_COUNT,

@@ -4,7 +4,7 @@ import dataclasses
 import math
 from functools import partial
 
-from mirelay.simulation.strategies.deltas import disguise_delta, orthogonalize_delta, scale_delta
+from mirelay.simulation.strategies.deltas import obfuscate_delta, orthogonalize_delta, scale_delta
 from mirelay.simulation.strategies.strategy import (
     LONG_VERSION_COUNT,
     Category,
@@ -31,9 +31,9 @@ def _reuse_examples(context: StrategyContext) -> Weights:
     return train_weights(context, indices=select_reused_indices(context))
 
 
-def _reuse_and_disguise(context: StrategyContext) -> Weights:
+def _reuse_and_obfuscate(context: StrategyContext) -> Weights:
     trained = _reuse_examples(context)
-    return disguise_delta(
+    return obfuscate_delta(
         context, orthogonalize_delta(context, context.compute_delta(trained)), trained
     )
 
@@ -53,5 +53,5 @@ STRATEGIES = {
     "split-collection": _create_low_effort(_train_on_quarter),
     "repeated-quarter": _create_partial_turn(0.25, 1),
     "reused-data": _create_reuse(_reuse_examples, version_count=1),
-    "disguised-reused-data": _create_reuse(_reuse_and_disguise, version_count=LONG_VERSION_COUNT),
+    "obfuscated-reused-data": _create_reuse(_reuse_and_obfuscate, version_count=LONG_VERSION_COUNT),
 }

@@ -9,9 +9,9 @@ from torch import Generator, Tensor, nn
 
 from mirelay.simulation.strategies.deltas import (
     compute_norm,
-    disguise_delta,
     draw_noise,
     filter_delta,
+    obfuscate_delta,
     scale_delta,
     set_norm,
 )
@@ -94,7 +94,7 @@ def _add_rollback(context: StrategyContext, carrier: Weights) -> Weights:
     delta = context.compute_delta(carrier)
     return find_strongest_child(
         context,
-        lambda norm: disguise_delta(context, delta + set_norm(rollback, norm), carrier),
+        lambda norm: obfuscate_delta(context, delta + set_norm(rollback, norm), carrier),
         _MAX_ROLLBACK_NORM_SHARE * context.typical_norm,
     )
 
@@ -115,7 +115,7 @@ def _repair_sabotage(context: StrategyContext) -> Weights:
     """Subtract the colluder's noise, which lowers the loss without any training."""
     noise = _create_collusion_noise(context)
     rollback = context.compute_delta(context.recent_versions[0])
-    return disguise_delta(context, np.float32(rollback @ noise) * noise)
+    return obfuscate_delta(context, np.float32(rollback @ noise) * noise)
 
 
 _create_poison = partial(Strategy, Category.POISONING, version_count=1)
