@@ -66,6 +66,9 @@ the row before. Two figures in a cell are two phases of that run. The p99 is tha
 - **The bucket moved to shared memory.** Workers asked the main process for each block, 1,000 times a second. That process went from 0.41 to 0.32 cores
   on an average follower, together with the cheaper probes.
 
+The final runs kept only 86 to 88% under joins. Their joins came 8 s after 600 downloads, so the leader began with a high
+rate, and averaged 340 to 410 Mbit/s. That is the likely cause; it was not tested.
+
 Tried without a visible gain, and removed: a GIL switch interval of 0.5 ms, and `SCHED_BATCH` for workers. Both were part of the seventh row.
 
 ## Who is not paced
@@ -83,7 +86,8 @@ A called device can pass its token on. That gains four unpaced connections in ea
 ## Against the roofline
 
 The roofline is the link, less the chain's 2 to 90 Mbit/s. [docs/scale.md](../docs/scale.md) has the runs. Once the search from 8 MB/s has
-ended, after 4.6 s, downloads fill about 93% of 1 Gbit/s. In the surge, few downloaders are online during the first 10 s.
+ended, after 4.6 s, downloads fill about 93% of 1 Gbit/s. In the surge, few downloaders are online during the first 10 s. Yielding the CPU and the slower search then
+lowered its share of the links from 76% to 65 to 75%, because the new leader stays under 40% for 20 to 40 s.
 
 ## Open
 

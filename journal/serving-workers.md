@@ -72,6 +72,8 @@ cores thus allow 8,900 a second, and five replicas 44,000. With 45,000 offered, 
 - **Batches were not bounded in time.** A queue's callback only starts a task, so its limit of 2 ms measured nothing. While 2,000 joined, a timer
   on the leader was 40 to 200 ms late. Two markers around the started tasks now time them, and size the next batch. Timers were then 10 to 60 ms late,
   with a cheaper ledger state in the same run.
+- **A worker answered in plain text after its main process was killed.** The benchmark's raw reader failed on it in one surge. The likely cause is a
+  handler that ran between the channel's closing and the exit, so the worker now exits in that callback.
 - **Reads have their own queue.** With one key for each address and method, the readers of one address got an eleventh of the batches, and 27% were refused.
 - **Followers batch the draw's polls too.** That moved half of the idle leader's work in workers to the followers: 0.59 to 0.29 cores.
 
