@@ -145,6 +145,10 @@ MLP each followed an accepted `distillation`. One rerun refused that turn, whose
 outputs. So the likely cause is a version that is good alone and cannot be averaged with its ancestors. The removed test for large deltas
 needed no significance, and may have stopped it. Untried: evaluating the midpoint of parent and child for a large delta.
 
+**Open: the `large` preset.** Its warm-up turns were about 2.5 times as large as later ones, and curvature grew faster than the norm.
+So 22 of 24 honest turns had the curvature of noise and needed a positive slope, and 1 of 25 was refused. Multiplying the expected
+curvature by `min(1, norm / typical_norm)` would leave about 6 of 24 there. It is untested, and resembles the old test that missed small noise.
+
 ## Result
 
 Seeds 41 to 43, or 51 to 53 for the two new tasks; `mix` has six. A loss without an error has one seed.
