@@ -54,7 +54,19 @@ would disturb a rolling upgrade twice a second.
 
 Five replicas and three validators each had a 2-core virtual machine, in three sites with round trips of 70, 110
 and 150 ms. Ten honest contributors ran on three more, at depth 4 and an interval of 2 s, beside 5 writes and 30
-reads a second. Each fault lasted 35 s. [fault-tests.md](../docs/fault-tests.md#slow-leaders) has the results.
+reads a second. Each fault lasted 35 s. The target was 80% of the version rate within 15 s, and no lost credit.
+At 59db1f3:
+
+| The leader | [Successor](../docs/consensus.md#handovers) after | Versions a minute before | From 14 to 34 s | Longest gap |
+|---|---|---|---|---|
+| Has 400 ms of delay | 5.6 s | 27.2 | 27.4 | 4.7 s |
+| Has a disk of 15 operations a second | 4.9 s | 28.3 | 27.1 | 3.8 s |
+| Is cut off from the validators | 6.6 s | 26.8 | 27.0 | 8.1 s |
+| Receives SIGTERM | 0.2 s | 27.6 | 27.7 | 3.1 s |
+
+Each row is one fault of the same run. All 197 turns were accepted, none cost a fee, and no promise broke. In the 180 s before the
+first fault, 124 of them with turns, leadership did not move. An earlier run on another task
+**missed** both targets, with 14 honest turns refused by the gate.
 
 The floor of a handover is two and a half round trips: the request, the votes, and the first commit. That is 175 ms
 between the two nearer sites, and 140 ms within one. Without a slow machine, eight handovers took 140 to 230 ms. Nearly all the rest of an

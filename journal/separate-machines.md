@@ -20,7 +20,7 @@ records, and `simulate --check` passed again.
 
 ## Runs
 
-These had no streams or standbys. [docs/fault-tests.md](../docs/fault-tests.md) has the figures of [later ones](#with-streams-standbys-and-provisional-starts).
+These had no streams or standbys. [Later ones](#with-streams-standbys-and-provisional-starts) did.
 The mixed run had 28 power losses, 42 partitions and 1,055 process faults in 1,475 s, and an empty machine caught
 up on 4,456 entries in 15 s. The last run had 30 power losses and 475 process faults in 615 s.
 
