@@ -105,9 +105,9 @@ class Experiment:
         order = list(range(count))[: arguments.collection_count] * arguments.round_count
         self.cpu_speeds = generator.lognormal(0, scenario["cpu_spread"], count).clip(max=1)[order]
         self.is_dropped = generator.random(count)[order] < arguments.dropout
-        self.collections = [
-            self.split.collections[index][: arguments.max_example_count] for index in order
-        ]
+        # The split leaves a collection nearly sorted by class, and a contributor shuffles it.
+        shuffled = [generator.permutation(indices) for indices in self.split.collections]
+        self.collections = [shuffled[index][: arguments.max_example_count] for index in order]
         runner, path, seed = self.runner, arguments.checkpoint, arguments.seed
         runner.training_backend = Backend(precision="bfloat16")
         weights = path and load_checkpoint(runner, path, seed)
@@ -220,7 +220,7 @@ class Experiment:
 
     def compute_membership_aucs(self, parent, child, members):
         """Rank examples of one source by the decrease of their loss, and of its log-odds."""
-        members = members[:MAX_MEMBER_COUNT]
+        members = np.random.default_rng(0).permutation(members)[:MAX_MEMBER_COUNT]
         indices = np.concatenate([members, self.split.secret[: 2 * MAX_MEMBER_COUNT]])
         losses = np.stack(
             [self.runner.compute_losses(item, self.dataset, indices) for item in (parent, child)]
