@@ -58,7 +58,7 @@ class PlainTask:
 def network():
     runner = ModelRunner(load_task(f"{__name__}:PlainTask", {}))
     dataset = ClusterDataset(1600)
-    recipe = fit_recipe(runner, dataset, {}, seed=0)
+    recipe = fit_recipe(runner, dataset, {"epoch_limit": 3}, seed=0)
     weights = train_turn(runner, recipe, runner.create_initial_weights(0), dataset, np.arange(800))
     return runner, dataset, recipe, weights
 
@@ -174,6 +174,15 @@ def test_task_with_its_own_optimizer_keeps_it_and_can_change_its_rate():
         parent = runner.create_initial_weights(0)
         results.append(train_turn(runner, recipe, parent, dataset, np.arange(64)).compute_hash())
     assert results[0] == results[1] != results[2]
+
+
+def test_task_without_a_recipe_uses_adamw_and_reads_each_example_once(network):
+    runner, dataset, _, weights = network
+    recipe, spy, indices = create_recipe(runner.task), mock.Mock(wraps=dataset), np.arange(320)
+    train_turn(runner, recipe, weights, spy, indices)
+    batches = [call.args[0] for call in spy.load_batch.call_args_list]
+    assert recipe.optimizer == "adamw"
+    assert np.concatenate(batches).tolist() == indices.tolist()
 
 
 def test_recipe_survives_encoding(network):

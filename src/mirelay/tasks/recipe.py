@@ -29,7 +29,7 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     learning_rate: Annotated[float, Meta(gt=0, le=100)] | None = None
     """The rate at version 0. None keeps the rates of the task's own optimizer."""
     batch_size: _Count = 32
-    epoch_limit: _Count = 3
+    epoch_limit: _Count = 1
     full_epoch_example_count: _Count = 256
     """A smaller turn has proportionally fewer epochs, because it reveals more of each example."""
     warmup_step_count: _Count = 2
@@ -75,11 +75,13 @@ def collect_settings(
     task: Task, overrides: Mapping[str, Any], is_pretrained: bool
 ) -> dict[str, Any]:
     """Return the fields of `RecipeSettings` that the task or the operator specifies."""
-    fields: dict[str, Any] = {"optimizer": "muon", "batch_size": task.recipe.batch_size}
-    if task.recipe.create_optimizer is not create_default_optimizer:
-        fields["optimizer"] = "task"
-    if fields["optimizer"] == "task" or task.recipe.epoch_count > 1:
-        fields["epoch_limit"] = task.recipe.epoch_count
+    # Muon and further epochs reveal more of each example (journal/membership-inference.md).
+    has_own_optimizer = task.recipe.create_optimizer is not create_default_optimizer
+    fields: dict[str, Any] = {
+        "optimizer": "task" if has_own_optimizer else "adamw",
+        "batch_size": task.recipe.batch_size,
+        "epoch_limit": task.recipe.epoch_count,
+    }
     if isinstance(task, ClassifierTask):
         fields["label_counts"] = (1,) * len(task.class_names)  # `fit_recipe` replaces them.
     if isinstance(task, RecipeDefaultsTask):
