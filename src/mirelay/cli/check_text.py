@@ -56,7 +56,7 @@ def _format_section(title: str, items: list[str]) -> str:
 
 def _describe_pay(pay: PaySummary) -> str:
     if not pay.settled_count:
-        return "No turn is settled yet. Test networks paid under a quarter of that on average."
+        return "No turn is settled yet. Most test networks paid about a fifth of that on average."
     return (
         f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
         f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}; {pay.fee_count} cost a fee, "
