@@ -8,7 +8,7 @@ from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.protocol import commands, events
-from mirelay.protocol.api import UploadDeclaration
+from mirelay.protocol.api import MAX_PAGE_SIZE, UploadDeclaration
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import CLIENT_VERSION
 from tests.deterministic.checkers.violation import ViolationError
@@ -52,7 +52,7 @@ class Contributor(Client):
     def _exit_process(self):
         self.core, self._effects, self._held_poll = None, [], None
         self._held_hash = self._base_hash = self._trained_hash = None
-        self._version_hashes, self._ledger_state = {}, None
+        self._version_hashes, self._turns = {}, {}
 
     def _interrupt_process(self):
         world, core = self.world, self.core
@@ -125,7 +125,7 @@ class Contributor(Client):
             case effects.ObtainVersion():
                 result = self._held_hash = self._version_hashes[effect.version]
             case effects.ReportVerdict() | effects.ReportSettlement():
-                result = self._ledger_state.get_turn(effect.turn_id)
+                result = self._turns[effect.turn_id]
             case effects.LoadResult():
                 saved = self._saved_result
                 result = saved if saved and saved.turn_id == effect.turn.turn_id else None
@@ -223,8 +223,11 @@ class Contributor(Client):
     def _post_presence(self, presence, process):
         self._require_ledger_index(process)
         reply = process.post_presence(self.key, presence)
-        self._ledger_state = process.core.get_applied_state().ledger_state
-        self._ledger_index = self._ledger_state.index
+        state = process.core.get_applied_state().ledger_state
+        self._ledger_index = state.index
+        # A copy, because the state becomes unreadable if its replica loses the snapshot file.
+        turns = state.list_recent_turns(self.key, MAX_PAGE_SIZE)
+        self._turns = {turn.turn_id: turn for turn in turns}
         self._version_hashes[reply.head_version] = reply.head_hash
         return reply
 
