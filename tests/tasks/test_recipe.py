@@ -150,6 +150,15 @@ def test_rate_search_adapts_to_the_scale_of_the_logits(network):
     assert fit_recipe(runner, dataset, {}, seed=0).learning_rate > 2 * recipe.learning_rate
 
 
+def test_fitting_halves_the_rate_only_for_a_checkpoint(network):
+    runner, dataset, _, _ = network
+    random_rate, pretrained_rate = (
+        fit_recipe(runner, dataset, {}, seed=0, pretrained_weights=weights).learning_rate
+        for weights in (None, runner.create_initial_weights(0))
+    )
+    assert random_rate == 2 * pretrained_rate
+
+
 def test_fitting_keeps_the_operators_settings(network):
     runner, dataset, _, _ = network
     recipe = fit_recipe(runner, dataset, {"learning_rate": 0.123, "label_counts": []}, seed=0)

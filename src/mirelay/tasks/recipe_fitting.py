@@ -22,7 +22,8 @@ _TRIAL_STEP_COUNT = 64
 _TRIAL_RATES = [float(f"{digit}e{exponent}") for exponent in range(-5, 0) for digit in (1, 3)]
 _MAX_WORSE_TRIAL_COUNT = 2
 # The trial is short and unskewed, so it favors a higher rate than a relay (journal/recipe.md).
-_RELAY_RATE_SHARE = 0.5
+# From random weights, a lower rate reveals more of each example (journal/membership-inference.md).
+_PRETRAINED_RATE_SHARE = 0.5
 
 _logger = logging.getLogger(__name__)
 
@@ -61,7 +62,8 @@ def fit_recipe(
         if selects_backend:
             select_training_backend(runner, weights, training_data)
         rate = _search_learning_rate(runner, recipe, weights, training_data, indices)
-        recipe = replace(recipe, learning_rate=_RELAY_RATE_SHARE * rate)
+        rate_share = _PRETRAINED_RATE_SHARE if is_pretrained else 1.0
+        recipe = replace(recipe, learning_rate=rate_share * rate)
     return recipe
 
 
