@@ -8,7 +8,6 @@ import click
 from mirelay.cli.common import print_result, run_command
 from mirelay.cli.work_options import add_work_options
 from mirelay.contributor.state import StateDirectory
-from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 from mirelay.protocol.types import MAX_INTEGER
 
 
@@ -61,6 +60,7 @@ def contribute(
     receipt is one line.
     """
     from mirelay.cli.sessions import Session, create_limits
+    from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
