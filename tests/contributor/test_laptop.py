@@ -1,6 +1,7 @@
 """What a laptop's owner relies on: the check, limits, the battery, and stopping at any time."""
 
 import asyncio
+import dataclasses
 import signal
 import sys
 from types import SimpleNamespace
@@ -196,3 +197,15 @@ async def test_signals_lose_neither_the_ticket_nor_a_partial_download(tmp_path):
 
         (turn,) = await network.contribute(state, options, CountingContributor)
         assert (turn.turn_id, turn.ticket_number, turn.version) == (1, 1, 1)
+
+
+async def test_step_time_of_a_busy_machine_is_measured_again_at_the_next_call(network):
+    class BusyContributor(ScriptedContributor):
+        async def run(self, *arguments):
+            await self.load_trainer()
+            self.practice_budget = dataclasses.replace(self.practice_budget, step_ms=1e9)
+            await super().run(*arguments)
+
+    state = await network.create_account()
+    (turn,) = await network.contribute(state, network.create_options(), BusyContributor)
+    assert 0 < turn.latency_ms < 1e9

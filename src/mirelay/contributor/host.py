@@ -112,6 +112,10 @@ class Contributor(Worker):
         budget = self._add_measurements(self.practice_budget)
         return replace(presence, latency_ms=estimate_latency_ms(budget))
 
+    async def exceeds_max_latency(self) -> bool:
+        latency_ms = estimate_latency_ms(self._add_measurements(self.practice_budget))
+        return latency_ms > (await self.client.get_parameters()).max_latency_ms
+
     async def send_poll(self) -> PresenceReply:
         reply, delay_s = self.core.reply, None
         if reply is not None and reply.revision is not None:  # A lease is running, or may start.
@@ -200,7 +204,11 @@ class Contributor(Worker):
 
     async def _prepare_training(self) -> None:
         await require_resources(self.client, self.device.directory)
+        # The machine may only have been busy during the last measurement.
+        is_budget_suspect = self.has_trainer and await self.exceeds_max_latency()
         await self.load_trainer()
+        if is_budget_suspect:
+            await self.measure_practice_budget()
         probe_bytes = self.practice_budget.byte_count // 2
         await measure_uplink(self.client, self.client.leader_id or 0, probe_bytes)
 

@@ -63,9 +63,12 @@ class Worker:
         if ids := await asyncio.to_thread(self.trainer.pack_copied_ids, used_ids, path):
             self.used_examples.add_ids(ids)
         await self._select_examples()
+        await self.measure_practice_budget()
+        self.has_trainer = True
+
+    async def measure_practice_budget(self) -> None:
         terms = await fetch_terms(self.client)
         self.practice_budget = await self.run_computation(lambda: self.trainer.warm_up(terms))
-        self.has_trainer = True
 
     async def run_computation(self, function: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._executor.submit(function))

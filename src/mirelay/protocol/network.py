@@ -69,6 +69,11 @@ class Parameters(Message, frozen=True, kw_only=True):
         return max(self.turn_duration_ms // self.pipeline_depth, 1)
 
     @property
+    def max_latency_ms(self) -> float:
+        """A device with a higher latency gets a turn only in an empty pipeline."""
+        return self.interval_ms + self.slack_ms / 2
+
+    @property
     def slack_ms(self) -> int:
         """The time between a holder's `due_ms` and `deadline_ms`."""
         return self.turn_timeout_ms - self.turn_duration_ms

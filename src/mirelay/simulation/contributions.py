@@ -13,7 +13,7 @@ from mirelay.simulation.scenario import HONEST
 class CollectionSummary(msgspec.Struct, frozen=True):
     count: int
     example_count: int
-    refused_count: int  # By the client, as too small for a turn.
+    refused_count: int  # Too small for a turn, or on a device that is too slow.
     refused_example_count: int
     used_count: int  # Their contributors were assigned a turn.
     is_exhausted: bool

@@ -131,7 +131,7 @@ class CollectionServed(Record, frozen=True, tag="collection_served"):
     """The contributor of a real collection has left."""
 
     index: int
-    is_refused: bool  # The client found too few examples for a turn.
+    is_refused: bool  # It has too few examples for a turn, or its device is too slow.
 
 
 class TurnSent(Record, frozen=True, tag="turn_sent"):

@@ -46,7 +46,7 @@ def compute_max_latency_ms(state: LedgerState, *, has_uncalled_tickets: bool) ->
     if not state.pending_turns:  # The turn starts on the head, and delays no other.
         return math.inf
     parameters = state.parameters
-    max_latency_ms = parameters.interval_ms + parameters.slack_ms / 2
+    max_latency_ms = parameters.max_latency_ms
     if not has_uncalled_tickets or _count_excess_failures(state) < _ATTACK_THRESHOLD:
         return max_latency_ms
     turn_ids = [version.turn_id for version in state.versions[-_MEDIAN_VERSION_COUNT:]]

@@ -10,6 +10,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.simulation import scenario
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
+from mirelay.simulation.actors.pooled_contributor import PooledContributor
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.performance.timed_contributor import TimedContributor
 from mirelay.simulation.protocol_cheaters import holders, idlers
@@ -64,7 +65,8 @@ def _create_contributor(
     history: HistoryWriter,
 ) -> Contributor:
     if plan.behavior == scenario.HONEST:
-        return TimedContributor(client, device, options, history, plan.cpu_speed)
+        contributor_type = TimedContributor if plan.turn_count is None else PooledContributor
+        return contributor_type(client, device, options, history, plan.cpu_speed)
     if plan.behavior == scenario.LATE_SUBMISSION:
         return holders.LateHolder(client, device, options, history)
     if plan.behavior in _CONTRIBUTOR_TYPES:

@@ -13,6 +13,7 @@ from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError
 from mirelay.simulation.actors.behaviors import run_behavior
 from mirelay.simulation.actors.config import AccountPlan, ActorConfig
+from mirelay.simulation.actors.pooled_contributor import SlowDeviceError
 from mirelay.simulation.cluster.client_process import run_client
 from mirelay.simulation.history import CollectionServed, HistoryWriter
 from mirelay.simulation.machines.stages import Stage, StageBarrier
@@ -42,7 +43,7 @@ async def _serve_collection(
 ) -> None:
     try:
         await _run_account(plan, config, history)
-    except InsufficientDataError:
+    except (InsufficientDataError, SlowDeviceError):
         history.write_record(CollectionServed(plan.seed, is_refused=True))
     else:
         history.write_record(CollectionServed(plan.seed, is_refused=False))

@@ -50,10 +50,9 @@ class TimedContributor(ActorContributor):
         speed = self._cpu_speed if self.has_trainer else 1.0
         return await super().run_computation(lambda: run_throttled(run_measured, speed))
 
-    async def load_trainer(self) -> None:
-        speed = 1.0 if self.has_trainer else self._cpu_speed
-        await super().load_trainer()
-        budget = self.practice_budget
+    async def measure_practice_budget(self) -> None:
+        await super().measure_practice_budget()
+        budget, speed = self.practice_budget, self._cpu_speed
         self.practice_budget = dataclasses.replace(
             budget,
             startup_ms=budget.startup_ms / speed,
