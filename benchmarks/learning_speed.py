@@ -2,7 +2,7 @@
 
     python -m benchmarks.learning_speed SCENARIO OUTPUT_DIRECTORY --seed 1 --data PATH
 
-It takes about 45 minutes, and needs eight idle cores. `benchmarks.real_table` prints the results.
+It takes about an hour, and needs eight idle cores. `benchmarks.real_table` prints the results.
 """
 
 import argparse

@@ -11,7 +11,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Blob storage](blob-storage.md): durable writes, corruption, and reads during a snapshot's rebuild.
 - [The state machine](ledger-state-machine.md): commands, events, request ids and bonds.
 - [Ledger time](ledger-time.md): a clock that stops without a majority, and who pays for an expired lease.
-- [State snapshots](state-snapshots.md): restarts that do not replay the log.
+- [State snapshots](state-snapshots.md): RocksDB against SQLite, and what a start verifies.
 - [Leadership](leadership.md): when and how it moves, and why it does not flap.
 - [Blob retention](blob-retention.md): deleting blobs that an empty replica's log still names.
 - [Weight checkpoints](weight-checkpoints.md): their interval, and 500 against 50,000 versions.
@@ -25,13 +25,16 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Input limits](input-limits.md): floods on the public port, forwarding and fuzzing.
 - [Serving workers](serving-workers.md): worker processes against nginx and HAProxy.
 - [Bulk pacing](bulk-pacing.md): one download rate, controlled by delay.
-- [Write throughput](write-throughput.md): why 1,500 writes a second are missed.
+- [Write throughput](write-throughput.md): entry size, pipelining and forwarding.
+- [Downloads](download-replica.md): which replica a client downloads from.
+- [Leader loss](leader-loss.md): overlapping faults, and the distance of the next leader.
 - [Overload](overload.md): priority for turn traffic while a crowd reconnects.
 
 ## Turns and handoffs
 
 - [The overlapped relay](overlapped-relay.md): due times, calls under hostile tickets, and the single fee.
 - [The contributor's core](contributor-core.md): a state machine, and the wrong charges that simulating it found.
+- [Fees](fees.md): their cap, acknowledged replies, and admission by latency.
 - [Stalling holders](stalling-holders.md): shorter deadlines, lateness fees, and why overtaking lost.
 - [The offline relay](offline-relay.md): depth, delay, bits and the gap to pooled training.
 - [Upload timing](upload-timing.md): six upload plans, and the roofline of the critical path.
@@ -49,6 +52,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
 - [Evaluating the rule](gate-evaluation.md): cheaters tuned against it, on seven tasks.
+- [Reused data](reused-data.md): an adaptive limit for copies, pay for overfitting, and a held-out task that failed.
 - [Verdicts](verdicts.md): separate decisions on lineage, forfeit and pay.
 - [Published metrics](published-metrics.md): bounding what they leak of the secret set.
 - [The first gate](gate.md): two slope tests, and constant limits.
@@ -74,6 +78,9 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Plain PyTorch](plain-pytorch.md): three optimizations that broke ordinary models.
 - [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
 - [The recipe](recipe.md): optimizer, schedule, skew and each change's gain.
+- [The accuracy gap](accuracy-gap.md): why a relay stays below pooled training.
+- [Wide Muon](wide-muon.md): clipping singular values makes Muon affordable at any width.
+- [Pretrained models](pretrained-models.md): what the network publishes, and frozen BatchNorm.
 - [Membership inference](membership-inference.md): what a version reveals.
 - [The training session](training-session.md): rebasing, and memory at 200M parameters.
 - [Backends](step-backends.md): choosing device and precision.
@@ -91,6 +98,8 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Laptop support](laptop-support.md): proxies, Windows and the CPU build.
 - [Client failover](client-failover.md): hedged reads, and probes for a new leader.
 - [Creating a network](network-initialization.md): atomic initialization, funding, and networks in tests.
+- [Version 0](initial-training.md): training on all of the operator's data.
+- [The rehearsal](rehearsal.md): its forecast against five real networks.
 - [Operator commands](operator-commands.md): parameter changes, closing and diagnosis.
 - [Payouts](payout-export.md): batches that never pay twice.
 - [Replacement](replica-replacement.md): new machines, fencing and repair.
@@ -113,6 +122,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Library assumptions](library-assumptions.md): the code against its libraries' documentation.
 - [The design reviews](design-review.md): what was restructured, and what was left.
 - [User journeys](user-journeys.md): the product, used from the manual alone.
+- [The manual](manual.md), [reference details](reference-details.md): what the docs leave out.
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
 - [The full-size run](full-size-run.md): the target workload on separate machines, with its [report](full-size-report.json).
