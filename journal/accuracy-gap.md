@@ -1,5 +1,8 @@
 # Why a relay stays below pooled training
 
+The figures from `benchmarks/overlapped_chain.py` predate the fix of [a fault in it](membership-inference.md#a-fault-in-the-benchmark):
+it read each turn's first epoch nearly sorted by class.
+
 The relay ended 21, 8 and 4 accuracy points below pooled training, and the target is 2. Over 300 offline chains on
 seeds 31 to 33 looked for the cause. Each cell is one run, so half a point, or 0.01 in loss, is noise.
 **The gap is still open: most of it comes from visiting each collection once.**

@@ -1,5 +1,8 @@
 # Depth, delay and bits, measured offline
 
+The figures from `benchmarks/overlapped_chain.py` predate the fix of [a fault in it](membership-inference.md#a-fault-in-the-benchmark):
+it read each turn's first epoch nearly sorted by class.
+
 A run of the real cluster occupies a machine for a quarter of an hour, so `benchmarks/overlapped_chain.py`
 runs the same sessions, codec, split and calibration on a simulated clock. It measures the step time beside
 the ideal relay's. CPU speeds differ, and 15% of the turns give no version. There is no gate, and rebasing,

@@ -1,5 +1,8 @@
 # The training recipe
 
+The figures from `benchmarks/overlapped_chain.py` predate the fix of [a fault in it](membership-inference.md#a-fault-in-the-benchmark):
+it read each turn's first epoch nearly sorted by class.
+
 The released recipe was a new AdamW in each turn, with a linear decay and, for classifiers, no
 augmentation. It learned little from a step, refused small collections, and left a custom task to find
 its own learning rate. [offline-relay.md](offline-relay.md) has the method, the depth and the final
