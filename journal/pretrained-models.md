@@ -42,6 +42,29 @@ all 29 turns. Loaded by timm alone, version 0 scored 72.1% on 4,000 test images 
 On one thread, `init` took 585 s, of which about 200 were the rate search, and the export 15 s.
 A dry run took 22 to 34 s for ResNet-18, ViT-Tiny, DINOv2-Small and ViT-Base.
 
+## The rate of LoRA adapters
+
+A real DINOv2 network [ended below plain PyTorch](user-journeys.md#with-a-pretrained-backbone) on the operator's photos
+alone. The search had chosen 0.00015, and the plain script's best peak rate was ten times that. The search's trials of 64
+steps gave losses of 1.39 at 0.0003 and 1.43 at 0.001, and it takes half of the best rate.
+
+I first blamed the warm-up of two steps. With 20, the two losses were 1.37 and 1.38, so the choice stayed. Longer runs
+separate the rates. These trained 256 steps on 1,030 photos, and then 12 skewed turns of 20 steps, without a gate or a
+codec. Cells are the accuracy on the secret photos after each phase, for one seed.
+
+| Rate | 0.00015 | 0.0003 | 0.0005 | 0.001 |
+|---|---|---|---|---|
+| DINOv2-Small, LoRA | 63.1%, 67.4% | | 71.4%, 76.4% | 78.0%, 80.9% |
+| ResNet-18, LoRA | | 64.0%, 65.4% | | 68.6%, 70.6% |
+| ResNet-18, all weights | 68.4%, 70.7% | | 70.0%, 73.5% | |
+
+LoRA now defaults to 0.001, close to what the search found for ViT-Tiny. The last row suggests that the search is also too
+cautious without adapters. That was left, because every custom task shares it.
+
+The search also ran before a backend was chosen. For ViT-Tiny, three alternating runs took 95 to 109 CPU seconds with the
+choice, and 168 to 182 without, for the same rate. ResNet-18 and DINOv2 gain nothing: with a new output layer, their
+error in bfloat16 is 0.14, above the limit of 0.1.
+
 ## What went wrong
 
 - The preset's resampling of `pos_embed` was inherited, and resized timm's tensor a second time. It stays for

@@ -113,3 +113,47 @@ which matters on a real link. On loopback it changed 0.337 s to 0.323 s (41 alte
 best 0.229 s). A later run on another network gave 0.341 s, and 0.200 s for `--help`. **The goal of 0.3 s is
 still missed on this shared machine.** Mirelay and its other dependencies take 38 ms of the 229 ms of
 imports, so only replacing aiohttp for this command would gain much.
+
+## With a pretrained backbone
+
+Both journeys ran again with the manual's commands, in new virtual environments outside the checkout. This time the model
+that ran them also read the source. PyTorch's own index was unreachable, so `--extra-index-url` is still untried.
+
+Each network had three replicas, one validator and turns of 20 s. The operator had 1,030 CIFAR-10 photos for training and
+1,030 secret ones. Forty contributors took one turn each, on 130 to 900 photos with Dirichlet(0.5) classes. Every turn was
+accepted. Each export was loaded by its own library alone, and scored on 4,000 test photos.
+
+"Alone" is a plain PyTorch script on the operator's training photos, with AdamW, a one-cycle schedule, shifts and flips.
+Its rate, its epochs (6 to 24) and its treatment of BatchNorm or adapters were selected by accuracy on the secret photos.
+
+| Test accuracy | Alone (settings tried) | Version 0 | Export | Mean reward |
+|---|---|---|---|---|
+| timm ResNet-18 at 48 pixels, from a wheel | 70.2% (7) | 67.2% | 73.8% | 15.5 |
+| transformers DINOv2-Small with LoRA at 42 pixels, from git, searched rate | 75.2% (10) | 65.1% | **73.8%** | 17 |
+| The same at [the new default rate](pretrained-models.md#the-rate-of-lora-adapters), which was chosen on these photos | 75.2% (10) | 75.5% | 84.1% | 30 |
+| The default rate on a new sample of photos, with a new seed | 74.0% (3) | 69.6% | 84.4% | 28 |
+
+For the first and third rows, the rehearsal predicted 75% and 85% on the secret photos after 43 turns. The validators
+measured 75% and 86% after 32. The real collections were twice as large as the rehearsal's, but a short queue shortened
+the turns.
+
+| Problem | Fix |
+|---|---|
+| The LoRA network lost to training alone | A default rate |
+| The dashboard gave the deposit as the maximum fee, and its test expected that | It shows `expiry_fee` |
+| The dashboard named neither the extras nor `--task` | Its commands have them |
+| `pip install --upgrade` ignored the new wheel, whose version was still 0.1.0 | Version 0.2.0 |
+| The advice `pip install timm` gives a torchvision that fails beside the CPU build of torch | The message names the index of the installed build |
+| A missing extra or too few photos showed only after the wait in the queue | Both are refused at the start |
+| `init` printed nothing during the rate search, and refused a small secret dataset only after it | It checks first, and logs each trial |
+| `check` promised a fifth of `max_reward` | It shows the network's recent pay |
+| `network recipe` and `set-recipe` took 9.5 s, to import timm | They do not load the task, and take 0.5 to 0.8 s |
+| A repeated `activate-rules` was an error | It says that the rules are active |
+
+Not fixed:
+
+- `init` took 6 to 17 minutes on two to four threads, and a rehearsal 14 to 22 on one or two.
+- Version 0 was 3 to 4 points less accurate than the plain script in two of the three networks with current defaults.
+- After a restart, the validator's first audit took 40 s, which briefly stalled the chain with `audit_backlog`.
+- Backups now replay the ledger to find its blobs. With 40,000 accounts, one run of `backup create` took 30 s and
+  `backup verify` 19 s, against [6 and 3 s](manual.md#the-operators-commands) before. Signatures are about 40% of the replay.
