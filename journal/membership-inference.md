@@ -14,6 +14,7 @@ earliest 128 examples. It now shuffles both.
 
 **The figures of the built-in tasks predate that fix.** Classification was repeated on 100 collections of seed 1: 0.595 ± 0.010
 (standard error, 18 turns), against 0.659 ± 0.018 (5 turns) for the released recipe as tuned for the ideal relay.
+Masked photos had 0.528 ± 0.010 (7 turns) against 0.522 ± 0.016 (6 turns) on that seed.
 
 ## Built-in tasks
 
@@ -71,6 +72,9 @@ collections. Cells are the two AUCs and the accuracy, over seeds 1 to 3. Version
 A larger default minimum was rejected: 512 does not reach the release, and it excludes nearly everyone, including the
 contributor with 100 examples who must be able to take a turn. The half rate had been run on seeds 1 to 3 before the whole
 rate was adopted, so those seeds are not entirely unseen. A start from trained weights keeps the half, and was not measured.
+
+With the new default, `benchmarks/gate.py` refused or scaled 2 of 2,070 honest turns, in 9 chains of these two tasks and
+`recurrent`. The MLP has its own SGD, so it is unchanged: 0.539, against 0.519 for the released recipe on collections of 384.
 
 The options were compared on seed 31, with 60 and 80 collections. Each cell is one run of 13 to 48 sampled turns.
 
