@@ -85,7 +85,7 @@ runs on a shared machine. A cost of a few percent is possible.
 
 The record is no longer resident. Each operation maps the file and reads the ids as views, and a save encodes one submission
 at a time. The format is unchanged. Each row is one run of the record alone, with the contributor's heap settings: 667
-submissions of 2,560 examples, which is one process's share of 2,000 turns. The run with whole contributors was not repeated.
+submissions of 2,560 examples, which is one process's share of 2,000 turns.
 
 | Variant | Resident MB after 67, 407 and 667 submissions | Last selection, s |
 |---|---|---|
@@ -94,6 +94,21 @@ submissions of 2,560 examples, which is one process's share of 2,000 turns. The 
 | Mapped, one search for 64 submissions (chosen) | 165, 165, 166 | 0.26 |
 
 SQLite would also avoid rewriting the file in each turn. It was not built, because it needs a migration and saves no more memory.
+
+## The selection of examples
+
+`scenarios/memory.toml` then ran with `turn_count = 2000`. Cells are the median resident MB of the largest of four contributors, in one run each.
+
+| Versions | 0 to 400 | To 800 | To 1,200 | To 1,600 | To 2,000 |
+|---|---|---|---|---|---|
+| b83333f | 601 | 604 | 662 | 662 | 662 |
+| 2c5dde0, with `malloc_trim` after each selection | 595 | 592 | 588 | 585 | 582 |
+
+In the first run, all four grew by 58 MB in one step. The array of unused indices starts at 41 MB and shrinks with each turn. Below
+32 MB, glibc allocates it on the heap, which retains the previous ones. That cause was inferred from the sizes, and the trim removed the step.
+
+In the second run, validators grew by at most 22 MB. **Replicas grew from 150 to 250 MB**, against 110 to 150 MB in the first. Their
+state snapshots had moved to RocksDB in between, whose write buffers are the likely cause. This was not investigated.
 
 ## What still grows
 
