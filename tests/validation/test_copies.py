@@ -26,8 +26,8 @@ class RandomWalk:
         delta = self._generator.normal(size=len(self.chain.head.parameters))
         return delta * self.chain.calibration.typical_norm / np.linalg.norm(delta)
 
-    def create_child(self, cosine, norm_share=1):
-        delta = cosine * self.deltas[4] + np.sqrt(1 - cosine**2) * self._draw_delta()
+    def create_child(self, cosine, norm_share=1, source_index=4):
+        delta = cosine * self.deltas[source_index] + np.sqrt(1 - cosine**2) * self._draw_delta()
         return self.chain.add_delta(sum(self.deltas) + norm_share * delta)
 
 
@@ -54,3 +54,12 @@ def test_limit_rises_only_if_most_submissions_exceed_it(chain):
 
     assert [is_refused_as_copy(0.3) for _ in range(16)] == [True] * 14 + [False] * 2
     assert all(is_refused_as_copy(0.99) for _ in range(32))
+
+
+def test_similarity_to_the_newest_delta_refuses_at_most_three_turns_in_a_row(chain):
+    walk, refusals = RandomWalk(chain), []
+    for cosine in (0.3, 0.3, 0.3, 0.3, 0.99):
+        child = walk.create_child(cosine, source_index=-1)
+        refusals.append(bool(walk.detector.find_copy(chain.calibration, walk.head, child)))
+        walk.detector.record_cosine(child)
+    assert refusals == [True, True, True, False, True]

@@ -22,6 +22,9 @@ _ROLLBACK_LIMIT_SHARE = 0.6
 # The limit is a linear function of the recent submissions' median (journal/reused-data.md).
 _MIN_HISTORY_LENGTH, _MAX_HISTORY_LENGTH = 6, 32
 _LIMIT_OFFSET, _LIMIT_FACTOR = 0.03, 2.5
+# After an accepted harmful turn, all honest deltas repair the same damage and resemble each other.
+# So consecutive refusals for a similarity to the newest versions raise the limit at once.
+_MAX_CONSECUTIVE_REFUSAL_COUNT, _NEWEST_VERSION_COUNT = 3, 5
 # Below this share of a typical norm, the limit applies to the projection instead of the cosine.
 # Two collections of the same single class give small and similar deltas.
 _SMALL_NORM_SHARE = 0.4
@@ -33,30 +36,40 @@ class CopyDetector:
         self._coordinates = np.sort(random_generator.choice(parameter_count, count, replace=False))
         self._samples: dict[str, FloatArray] = {}
         self._recent_cosines: deque[float] = deque(maxlen=_MAX_HISTORY_LENGTH)
+        self._consecutive_refusal_count = 0
 
     def record_version(self, weights_hash: str, weights: Weights) -> None:
         if weights_hash not in self._samples:
-            self.record_cosine(weights)
+            self._consecutive_refusal_count = 0
+            self._append_cosine(weights, 1)
             self._samples[weights_hash] = weights.parameters[self._coordinates]
         if len(self._samples) > VERSION_COUNT:
             del self._samples[next(iter(self._samples))]
 
     def record_cosine(self, child: Weights) -> None:
-        """Call it for refused copies too, so that a limit that most turns exceed rises."""
+        """Record a refused copy. The limit rises if most turns or consecutive ones exceed it."""
+        newest_cosine = self.compute_max_cosine(child, version_count=_NEWEST_VERSION_COUNT)
+        self._consecutive_refusal_count += newest_cosine == self.compute_max_cosine(child)
+        is_burst = self._consecutive_refusal_count >= _MAX_CONSECUTIVE_REFUSAL_COUNT
+        self._append_cosine(child, _MAX_HISTORY_LENGTH // 2 if is_burst else 1)
+
+    def _append_cosine(self, child: Weights, count: int) -> None:
         if len(self._samples) >= 2:
-            self._recent_cosines.append(self.compute_max_cosine(child))
+            self._recent_cosines.extend([self.compute_max_cosine(child)] * count)
 
     def discard_versions_after(self, weights_hash: str) -> None:
         """Forget undone versions, whose authors may train on the same examples again."""
         while self._samples and next(reversed(self._samples)) != weights_hash:
             self._samples.popitem()
 
-    def compute_max_cosine(self, child: Weights, parent: Weights | None = None) -> float:
+    def compute_max_cosine(
+        self, child: Weights, parent: Weights | None = None, version_count: int = VERSION_COUNT
+    ) -> float:
         """Return the largest absolute cosine with an earlier delta or a version minus `parent`.
 
         The default for `parent` is the last recorded version.
         """
-        samples = list(self._samples.values())
+        samples = list(self._samples.values())[-version_count:]
         origin = samples[-1] if parent is None else parent.parameters[self._coordinates]
         pairs = [*pairwise(samples), *((origin, item) for item in samples)]
         cosines = _compute_cosines(pairs, child.parameters[self._coordinates] - origin)
