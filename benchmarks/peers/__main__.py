@@ -64,7 +64,8 @@ def install_peer(name: str, directory: Path) -> Path:
     bin_directory = directory.resolve() / name / "bin"
     if not bin_directory.exists():
         subprocess.run([sys.executable, "-m", "venv", bin_directory.parent], check=True)
-    command = [bin_directory / "pip", "install", "--quiet", "--disable-pip-version-check"]
+    # In isolated mode, the packages on PYTHONPATH do not count as installed.
+    command = [bin_directory / "python", "-I", "-m", "pip", "install", "--quiet"]
     subprocess.run([*command, PEER_REQUIREMENTS[name]], check=True)
     return bin_directory
 
