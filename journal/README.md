@@ -63,6 +63,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [History attacks](history-attacks.md): paid deltas without private data.
 - [The adversarial review](adversarial-review.md): attacks with full knowledge of the rule.
 - [The cost of checking](checking-cost.md): each saving, and the missed target.
+- [Validators' CPU time](validator-cpu.md): whole processes, and one cache for gates and audits.
 - [Sharding](validator-sharding.md): one gate on several validators.
 - [Secret rotation](secret-rotation.md): changing the validators' dataset without a restart.
 
