@@ -15,7 +15,7 @@ from mirelay.replica import proposer
 from tests.deterministic.network_definition import OPERATOR_KEY, compute_hash, create_message
 from tests.deterministic.simulator import skip_signature_checks
 from tests.ledger.driver import LedgerDriver
-from tests.replica.test_core import HOLDER, Network
+from tests.replica.test_core import HOLDER, SUBMISSION, Network
 
 
 @pytest.fixture(autouse=True)
@@ -153,3 +153,24 @@ def test_replaced_fork_includes_the_uncommitted_entries(monkeypatch):
         network.run_for(50)
     network.run_until(lambda: all(outcomes) and network.has_converged())
     assert len({receipt.ledger_index for (receipt,) in outcomes}) == 5
+
+
+def test_commit_of_a_promotion_does_not_count_toward_the_deadline():
+    network = create_distant_network()
+    core, plans = network.leader.process.core, iter([[commands.AssignTurn(HOLDER, 0)]])
+    for request in (commands.WithdrawTurn(1), commands.JoinQueue(nonce="second")):
+        network.commit_request(HOLDER, request)
+    core.proposer.scheduler.plan_commands = lambda: next(plans, [])
+    turn = network.run_until(lambda: core.get_ledger().state.turns.get(2))
+    assert core.proposer.scheduler.clock.time_ms == turn.promoted_ms
+
+
+def test_submission_that_waits_for_another_commit_keeps_its_arrival_time():
+    network = create_distant_network()
+    core = network.leader.process.core
+    network.post_request(OPERATOR_KEY, commands.SetPaused(True))
+    network.run_for(10)
+    arrival_ms = core.proposer.scheduler.clock.time_ms
+    outcome = network.post_request(HOLDER, SUBMISSION)
+    network.run_until(lambda: outcome)
+    assert core.get_ledger().state.turns[1].submission.time_ms == arrival_ms

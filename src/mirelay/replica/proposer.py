@@ -87,8 +87,9 @@ class Proposer:
         self._barrier_index = 0
         self._progress_ms: int | None = None
         self._is_replicating = False  # Whether the last proposal names segments.
-        # Whether the last proposal can open a challenge window. So can those of an earlier leader.
-        self._can_open_window = True
+        # Whether ledger time stops until the barrier commits: it starts a challenge window or a
+        # deadline, as an earlier leader's entries may, or a submission waits behind it.
+        self._is_clock_stopped = True
 
     @property
     def unresolved_ids(self) -> list[str]:
@@ -101,6 +102,8 @@ class Proposer:
         request_id = message.compute_id()
         if self._proposed_ids.get(message.signer) == request_id:
             return
+        if self._state.index < self._barrier_index:
+            self._is_clock_stopped |= decode_operation(message.payload).type == "submit_turn"
         if self._has_priority(message.signer):
             self._queue = {request_id: message, **self._queue}
         elif len(self._queue) < MAX_QUEUE_LENGTH:
@@ -130,7 +133,7 @@ class Proposer:
             return []
         if not proposed or self._node.last_index % _MAX_FORK_ENTRY_COUNT == 0:
             self._fork = None
-        self._is_replicating = self._can_open_window = False
+        self._is_replicating = self._is_clock_stopped = False
         batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
         # First, because a disruption lowers the fee of a withdrawal in the batch.
         disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
@@ -146,8 +149,8 @@ class Proposer:
         elif self._state.index == self._node.last_index or self._progress_ms is None:
             self._progress_ms = now_ms
         can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
-        if self._can_open_window:
-            self._clock.skip_until(now_ms)  # A window starts at the commit, not at the proposal.
+        if self._is_clock_stopped:
+            self._clock.skip_until(now_ms)
         self._clock.advance(
             self._node.quorum_contact_ms, can_commit=can_commit, is_replicating=self._is_replicating
         )
@@ -193,7 +196,8 @@ class Proposer:
             self._barrier_index = entry.index
             operations = [decode_operation(message.payload) for message in requests]
             self._is_replicating = any(item.named_blobs for item in operations)
-            self._can_open_window = any(item.type == "report_gate" for item in operations)
+            self._is_clock_stopped = any(item.type == "report_gate" for item in operations)
+            self._is_clock_stopped |= events.RoleChanged in map(type, entry.events)
 
     def _create_fork(self) -> Ledger:
         fork = self._ledger.fork()
