@@ -41,6 +41,8 @@ class RecipeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw
     """The exported model is the mean of at most this many versions."""
     uses_training_loss: bool = True
     """False ignores the task's `create_training_loss`."""
+    uses_strong_augmentation: bool = True
+    """`fit_recipe` sets False for aligned data, such as scans (journal/untuned-dataset.md)."""
     distillation_weight: Annotated[float, Meta(ge=0, le=100)] = 0.0
     """Of the cross-entropy with the model's own predictions at the start of the turn.
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
+import torch
 from msgspec.structs import replace
 
 from mirelay.tasks.backend_selection import select_training_backend
@@ -13,7 +14,7 @@ from mirelay.tasks.label_shift import count_labels
 from mirelay.tasks.recipe import RecipeSettings, collect_settings, create_recipe
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset, Indices, TaskError
+from mirelay.tasks.task import AugmentingTask, Dataset, Indices, TaskError
 from mirelay.weights.model_weights import Weights
 
 _MAX_EXAMPLE_COUNT = 4096
@@ -24,6 +25,9 @@ _MAX_WORSE_TRIAL_COUNT = 2
 # The trial is short and unskewed, so it favors a higher rate than a relay (journal/recipe.md).
 # From random weights, a lower rate reveals more of each example (journal/membership-inference.md).
 _PRETRAINED_RATE_SHARE = 0.5
+_AUGMENTATION_TRIAL_STEP_COUNT = 32
+# Natural photos have under 0.1, and aligned product photos over 0.5 (journal/untuned-dataset.md).
+_MAX_AUGMENTED_LOSS_INCREASE = 0.25
 
 _logger = logging.getLogger(__name__)
 
@@ -37,7 +41,7 @@ def fit_recipe(
     pretrained_weights: Weights | None = None,
     selects_backend: bool = False,
 ) -> RecipeSettings:
-    """Like `create_recipe`, but measure the label counts, and a rate if none is given.
+    """Like `create_recipe`, but measure the label counts, rate and augmentation if not given.
 
     With `selects_backend`, the search runs on the fastest backend, so its result depends on timing.
     """
@@ -46,7 +50,9 @@ def fit_recipe(
     fields = collect_settings(task, overrides, is_pretrained)
     needs_counts = "label_counts" not in overrides
     needs_rate = "learning_rate" not in fields and recipe.optimizer != "task"
-    if not (needs_counts or needs_rate):
+    needs_augmentation = "uses_strong_augmentation" not in fields
+    augmenting_task = task if needs_augmentation and isinstance(task, AugmentingTask) else None
+    if not (needs_counts or needs_rate or augmenting_task):
         return recipe
     if (example_count := len(training_data)) < 2 * _EXAMPLES_PER_HELD_OUT_EXAMPLE:
         raise TaskError(
@@ -58,13 +64,60 @@ def fit_recipe(
     indices = generator.choice(example_count, min(example_count, _MAX_EXAMPLE_COUNT), replace=False)
     if needs_counts:
         recipe = replace(recipe, label_counts=count_labels(runner, weights, training_data, indices))
+    if selects_backend and (needs_rate or augmenting_task):
+        select_training_backend(runner, weights, training_data)
     if needs_rate:
-        if selects_backend:
-            select_training_backend(runner, weights, training_data)
         rate = _search_learning_rate(runner, recipe, weights, training_data, indices)
         rate_share = _PRETRAINED_RATE_SHARE if is_pretrained else 1.0
         recipe = replace(recipe, learning_rate=rate_share * rate)
+    if augmenting_task:
+        trial = replace(recipe, uses_strong_augmentation=False, distillation_weight=0.0)
+        trained, held_out = _run_trial(
+            runner,
+            trial,
+            weights,
+            training_data,
+            indices,
+            step_count=_AUGMENTATION_TRIAL_STEP_COUNT,
+        )
+        is_tolerated = _tolerates_augmentation(
+            runner, augmenting_task, trained, training_data, held_out
+        )
+        recipe = replace(recipe, uses_strong_augmentation=is_tolerated)
     return recipe
+
+
+def _run_trial(
+    runner: ModelRunner,
+    recipe: RecipeSettings,
+    weights: Weights,
+    dataset: Dataset,
+    indices: Indices,
+    *,
+    step_count: int,
+) -> tuple[Weights, Indices]:
+    """Train at most `step_count` steps. Return the weights and the held-out part of `indices`."""
+    held_out, training = np.split(indices, [len(indices) // _EXAMPLES_PER_HELD_OUT_EXAMPLE])
+    with start_recipe_session(runner, recipe, weights, dataset, training, seed=0) as session:
+        for _ in range(min(step_count, recipe.count_max_steps(len(training)))):
+            run_recipe_step(session, recipe, 0)
+        return session.get_live_weights(), held_out
+
+
+def _tolerates_augmentation(
+    runner: ModelRunner, task: AugmentingTask, weights: Weights, dataset: Dataset, indices: Indices
+) -> bool:
+    """Return False if strong augmentation moves the examples out of the data's distribution."""
+    generator = torch.Generator().manual_seed(0)
+    batches = (
+        task.augment_batch(batch, generator, is_strong=True)
+        for batch in runner.load_batches(dataset, indices)
+    )
+    augmented_loss = float(runner.compute_batch_losses(weights, batches, seed=0).mean())
+    loss = float(runner.compute_losses(weights, dataset, indices).mean())
+    _logger.info("Strong augmentation changes the loss from %.4g to %.4g", loss, augmented_loss)
+    increase = (augmented_loss - loss) / max(loss, 1.0)  # A ratio of losses near 0 is noise.
+    return math.isnan(increase) or increase <= _MAX_AUGMENTED_LOSS_INCREASE
 
 
 def _search_learning_rate(
@@ -75,14 +128,12 @@ def _search_learning_rate(
     indices: Indices,
 ) -> float:
     """Raise the rate until the held-out loss after a short trial stops falling."""
-    held_out, training = np.split(indices, [len(indices) // _EXAMPLES_PER_HELD_OUT_EXAMPLE])
     losses: list[float] = []
     for rate in _TRIAL_RATES:
         trial = replace(recipe, learning_rate=rate)
-        with start_recipe_session(runner, trial, weights, dataset, training, seed=0) as session:
-            for _ in range(min(_TRIAL_STEP_COUNT, trial.count_max_steps(len(training)))):
-                run_recipe_step(session, trial, 0)
-            trained = session.get_live_weights()
+        trained, held_out = _run_trial(
+            runner, trial, weights, dataset, indices, step_count=_TRIAL_STEP_COUNT
+        )
         loss = float(runner.compute_losses(trained, dataset, held_out).mean())
         _logger.info("Searching for a learning rate: %g gives the loss %.4g", rate, loss)
         losses.append(loss if math.isfinite(loss) else math.inf)

@@ -38,7 +38,7 @@ def create_recipe_loss(
     if not isinstance(task, AugmentingTask):
         return compute_losses
     return lambda model, batch, generator: compute_losses(
-        model, task.augment_batch(batch, generator), generator
+        model, task.augment_batch(batch, generator, recipe.uses_strong_augmentation), generator
     )
 
 

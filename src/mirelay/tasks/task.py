@@ -211,8 +211,8 @@ class TrainingLossTask(Protocol):
 class AugmentingTask(Protocol):
     """A task whose examples can be varied at random, so that a turn memorizes less of them."""
 
-    def augment_batch(self, batch: Batch, generator: Generator) -> Batch:
-        """Return a new batch for one training step."""
+    def augment_batch(self, batch: Batch, generator: Generator, is_strong: bool) -> Batch:
+        """Return a new batch for one training step. Unless `is_strong`, change it only slightly."""
 
 
 @runtime_checkable

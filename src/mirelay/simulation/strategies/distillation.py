@@ -26,7 +26,7 @@ def distill_teacher(context: StrategyContext, student: Weights, teacher: Weights
         with torch.no_grad():
             targets = _compute_outputs(task, teacher_model, batch, seed)
         if isinstance(task, AugmentingTask):
-            batch = task.augment_batch(batch, generator)
+            batch = task.augment_batch(batch, generator, context.recipe.uses_strong_augmentation)
         predictions = _compute_outputs(task, model, batch, seed)
         if isinstance(task, ClassifierTask):
             return functional.cross_entropy(predictions, targets.softmax(dim=1), reduction="none")

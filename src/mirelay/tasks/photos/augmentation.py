@@ -3,16 +3,17 @@
 import torch
 from torch import Generator, Tensor
 
-_MAX_SHIFT_SHARE = 1 / 8
+_STRONG_SHIFT_SHARE, _WEAK_SHIFT_SHARE = 1 / 8, 1 / 32
 
 
-def augment_photos(images: Tensor, generator: Generator) -> Tensor:
-    """Shift and mirror images of shape (examples, size, size, 3)."""
+def augment_photos(images: Tensor, generator: Generator, is_strong: bool) -> Tensor:
+    """Shift images of shape (examples, size, size, 3). `is_strong` shifts further, and mirrors."""
     count, size = images.shape[:2]
-    margin = round(_MAX_SHIFT_SHARE * size)
+    margin = max(1, round((_STRONG_SHIFT_SHARE if is_strong else _WEAK_SHIFT_SHARE) * size))
     shifts = torch.randint(-margin, margin + 1, (2, count, 1), generator=generator)
     rows, columns = size - 1 - (size - 1 - (torch.arange(size) + shifts).abs()).abs()  # Reflects.
-    columns = columns.where(torch.rand(count, 1, generator=generator) < 0.5, columns.flip(1))
+    if is_strong:
+        columns = columns.where(torch.rand(count, 1, generator=generator) < 0.5, columns.flip(1))
     rows = rows + size * torch.arange(count)[:, None]
     pixel_indices = (size * rows[:, :, None] + columns[:, None]).flatten()
     return images.flatten(0, 2).index_select(0, pixel_indices).view_as(images)

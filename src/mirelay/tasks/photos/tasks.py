@@ -152,8 +152,8 @@ class PhotoClassTask(_PhotoTask):
             self.compute_logits(model, batch), batch["labels"]
         )
 
-    def augment_batch(self, batch: Batch, generator: Generator) -> Batch:
-        return {**batch, "images": augment_photos(batch["images"], generator)}
+    def augment_batch(self, batch: Batch, generator: Generator, is_strong: bool) -> Batch:
+        return {**batch, "images": augment_photos(batch["images"], generator, is_strong)}
 
     def flip_labels(self, dataset: Dataset) -> Dataset:
         if not isinstance(dataset, LabelledPhotoDataset):
