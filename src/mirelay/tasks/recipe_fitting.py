@@ -26,7 +26,7 @@ _MAX_WORSE_TRIAL_COUNT = 2
 # From random weights, a lower rate reveals more of each example (journal/membership-inference.md).
 _PRETRAINED_RATE_SHARE = 0.5
 _AUGMENTATION_TRIAL_STEP_COUNT = 32
-# Natural photos have under 0.1, and aligned product photos over 0.5 (journal/untuned-dataset.md).
+# Natural photos have under 0.1, and aligned product photos over 0.4 (journal/untuned-dataset.md).
 _MAX_AUGMENTED_LOSS_INCREASE = 0.25
 
 _logger = logging.getLogger(__name__)
