@@ -231,3 +231,42 @@ def test_noise_on_a_downhill_delta_is_refused(chain):
     assert chain.check_child(chain.add_delta(0.1 * delta)) is None
     finding = chain.check_child(chain.add_delta(0.1 * delta + noise))
     assert finding.reason_code is ReasonCode.NO_BENEFIT
+
+
+def test_long_turn_is_refused_only_with_permuted_hidden_units(chain):
+    child = chain.train_child(step_count=chain.calibration.max_step_count)
+    assert compute_delta_norm(chain.head, child) > 2 * chain.calibration.typical_norm
+    permuted_child = child.copy()
+    for name, axis in (("0.weight", 0), ("0.bias", 0), ("2.weight", 1)):
+        tensor = permuted_child.get_tensors()[name]
+        tensor[...] = np.flip(tensor, axis)
+    calibration = replace(
+        chain.calibration,
+        norm_range=Interval(0, np.inf),
+        max_tensor_norms=dict.fromkeys(chain.calibration.max_tensor_norms, np.inf),
+        curvature_per_norm=0.0,
+    )
+    findings = [
+        check_submission(chain.create_cache(), calibration, *map(hash_weights, (chain.head, item)))
+        for item in (child, permuted_child)
+    ]
+    assert [item and item.reason_code for item in findings] == [None, ReasonCode.NONLINEAR_DELTA]
+
+
+@pytest.mark.parametrize(("norm_ratio", "is_refusal_expected"), [(1.1, True), (0.9, False)])
+def test_only_a_small_delta_may_have_a_negative_slope(chain, norm_ratio, is_refusal_expected):
+    calibration = chain.calibration
+    harms = calibration.refusal_limits.overall * np.resize([0.6, 1.0], 128)
+    comparison = Comparison(harms, -0.1 * harms, 1.0, None)
+    finding = check_comparisons(calibration, norm_ratio * calibration.typical_norm, [comparison])
+    assert bool(finding) is is_refusal_expected
+
+
+@pytest.mark.parametrize(("curvature", "is_refusal_expected"), [(0.15, False), (0.02, True)])
+def test_noise_threshold_of_a_small_delta_follows_its_squared_norm(
+    chain, curvature, is_refusal_expected
+):
+    calibration = replace(chain.calibration, curvature_per_norm=0.2, typical_norm=3.0)
+    slopes = np.resize([-0.2, 0.2], 512)
+    finding = check_comparisons(calibration, 1.0, [Comparison(-slopes, slopes, curvature, None)])
+    assert bool(finding) is is_refusal_expected

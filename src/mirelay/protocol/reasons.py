@@ -36,6 +36,8 @@ _TEMPLATES = {
     "limit is {limit}.",
     "no_benefit": "The change does not point toward a lower loss on held-out examples: its slope "
     "is {value}, and {limit} is required.",
+    "nonlinear_delta": "The change cannot be averaged with earlier versions: half of it raises the "
+    "loss with a curvature of {value}, and the limit is {limit}.",
     "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
     "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
     "{converted_percent}%, and {limit_percent}% overturns a turn.",

@@ -21,6 +21,7 @@ class ReasonCode(enum.StrEnum):
     HARM = "harm"
     GROUP_HARM = "group_harm"
     NO_BENEFIT = "no_benefit"
+    NONLINEAR_DELTA = "nonlinear_delta"
     ACCEPTED = "accepted"
 
 

@@ -11,6 +11,7 @@ from mirelay.validation.findings import Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.weight_checks import check_weights, compute_delta_norm
+from mirelay.weights.model_weights import average_weights
 
 _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 # The self-check has none, so that another processor's rounding cannot cause a forfeit.
@@ -18,8 +19,10 @@ _ROUNDING_TOLERANCE = 0.005
 _ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
 _MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
-_MIN_SLOPE_PER_CURVATURE = 0.25  # A chain whose loss does not rise has a mean of at least 0.5.
+_MIN_SLOPE_PER_CURVATURE = 0.5  # The lowest mean of a chain whose loss does not rise.
 _NEGATIVE_SLOPE_LIMIT_SHARE = 0.3  # Of the limit on harm.
+_MIDPOINT_NORM_RATIO = 2  # To `typical_norm`. The midpoint of a smaller delta is not evaluated.
+_MAX_MIDPOINT_CURVATURE_RATIO = 0.5  # It is 0.25 for a quadratic loss of linear outputs.
 
 
 def check_submission(
@@ -33,11 +36,13 @@ def check_submission(
         cache.copy_detector.record_cosine(child.weights)
         return finding
     counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
-    return check_comparisons(
-        calibration,
-        compute_delta_norm(parent.weights, child.weights),
-        (compare_versions(cache, parent, child, range(count)) for count in counts),
-    )
+    delta_norm = compute_delta_norm(parent.weights, child.weights)
+    comparisons = (compare_versions(cache, parent, child, range(count)) for count in counts)
+    if finding := check_comparisons(calibration, delta_norm, comparisons):
+        return finding
+    if delta_norm > _MIDPOINT_NORM_RATIO * calibration.typical_norm:
+        return _check_midpoint(cache, parent, child, range(counts[0]))
+    return None
 
 
 def recheck_harm(
@@ -81,17 +86,40 @@ def check_comparisons(
     return None
 
 
+def _check_midpoint(
+    cache: OutputCache, parent: HashedWeights, child: HashedWeights, offsets: range
+) -> Finding | None:
+    """Refuse a delta whose first half raises the loss and changes the outputs nonlinearly.
+
+    Such a `child` can have a low loss, and still damage the export, which is a mean of versions.
+    """
+    weights = average_weights([parent.weights, child.weights])
+    midpoint = HashedWeights(weights.compute_hash(), weights)
+    half, full = (compare_versions(cache, parent, item, offsets) for item in (midpoint, child))
+    if not half.is_finite:
+        return Finding(ReasonCode.NON_FINITE_LOSS)
+    limit = _MAX_MIDPOINT_CURVATURE_RATIO * full.curvature
+    if half.harms.mean() > 0 and half.curvature > limit:
+        return Finding(ReasonCode.NONLINEAR_DELTA, half.curvature, limit)
+    return None
+
+
 def _compute_min_slope(
     calibration: Calibration, delta_norm: float, comparison: Comparison
 ) -> float:
     """A delta that moves the outputs as little as noise does needs a slope that suits its norm.
 
-    Any other delta may have a slightly negative slope, as some honest turns do. Earlier turns can
-    only lower the limit, by reducing the parent's gradient.
+    Any other delta up to `typical_norm` may have a slightly negative slope, as some honest turns
+    do. Earlier turns can only lower the limit, by reducing the parent's gradient.
     """
     curvature = calibration.curvature_per_norm * delta_norm
     if comparison.gradient_size < calibration.gradient_size:
         curvature *= comparison.gradient_size / calibration.gradient_size
-    if (missing_curvature := _MAX_NOISE_CURVATURE_RATIO * curvature - comparison.curvature) > 0:
-        return _MIN_SLOPE_PER_CURVATURE * missing_curvature
+    # Below `typical_norm`, the curvature of a trained delta can fall with its squared norm.
+    norm_ratio = delta_norm / calibration.typical_norm
+    threshold = _MAX_NOISE_CURVATURE_RATIO * curvature * min(norm_ratio, 1)
+    if threshold > max(comparison.curvature, 0):
+        return _MIN_SLOPE_PER_CURVATURE * curvature * (1 - comparison.curvature / threshold)
+    if norm_ratio > 1:
+        return 0.0
     return -_NEGATIVE_SLOPE_LIMIT_SHARE * calibration.refusal_limits.overall
