@@ -140,14 +140,8 @@ The limit was kept, and the error rate became 1 in 10,000, that of a forfeit. Bo
 are held out from everything but this. On 100 classes the price was a final loss of +13% for wrong labels in place of +2%, and +31%
 for `repeated-quarter` in place of +18%. Both still lose money.
 
-**Open: spikes in the export's loss.** In `mix`, three of six MLP chains and one of six GRU chains had a spike of 8 to 81%. On the
-MLP each followed an accepted `distillation`. One rerun refused that turn, whose delta had 25 times the usual norm and nearly the same
-outputs. So the likely cause is a version that is good alone and cannot be averaged with its ancestors. The removed test for large deltas
-needed no significance, and may have stopped it. Untried: evaluating the midpoint of parent and child for a large delta.
-
-**Open: the `large` preset.** Its warm-up turns were about 2.5 times as large as later ones, and curvature grew faster than the norm.
-So 22 of 24 honest turns had the curvature of noise and needed a positive slope, and 1 of 25 was refused. Multiplying the expected
-curvature by `min(1, norm / typical_norm)` would leave about 6 of 24 there. It is untested, and resembles the old test that missed small noise.
+This rule left spikes of 8 to 81% in the export's loss, and took most honest turns of the `large` preset for noise.
+[large-deltas.md](large-deltas.md) changes it for both. The figures below predate that.
 
 ## Result
 
