@@ -24,9 +24,9 @@ the child's loss rose by 0.09, under a limit of 0.105. **So the looser test for 
 |---|---|---|---|
 | 6 distillations that raised the export's loss by 6 to 116% | 3.3 to 18 | 0.57 to 3.6 | 0.06 to 0.38 |
 | 1 that raised it by 10%, and still passes | 4.9 | 0.42 | 0.01 |
-| 73 honest turns, most of the maximum length | up to 8.6 | at most 0.40 | Negative, except on the colorizer |
+| About 70 honest turns, most of the maximum length | up to 8.6 | at most 0.40 | Negative, except on the colorizer |
 
-A limit on the norm would refuse long honest turns. The usual test for harm at the midpoint would pass four of the six on its
+A limit on the norm would refuse long honest turns. The usual test for harm at the midpoint would pass three of the six on its
 limit alone. The ratio is 0.25 for a quadratic loss of linear outputs, so it needs no calibration. The gate refuses a ratio
 above 0.5 with positive harm. That costs 128 forward passes, for 2% of the colorizer's honest turns and for none of the other tasks'.
 
