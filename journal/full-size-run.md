@@ -1,7 +1,7 @@
 # The full-size run
 
-The target workload ran twice. Utilization was 93.4% at 6f3920c and **91.4%** at f95fb6e, against a
-target of 92%. [The second run](#the-second-run) is the one that the docs report.
+The target workload ran three times. With standbys, utilization was 93.4% at 6f3920c and 91.4% at f95fb6e, against a
+target of 92%. The docs report [the run of the overlapped relay](#the-overlapped-relay), whose progress efficiency was **3.3**.
 
 ## Problem
 
@@ -212,3 +212,82 @@ In those last 14 minutes, the CPU time that the hypervisor withheld from the lea
 The stalls over 1 s came 5 to 20 s before a submission, when segments are streamed. So a leader on 3 slowed
 cores probably has too little slack for both, but that is inferred, and growth with the run's length is not ruled out.
 Three earlier periods of 35 to 120 s had maxima of 0.6 to 0.7 s, for an unknown reason.
+
+## The overlapped relay
+
+Commit 2c5dde0, with the harm test of 7707d09 on the validators; [full-size.toml](../scenarios/full-size.toml), seed 1, one
+attempt. The `large` classifier (199M parameters) learned CIFAR-10 from random weights, with Muon in bfloat16.
+[full-size-overlapped-report.json](full-size-overlapped-report.json) is the report, with the host names and the dataset's path
+replaced, and with the rate of the ideal relay whose records it has.
+
+The machines were AMD EPYC (family 26) in three sites, with round trips of 70, 110 and 150 ms: five replicas (2 cores each), three
+validators (8), nine contributors' machines (4), the cheaters (8), the light clients (4), the harness (8) and the ideal relay (4).
+Traffic went through tunnels that used those cores. Every contributor was on a first turn, and downloaded the model over 100 Mbit/s.
+No process of the network failed, and the leader stayed the same. All five replicas gave the right hash for all 61 versions.
+
+| Figure | Target | Measured |
+|---|---|---|
+| Versions | 60 | 60 in 2,879 s; test loss 1.953 to 1.083, accuracy 36 to 59% |
+| Promise violations | 0 | 0 |
+| Progress efficiency at 25 / 50 / 100% | 5 at 50%, as a mean; none below 2.5 | 2.0 / **3.3** / 5.7 |
+| Contributors paid per hour | 65 | 69; four more turns were accepted and earned nothing |
+| Honest steps in the lineage | 90% | 96% |
+| Gap between versions, mean / maximum | 2 intervals | 1.07 / **2.14** |
+| Honest turns that forfeited / paid a fee | 0.1% / 2% | 0 / **2 of 61** |
+| Gate p50 / p95 | p95 15 s | 8.4 / **21.2** s |
+| Audit backlog | 5 | 2 |
+| Peak memory of a contributor / validator | 5 / 8 GB | 4.94 / 6.9 GB |
+| Validators' CPU time over the kept training's | 25% | **45%** |
+| Read latency p50 / p99, at 1,999 a second | p99 100 ms | 12 / **577** ms |
+
+Four contributors vanished as successors, and paid 10 each. Six of seven cheaters paid 10, and one was accepted without pay.
+
+### Findings
+
+- **A poisoned turn entered the lineage.** Version 28 trained on flipped labels. The export's test loss rose from 1.238 to 1.365,
+  and was back only at version 42. On 128 other photos, that version's harm was 0.70, and no honest version's exceeded 0.21. But the
+  calibrated limit was 0.92 at version 0, and about 0.83 by then.
+- **The test against noise applies to most honest turns at this size.** It demands a slope from any delta that moves the outputs less than
+  twice as much as the least sensitive warm-up turn does. On those 128 photos, that held for 50 of 59 honest versions. It refused both
+  honest turns (slopes of 0.019 and 0.014, against 0.053 and 0.11), and also both noise deltas and one sign flip. Warm-up turns had a typical norm of 3.1, and real ones
+  about 1.2. So both findings probably come from a warm-up that is unlike the chain. The early rule's 5 refusals of 10 did not recur.
+- **The gate's p95 is its largest sample.** 128 examples took 5 to 11 s. Twelve of 67 gates took 18 to 26 s, which suits 448 examples. The
+  calibration budgets 13.5 s for those, but omits 2 s of decoding and weight checks, and a validator needed 40 ms an example instead of about 30.
+  Its compute threads were busy half of the time. A limit of 256 examples should meet the target, and was not run.
+- **One validator did nearly all the work**, with 6,274 CPU seconds in 4.5 GB. The other two used 875 and 775 s, of which five published evaluations
+  took 951 s. They also had the memory peaks. A turn kept 15 steps on average, or 490 examples, and an audit reads 576
+  ([validator-cpu.md](validator-cpu.md)).
+- **Small collections limit the efficiency.** The mean collection had 200 photos, so a contributor trained for 97 s of her 180. A direct
+  handoff took 37 s: encoding 1.4, upload 14.5, commit 1.4, gate 10.5 and download 8.8.
+- **The read latency is not established.** The readers' machine had a load of 7 on four cores, and the replicas had only two.
+
+### The ideal relay
+
+Each rate ran on its own four cores, from the same version 0 and on the reported seed, which favors the ideal relay. A turn had 15
+steps on 160 photos, and took 120 to 171 s. The step and epoch counts were not tuned. Worse rates were stopped early.
+
+| Rate | 0.000002 | 0.000006 | **0.00002** | 0.000035 | 0.00006 |
+|---|---|---|---|---|---|
+| Test loss after 1 turn | 1.829 | 1.766 | 1.695 | 1.701 | 5.003 |
+| After 4 | 1.679 | 1.584 | 1.528 | 1.592 | |
+| After 6 | | | 1.498 | 1.518 | |
+| After 12, or 1,740 s | | | 1.447 | | |
+
+The network passed the halfway loss after 262 s, at version 6, so the efficiency rests on few versions and 512 test photos. It
+grows with the length of the ideal relay's run, which was 60% of the network's.
+
+### Departures
+
+- Contributors had four cores and nine machines, where the scenario first had eight and ten. The test set had 512 photos instead of 1,024, and the
+  ideal relay 12 turns instead of 20. Those changes saved machine time, and preceded the run. CPUs and links were not made unequal.
+- The 2,000 light clients held real tickets and polled, but declined calls. `window_ms` was 60 s.
+- Version 0 is the warm-up's, as in the other real-data scenarios. The calibration took 30 minutes on eight cores in a rehearsal, so
+  here two such machines divided its turns.
+
+### Rehearsals
+
+A small model ran 24 versions on seven machines, and `large` ran 8 with AdamW and the previous rule, with all 8 paid. Neither broke a
+promise. The second showed two defects, which were fixed before the run: one of four contributors
+[trained in float32](step-backends.md#deciding-whether-to-try-bfloat16), and [batches of 64](validator-cpu.md#batches-at-200m-parameters) were
+up to twice as slow as those of 16. Its contributors peaked at 5.6 GB. AdamW's smaller deltas also kept its validator in
+float32, at 107% of the training's CPU time.
