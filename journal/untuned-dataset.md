@@ -30,6 +30,16 @@ The first idea, no augmentation, leaks more than the released recipe. One pixel 
 
 So the weak augmentation leaks no more than the released defaults, and up to 0.01 more than their tuned rate. Seeds differ by 0.02.
 Fine-tuning on 50 collections of seed 31 went from 86.1% to 88.5%, and its AUCs from 0.523; 0.543 to 0.566; 0.592.
+Its ideal relay, at the rate tuned on CIFAR-10, had 84.9% and 0.560; 0.571. **That efficiency rose only from 0.5 to 1.1.**
+
+The other suspects were wrong guesses. Each row changes the bold row of seed 31.
+
+| Change | Efficiency | Loss | Accuracy |
+|---|---|---|---|
+| No input whitening | 2.3 | 0.444 | 83.4% |
+| PyTorch's default initialization | 1.7 | 0.472 | 83.2% |
+| Half the learning rate | 2.2 | 0.458 | 82.4% |
+| More steps in small turns (`full_epoch_example_count = 200`) | 2.3 | 0.427 | 83.9% |
 
 ## Choosing without the operator
 
@@ -47,3 +57,10 @@ increase of the held-out loss under the strong augmentation by the loss, or by 1
 Fewer examples give a shorter trial and a smaller increase, so the error is toward the strong augmentation, which is the more private.
 In both CIFAR-10 scenarios, a turn has the same weights hash before and after this change. `masked-photos` has its own augmentation,
 which was not examined.
+
+## On the network
+
+One `mirelay simulate` run of 64 turns on seed 4 chose the weak augmentation. Its **progress efficiency was 4.85** (4.41 at a
+quarter of the ideal relay's run, and 3.84 at its end). It reached 82.5% in 88 s, and the ideal relay 81.7% in its whole 280 s.
+That relay's rate, 8e-5, is the middle of its best range, 4e-5 to 1.6e-4, and was not tuned again. The failed run had another
+seed and machine, so only the offline chains are a paired comparison.
