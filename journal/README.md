@@ -53,6 +53,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [The validation rule](validation-rule.md): cached outputs against the repaired slope test.
 - [Evaluating the rule](gate-evaluation.md): cheaters tuned against it, on seven tasks.
 - [Reused data](reused-data.md): an adaptive limit for copies, pay for overfitting, and a held-out task that failed.
+- [Large deltas](large-deltas.md): spikes in the export's loss, and the noise threshold at 200M parameters.
 - [Verdicts](verdicts.md): separate decisions on lineage, forfeit and pay.
 - [Published metrics](published-metrics.md): bounding what they leak of the secret set.
 - [The first gate](gate.md): two slope tests, and constant limits.
@@ -80,6 +81,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [Step speed](step-speed.md): why oneDNN slowed the step, and how calibration times it.
 - [The recipe](recipe.md): optimizer, schedule, skew and each change's gain.
 - [The accuracy gap](accuracy-gap.md): why a relay stays below pooled training.
+- [An untuned dataset](untuned-dataset.md): the augmentation failed on Fashion-MNIST.
 - [Wide Muon](wide-muon.md): clipping singular values makes Muon affordable at any width.
 - [Pretrained models](pretrained-models.md): what the network publishes, and frozen BatchNorm.
 - [Membership inference](membership-inference.md): what a version reveals.
@@ -126,5 +128,5 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 - [The manual](manual.md), [reference details](reference-details.md): what the docs leave out.
 - [The baseline](baseline.md): the first complete relay, with its [report](baseline-report.json).
 - [Validation at full size](full-size-validation.md): validators and replicas at 200M parameters.
-- [The full-size run](full-size-run.md): the target workload on separate machines, with its [report](full-size-report.json).
+- [The full-size run](full-size-run.md): the target workload on separate machines, with the reports of the [first](full-size-report.json) and the [overlapped](full-size-overlapped-report.json) relay.
 - [Memory growth](memory-growth.md): what grew over hundreds of turns.

@@ -530,3 +530,12 @@ seeds per row. Processes restart instantly after the power loss, and a write tak
 | Power loss | 3 | 150 ms | 2 ms | 1455 ms | 1765 ms | 1920 ms |
 | Power loss | 5 | 150 ms | 2 ms | 1422 ms | 1665 ms | 1930 ms |
 | Power loss | 3 | 2 ms | 500 ms | 1740 ms | 2065 ms | 2310 ms |
+
+## Performance fields of a simulation's report
+
+| Field | Definition |
+|---|---|
+| `performance.handoffs` | Count and total time of direct handoffs, during which no other turn was the holder, and of interrupted ones. `phases` has the mean, median and maximum of each phase of a direct one. |
+| `performance.honest_step_count`, `.surviving_step_count`, `reference.step_count` | Optimizer steps of all honest training, of the part in the surviving lineage, and of the ideal relay |
+| `performance.max_upload_bytes`, `.mean_upload_bytes` | Of the honest submissions |
+| `resources` | By role, CPU seconds and the peak resident size of one process, sampled every 0.25 s. The core count and the load average are sums over all machines. |

@@ -74,3 +74,38 @@ best cells on home links, with Mirelay's time:
 Seven of the 72 cells had not finished. Several best cells are on the grid's edge, so the reported runs take the best of three
 cyclic and five averaging settings on each seed. Compression was not tried for the peers. With Mirelay's codec,
 averaging should come much closer to its loopback bound.
+
+## The second measurement
+
+`benchmarks/learning_speed.py` replaced a procedure of many manual steps. Its runs are from 29a0219, and the second runs from 7214c8f. Both precede
+the [limits on large deltas](large-deltas.md) and the [test for augmentation](untuned-dataset.md).
+
+| Geometric mean | At 62458a7 | At 29a0219 |
+|---|---|---|
+| Default; float32; depth 1; loopback | 4.3; 3.3; 1.8; 5.1 | 4.8; 3.3; 2.1; 5.3 |
+| Contributors paid per hour | 67 | 56 |
+
+The gain in efficiency is within the noise: a second run of classification with seed 1 gave 5.5 instead of 8.7. That seed's ideal relay is
+nearly flat, and its target loss needs only 8 to 13 s. The ideal relay's rate is now chosen among six concurrent runs without a time limit,
+and then timed alone. Only on one seed of Fashion-MNIST was the best rate on the grid's edge.
+
+**Most of the lower rate of payment came from the harness.** [Admission by latency](fees.md) keeps a slow device waiting, and each process serves its
+accounts in sequence, so one such device blocked all accounts behind it. The time between versions on fine-tuning rose from 1.4 s to over
+3 s during a run. A pooled account now leaves when its call ends for its latency, and counts as refused. Fine-tuning stays below 65 even so.
+
+The same investigation found that a real client timed its step only once, so a machine that was busy then stayed excluded. It now measures
+again at each call while its latency is over the limit.
+
+At 62458a7, a handoff took 0.45 intervals for the upload, 0.18 for the download and the rebase, 0.13 for the gate, and 0.03 each for the encoding and
+the commit. Mean pay on classification rose from 12 credits for under 200 photos to 78 for over 1,600.
+
+## Accuracy of the links
+
+`python -m benchmarks.link_shaping`, on the dedicated machine. Rates are downlink / uplink in
+Mbit/s. Timers add about 2 ms to a round trip. There is no packet loss or slow start.
+
+| Setting | 1 connection | 4 connections together | Round trip, ms |
+|---|---|---|---|
+| 100 / 20, 40 ms | 97.3 / 19.9 | 99.6 / 19.9 | 41.2 |
+| 49.5 / 9.9, 0.89 ms | 49.3 / 9.9 | 49.3 / 9.9 | 2.5 |
+| 5 / 1, 200 ms | 4.99 / 1.00 | 4.99 / 1.00 | 202.3 |

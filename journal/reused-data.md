@@ -174,3 +174,13 @@ The `obfuscated-` strategies had other names then, so the same seed now gives `m
 | `inflated-variance` |  |  |  |  |  |  | +22; -9.2±1.1 | +37; -4.2±1.9 |  |
 | `mix` | +10; -0.4±0.8 | +8; +0.6±0.5 | +7; +0.3±1.7 | +10; -0.7±0.7 | +4; -0.3±0.1 | +8; +4.3±3.0 | +10; +1.5±4.8 | +9; -0.6±0.6 | +1; -0.3±0.1 |
 | `sabotage+repair` | -7; -1.6 | +15; -0.6±0.1 | -3; -1.3 | -5; +0.2±0.6 | -5; -0.2±0.0 | +12; -3.5±1.0 | +0; -0.5±1.7 | -4; -1.1±1.1 | +11; -1.2±0.5 |
+
+## Bursts of honest refusals
+
+In 2,000 versions of `scenarios/memory.toml`, the limit on copies refused 84 honest turns, mostly in five bursts of 13 to 18. Each burst began two or three
+versions after an accepted turn with flipped labels. The likely cause is that every honest delta then repairs the same damage. The limit rose only once
+refusals were half of its history.
+
+Raising it after any three consecutive refusals was rejected, because three copies of an old delta would then admit a fourth. Only similarity to the last four deltas
+counts. With that, two runs refused 17 of 1,111 and 4 of 1,165 honest turns. Three bursts that were inspected had 3, 3 and 6 refusals: the last had cosines above the calibrated
+maximum of 0.5, which the limit never exceeds. **So a poisoner still costs some honest contributors a fee**, and three consecutive colluders can raise the limit for 30 credits.
