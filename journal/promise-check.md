@@ -230,19 +230,103 @@ So did one at 1e19914, after the last fix, which came from the [separate machine
 | A run survives a killed leader | Unchanged. It passed 8 of 8 runs on two cores that it shared with two busy loops. Its validator draws unseeded examples, so it is not deterministic. It later failed once: the scripted late holder was drawn for a spot check as a standby, was late for that instead, and never became the holder. She now answers spot checks on time, and the test is unchanged. |
 | The history checker's refusals (17fabd1) | Narrower, and justified: the record cannot hold an attempt that a kill interrupted. A final refusal, another client's kill and a pause are still violations, each with a test. |
 
+## Fourth round: the pipeline, on separate machines
+
+The recorder and checker are now `benchmarks/promise_check`. A reader who wrote neither them nor the product audited both.
+
+### What the checker could not see
+
+| Gap | Now |
+|---|---|
+| It compared transfers only in the entry that closed a turn, so a second reward elsewhere, or credits without a voucher, would pass. Double entry always balances. | It derives every transfer of every entry from the signed requests and the turn's terms. |
+| It took the reward from the audit's event, and allowed any fee above the minimum. | It computes each fee, and bounds each reward by the signed score and the rules of the assignment. |
+| It trusted verdicts: an accepted wrong hash, or an upheld challenge without a revert, would pass. | Each scripted holder labels its turn, with the rise in loss that it measured. |
+| Deadlines, signed heads and windows during an outage were not checked. | They are. An outage is a stopped majority, as the hosts report it. |
+| 12 checks had a mutation. | All 38 need one. A run also fails if one of 11 situations did not occur. |
+| Any exit of a contributor was allowed. | Only the documented one. Each must also have a turn accepted after the faults. |
+| The weights had 394 kB, so no rebuild used the child process. `faults.toml` still has that gap. | They exceed 1 MiB, and old versions are downloaded while children are killed. |
+| No follower forwarded a write during a fault, no state snapshot was damaged, and the upgrade was a restart. | Two accounts compete for each voucher through random replicas, bits flip in RocksDB, and the next release has another reward rule. |
+| On separate machines it ran only the load, without a restore or a contributor's power loss. | Each machine follows one fixed sequence of phases, and draws the same faults from the seed and the wall clock. |
+
+Seven defects were then planted together in a copy of the product, and one run reported all: a receipt before the commit, an
+ignored minimum index, a window 50 ms short, ledger time 25% fast, a fee 1 too high, a reusable voucher, and new rules applied to
+an old turn. The 8 assertions that are made during a run, such as the payout totals, have no mutation.
+
+**A wrong check:** that no gradient ascent is accepted. Late in a chain, 4 of 7 such turns were accepted, and earned nothing. The gate
+promises only to refuse harm above its limit, so the check now uses the measured harm, and requires that ascent is unpaid.
+
+### Findings
+
+| | Finding | Evidence | Fix |
+|---|---|---|---|
+| 20 | Garbage collection could delete a blob between its verification and the `stat` that follows. The peer got status 500, without the release index. No data was lost. | One traceback, on separate machines | The blob counts as absent. |
+| 21 | The simulator expected the deletion of blobs that the last entry both names and releases, by refusing a late submission. A disk needs another entry for that. | Seeds 20010427 and 20015747, of 20,000 at 140556c | The check was wrong. Committing one more entry was tried first, and hid the mutant `release_before_durable_commit`. |
+| 22 | Commits of 0.9 s, just below the stall that counts as a network fault, used up a deadline that an earlier stall had shortened to 1.75 s. The holder learned of its promotion one commit late. Its submission arrived in time, waited behind another entry, and got that later time. The honest holder paid 100. | Seed 30087779, of 100,000 at 0b60ef0 | Ledger time stops for both waits (4ea88b5). Voiding such a turn was rejected: a staller could submit at the last moment to avoid the fee. |
+| 23 | A disk error between the verification of the log and its opening ended a start with a traceback. The next start succeeded. | `faults.toml` at 0b60ef0 | It needs the same `OSError` as the verification. |
+
+Reading the code found no wrong answer. These guesses were wrong:
+
+- A fork outlives a `Rejoin`. The proposer waits until that entry is applied, and then drops the fork.
+- The limit of 128 settlements cuts a turn's events in two. Each turn's first event is the one that is counted.
+- The fee divides by zero. The slack is at least 1 ms, and the midpoint rounds down.
+- A thread reads the RocksDB tables while the cache is trimmed. No thread receives the state.
+
+**A reboot no longer verifies the log below the snapshot.** That gives no wrong vote: the hard state, the snapshot's
+own entry and all later ones are still verified, and a vote uses only those. Answers come from the checksummed snapshot, and reading a damaged
+older entry stops the replica. So damage is found later, as it already was after a plain restart. One case remains, by reasoning
+and not by a test: a disk that drops one fsynced page could restore a self-consistent run of overwritten entries, and
+`/v1/ledger` could serve them until the scrubber arrives. Their hashes would not link.
+
+### Were tests weakened?
+
+The review read the changes to existing tests from 2343354 to c5371e5, and for the last third of them mostly the assertions.
+
+| Test | Verdict |
+|---|---|
+| Backdoor challenges (5dd3b9d) | **Weaker**, and not restorable: [an ordinary backdoor now mostly escapes](challenges.md#from-5-to-9-logits). |
+| Large requests are split | Weaker: with 64 requests in an entry, 400 always took more than four. Restored. |
+| A read passes the writes | Weaker: one frame with every reply would pass. The frame must now lack the later writes. |
+| A snapshot equals a replay | Weaker: nothing was evicted any more. Restored. |
+| Flipped bits in a snapshot | It allows any earlier saved state, which a start completes from the log, and adds truncations. Justified. |
+| Poison is refused (7707d09) | After 256 examples instead of 128. The gate itself is more lenient, and the test says so. |
+| Steps by version | A small collection trains 1 step on the head instead of 10. As exact, but a change of behavior. |
+| Fees, deadlines and lost replies | New rules, with exact values and more cases. As strict. |
+| Least squares of the score | An infinite standard error now disables the new veto, which has its own test. As strict. |
+| The shared pacer, paced downloads, batched polls | Rewritten for new behavior, with exact values. As strict. |
+| The mutant that omits deletions | Narrower: it now affects only balances. |
+| Paging, log truncation, threaded page reads, the dashboard's concurrent scan, thread priorities | Deleted with their mechanisms. |
+
+### Runs
+
+Every run of this round, apart from the planted defects. The nine machines were in two sites 40 ms apart, and their power
+losses dropped unsynced writes.
+
+| Test | Commit | Result |
+|---|---|---|
+| The old check, one machine | 140556c | No violation |
+| The new check, one machine | Its first version | Failed: the wrong check above, and contributors that started while their source was being replaced |
+| Nine machines | 2519e95 | Void: the contributors lacked a library |
+| Nine machines, 4 power losses | 343a4cf | Ended before the archive, for another missing library. 715 turns without a violation, and finding 20. |
+| Nine machines, 2 power losses | 24847ff | Passed: 773 turns, 591,289 checks |
+| Nine machines, no power loss | 0b60ef0 | Stopped before the restore, to repeat it with power losses. No violation until then. |
+| Nine machines, 6 power losses, 4 partitions of the real network | 0b60ef0 | Passed: 712 turns, 617,295 checks. 13 late submissions were refused, a full pipeline had 5 rejections, and 5 turns spanned the upgrade. |
+| One machine | 4ea88b5 | 664 turns without a violation, but it failed for coverage: `overlapping dropouts` did not occur in 200 s of faults. It was not repeated. |
+| `faults.toml` | 140556c | Passed. Commit delay p95 after a kill, pause and partition of the leader: 3.77, 7.44 and 3.58 s. |
+| `faults.toml`, during the work on crowds | Before 0b60ef0 | No violation. 4.85, 1.95 and 3.38 s. In the three slowest kills, no majority could vote until a restart. |
+| `faults.toml` | 0b60ef0 | No violation, and finding 23. The gate accepted 8 of 19 noise turns, whose authors lost 94 credits in all. |
+| 20,000 seeds | 140556c | Finding 21 |
+| 25,000 seeds | 343a4cf | Passed |
+| 100,000 seeds | 0b60ef0 | Finding 22 |
+| 10,000 seeds | 0b60ef0 with the fix of finding 22 | Passed |
+
 ## Open
 
 - If a majority of logs is damaged within one scrub pass and all replicas restart, the longest intact
   prefix wins without an error. Consensus cannot tell that from disaster recovery.
-- The deterministic simulator now [restores state snapshots](deterministic-simulation.md#state-snapshots) and finds
-  finding 18, but it never damages their bytes.
+- The deterministic simulator never damages the bytes of a state snapshot.
+- The committed check does not cover privacy, or whether an outage should have excused a fee. The test suite and `faults.toml` do.
+- Its upgrade is to an edited copy of the same release. `tests/releases` covers the stored data of 4cd41ba.
+- One device can claim to have received replies, which removes the excuse for lost replies from all others.
 - A group can waste two calls for each senior ticket at no cost ([stalling](stalling.md)).
 - A ticket that only stays offline keeps its seniority, so a group can still raise its share of one draw.
-- The second test of finding 9 was measured on the tiny classifier only, against one form of the attack.
-- CPython 3.11 once logged an `AttributeError` for a socket that asyncio closed twice. The replica kept
-  running, and the checker ignores that traceback.
 - Nothing was checked on macOS.
-
-Earlier rounds left four more. Accounts that hold calls without taking turns were finding 10. Devices that go
-offline when called are now [deferred](stalling.md#calls-that-are-abandoned), a committed standby
-[outlasts](standbys.md#terms-that-differ) a holder with longer timeouts, and every limit for one key answers `rate_limited`.
