@@ -4,6 +4,7 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from unittest.mock import patch
 
 import pytest
 
@@ -97,6 +98,15 @@ def test_indexes_outside_the_log_are_refused(store):
         store.get_entries(0, 5, 100)
     with pytest.raises(InvariantError, match="index 62"):
         store.write(LogWrite(HARD_STATE, (Entry(62, 9, b""),)))
+
+
+def test_disk_error_after_the_verification_names_the_log(log_path):
+    results = [log_format.open_connection(log_path), sqlite3.OperationalError("disk I/O error")]
+    with (
+        patch.object(log_format, "open_connection", side_effect=results),
+        pytest.raises(OSError, match=r"cannot access log .*: disk I/O error"),
+    ):
+        SqliteLogStore(log_path)
 
 
 def test_removal_of_write_ids_keeps_entries_and_commits(log_path):

@@ -81,8 +81,11 @@ class SqliteLogStore:
             _logger.error("log %s is damaged (%s); it is kept as %s", path, error, damaged_path)
             self.was_damaged = True
             self._verify_database(None)
-        self._writer = log_format.open_connection(path)
-        self._reader = log_format.open_connection(path)
+        try:
+            self._writer = log_format.open_connection(path)
+            self._reader = log_format.open_connection(path)
+        except sqlite3.Error as error:
+            raise OSError(f"cannot access log {path}: {error}") from error
 
     def load_hard_state(self) -> HardState:
         return self._hard_state
