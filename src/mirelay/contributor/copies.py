@@ -30,4 +30,6 @@ def find_used_copies(path: Path, dataset: Dataset, used_ids: ExampleIds) -> Exam
     removed = stored[np.isin(stored["id"], np.setdiff1d(used_ids, ids))]
     np.save(buffer := io.BytesIO(), np.concatenate([removed, records]))
     write_file_atomically(path, buffer.getvalue(), mode=0o600)
+    if len(removed) == 0:  # The search would read every signature again.
+        return used_ids[:0]
     return np.setdiff1d(ids[dataset.find_copies(removed["signature"])], used_ids)

@@ -109,12 +109,10 @@ class Contributor(Worker):
         presence = self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
         if presence.weights_hash is None:
             return presence
-        budget = self._add_measurements(self.practice_budget)
-        return replace(presence, latency_ms=estimate_latency_ms(budget))
+        return replace(presence, latency_ms=self._estimate_latency_ms())
 
     async def exceeds_max_latency(self) -> bool:
-        latency_ms = estimate_latency_ms(self._add_measurements(self.practice_budget))
-        return latency_ms > (await self.client.get_parameters()).max_latency_ms
+        return self._estimate_latency_ms() > (await self.client.get_parameters()).max_latency_ms
 
     async def send_poll(self) -> PresenceReply:
         reply, delay_s = self.core.reply, None
@@ -211,6 +209,9 @@ class Contributor(Worker):
             await self.measure_practice_budget()
         probe_bytes = self.practice_budget.byte_count // 2
         await measure_uplink(self.client, self.client.leader_id or 0, probe_bytes)
+
+    def _estimate_latency_ms(self) -> int:
+        return estimate_latency_ms(self._add_measurements(self.practice_budget))
 
     def _add_measurements(self, budget: TurnBudget) -> TurnBudget:
         link = self.client.link
