@@ -1,10 +1,12 @@
 """Seeded random fault schedules, followed by a phase that requires progress.
 
 Run many seeds with `python -m tests.consensus.simulator --seed-count 20000 --jobs 8`.
+`--schedule NAME` runs `Schedule`, a subclass of `Simulation`, from `schedules/NAME.py` instead.
 """
 
 import itertools
 import multiprocessing
+import pkgutil
 import sys
 from collections import Counter
 from functools import partial
@@ -215,11 +217,14 @@ class Simulation:
                 raise ViolationError("lost_entry", f"disk {replica_id} differs from the history")
 
 
-def run_seed(seed, node_type=RaftNode):
+def run_seed(seed, node_type=RaftNode, schedule=None):
     """Return `seed`, the kind of violation or None, its description, and the statistics."""
+    simulation_type = Simulation
+    if schedule:
+        simulation_type = pkgutil.resolve_name(f"tests.consensus.schedules.{schedule}:Schedule")
     try:
         with patch("mirelay.consensus.leader.MAX_BATCH_ENTRIES", (1, 3, 64)[seed % 3]):
-            return seed, None, "", Simulation(seed, node_type).run_phases()
+            return seed, None, "", simulation_type(seed, node_type).run_phases()
     except ViolationError as error:
         return seed, error.kind, str(error), Counter()
     except InvariantError as error:
@@ -234,10 +239,11 @@ def run_seed(seed, node_type=RaftNode):
 @click.option("--seed-count", default=1000, show_default=True)
 @click.option("--jobs", default=1, show_default=True, help="Number of worker processes.")
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), help="Run a defective node instead.")
-def run_seeds(first_seed, seed_count, jobs, mutant):
+@click.option("--schedule", help="Name of a module in tests/consensus/schedules.")
+def run_seeds(first_seed, seed_count, jobs, mutant, schedule):
     """Simulate a range of seeds, and print each one that fails."""
     totals, failures = Counter(), Counter()
-    simulate = partial(run_seed, node_type=MUTANTS.get(mutant, RaftNode))
+    simulate = partial(run_seed, node_type=MUTANTS.get(mutant, RaftNode), schedule=schedule)
     with multiprocessing.Pool(jobs) as pool:
         seeds = range(first_seed, first_seed + seed_count)
         for seed, kind, description, statistics in pool.imap(simulate, seeds, chunksize=10):

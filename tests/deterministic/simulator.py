@@ -2,10 +2,13 @@
 
 Run many seeds:  python -m tests.deterministic.simulator --seed-count 100000 --jobs 10
 Replay one:      python -m tests.deterministic.simulator --first-seed 7 --seed-count 1 --trace
+
+`--schedule NAME` runs `Schedule`, a subclass of `Simulation`, from `schedules/NAME.py` instead.
 """
 
 import gc
 import multiprocessing
+import pkgutil
 import sys
 from collections import Counter
 from contextlib import ExitStack
@@ -148,7 +151,9 @@ def skip_signature_checks():
     return patch.object(SignedMessage, "verify_signature", lambda self, network_id, purpose: None)
 
 
-def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True, fault_name=None):
+def run_seed(
+    seed, mutant=None, trace=None, *, has_frequent_snapshots=True, fault_name=None, schedule=None
+):
     """`has_frequent_snapshots=False` gives the same faults and ledger in less CPU time."""
     changes = [skip_signature_checks(), cache_struct_fields(), disable_snapshot_warnings()]
     changes.append(patch("mirelay.contributor.core._logger.disabled", True))
@@ -159,10 +164,13 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True, faul
         changes += scale_snapshot_limits(seed)
     if mutant:
         changes += MUTANTS[mutant]()
+    simulation_type = Simulation
+    if schedule:
+        simulation_type = pkgutil.resolve_name(f"tests.deterministic.schedules.{schedule}:Schedule")
     with ExitStack() as stack:
         for change in changes:
             stack.enter_context(change)
-        simulation = Simulation(seed, trace)
+        simulation = simulation_type(seed, trace)
         world = simulation.world
         try:
             simulation.run_phases(fault_name)
@@ -183,12 +191,11 @@ def run_seed(seed, mutant=None, trace=None, *, has_frequent_snapshots=True, faul
 @click.option("--mutant", type=click.Choice(list(MUTANTS)), help="Run a defective build instead.")
 @click.option("--fault", "fault_name", help="Inject only this kind, such as planned_stop.")
 @click.option("--trace", is_flag=True, help="Print every fault, response and ledger event.")
-def run_seeds(first_seed, seed_count, jobs, mutant, fault_name, trace):
+@click.option("--schedule", help="Name of a module in tests/deterministic/schedules.")
+def run_seeds(first_seed, seed_count, jobs, trace, **options):
     """Simulate a range of seeds. Print each one that fails, then the coverage."""
     coverage, failures = Counter(), Counter()
-    simulate = partial(
-        run_seed, mutant=mutant, fault_name=fault_name, trace=click.echo if trace else None
-    )
+    simulate = partial(run_seed, trace=click.echo if trace else None, **options)
     with multiprocessing.Pool(jobs, gc.set_threshold, (100_000,)) as pool:
         seeds = range(first_seed, first_seed + seed_count)
         for result in pool.imap(simulate, seeds, chunksize=16):
