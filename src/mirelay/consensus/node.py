@@ -72,6 +72,8 @@ class RaftNode:
     ) -> None:
         if not 0 <= boot_nonce < 1 << 64:
             raise ValueError(f"boot_nonce is {boot_nonce}, expected an unsigned 64-bit integer")
+        # While the host sets it, a RECOVERING node stays so although its log has recovered.
+        self.is_activation_deferred = False
         self._config = config
         self._random = random
         self._state = NodeState(
@@ -140,6 +142,11 @@ class RaftNode:
     @property
     def is_active(self) -> bool:
         return self._state.is_active
+
+    @property
+    def committed_rejoin_index(self) -> int | None:
+        """The index of this process's `Rejoin` entry, once the log has recovered through it."""
+        return self._state.rejoin_index if self._state.has_recovered else None
 
     @property
     def is_ready_leader(self) -> bool:
@@ -419,7 +426,7 @@ class RaftNode:
                 )
         if self._leader:
             self._leader.evaluate_quorum()
-        if not state.is_active and state.has_recovered:
+        if not state.is_active and state.has_recovered and not self.is_activation_deferred:
             state.is_active = True
             self._apply_transitions()
 
