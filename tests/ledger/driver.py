@@ -95,8 +95,9 @@ def forge_entry(entry, **changes):
 class LedgerDriver:
     """Each method appends one entry. The `complete_` and `start_` methods require success."""
 
-    def __init__(self, **overrides):
-        self.ledger = Ledger(create_genesis_entry(create_genesis(**overrides)))
+    def __init__(self, rules_version=None, **overrides):
+        entry = create_genesis_entry(create_genesis(**overrides))
+        self.ledger = Ledger(forge_entry(entry, rules_version=rules_version or entry.rules_version))
         self.state = self.ledger.state
         self.entries = [self.ledger.genesis_entry]
         self._nonces = map(str, itertools.count())

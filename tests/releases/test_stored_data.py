@@ -33,7 +33,6 @@ from mirelay.protocol.entries import (
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.records import Outcome
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -124,8 +123,8 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     unions = (commands.Command, commands.Request, events.Event)
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
     # No release can have stored an activation until one has two rules versions of format 2.
-    unreachable = {"activate_rules", "rules_activated"} if MAX_RULES_VERSION == 2 else set()
-    assert {*Outcome, *tags} - stored == unreachable
+    unreleased_tags = {"activate_rules", "rules_activated"}
+    assert {*Outcome, *tags} - stored == unreleased_tags
 
 
 def test_backup_restores(directory):

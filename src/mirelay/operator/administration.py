@@ -50,7 +50,11 @@ from mirelay.protocol.commands import (
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION, require_known_rules
+from mirelay.protocol.rules_versions import (
+    MAX_RULES_VERSION,
+    PARAMETERS_RULES_VERSION,
+    require_known_rules,
+)
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
@@ -179,10 +183,11 @@ class Operator:
             status = await client.get_status()
         # The request has this release's parameters, which other rules would refuse or reset.
         require_known_rules(status.rules_version)
-        if status.rules_version < MAX_RULES_VERSION:
+        if status.rules_version < PARAMETERS_RULES_VERSION:
             raise ValueError(
                 f"The network has rules_version={status.rules_version}, and this release has the "
-                f"parameters of {MAX_RULES_VERSION}. Run `mirelay network activate-rules` first."
+                f"parameters of {PARAMETERS_RULES_VERSION}. "
+                "Run `mirelay network activate-rules` first."
             )
         previous, revision = status.parameters, status.parameters_revision
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
