@@ -14,7 +14,7 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger, create_genesis_entry
 from mirelay.operator.payout_files import Payment, PayoutError, encode_payments
-from mirelay.operator.payouts import export_payouts
+from mirelay.operator.payouts import PayoutBook, export_payouts
 from mirelay.protocol import commands
 from mirelay.protocol.entries import Proposal
 from tests.ledger.driver import CONTRIBUTORS, HOLDER, OPERATOR, LedgerDriver
@@ -191,3 +191,27 @@ async def test_reference_stays_text_with_any_delimiter(driver, machines, text, d
     driver.send(HOLDER, commands.WithdrawCredits(5, text))
     for _ in range(2):  # The second export reads the stored file.
         assert (await export_payouts(machines[0], 1)).payments[0].payout_reference == text
+
+
+@pytest.mark.parametrize("source", ["other network", "other history", "no rows"])
+@pytest.mark.parametrize("is_restored", [True, False])
+async def test_foreign_file_is_refused_and_not_recorded(driver, machines, source, is_restored):
+    withdraw_credits(driver, 100)
+    entry_count = len(driver.entries)
+    original = await export_payouts(machines[0], 1)
+    network_id = "f" * 64 if source == "other network" else driver.state.network_id
+    book = PayoutBook(network_id, driver.state.withdrawals)
+    if source == "other history":
+        book.record_payments([Payment("", HOLDER.public_key, 40, "")])
+    foreign_payments = [] if source == "no rows" else book.list_due_payments(1)
+    if is_restored:
+        restore_ledger(driver, entry_count)
+    (path := machines[1].directory / "payouts" / "payouts-1.csv").parent.mkdir(parents=True)
+    path.write_bytes(encode_payments(1, foreign_payments))
+
+    with pytest.raises(PayoutError, match=r"payouts-1\.csv is not batch 1 of this network"):
+        await export_payouts(machines[1], 2, is_confirmed_unpaid=True)
+
+    path.write_bytes(encode_payments(1, original.payments))
+    assert (await export_payouts(machines[1], 2, is_confirmed_unpaid=True)).payments == []
+    assert (await export_payouts(machines[1], 1)).payments == original.payments

@@ -68,15 +68,28 @@ class PayoutBook:
             if not unpaid:
                 del self._unpaid[account_id]
             for total, withdrawal in unpaid:
-                digest = blake3(f"{self._network_id}/{account_id}/{offset}".encode()).hexdigest(16)
+                payment_id = self._compute_payment_id(account_id, offset)
                 reference = withdrawal.payout_reference
-                payments.append(Payment(f"pay-{digest}", account_id, total - offset, reference))
+                payments.append(Payment(payment_id, account_id, total - offset, reference))
                 offset = total
         return sorted(payments, key=lambda payment: payment.account_id)
 
     def record_payments(self, payments: Iterable[Payment]) -> None:
         for payment in payments:
             self._paid_totals[payment.account_id] += payment.amount
+
+    def is_next_batch(self, payments: Sequence[Payment]) -> bool:
+        """Whether `payments` exist, and their ids continue the paid totals of this network."""
+        amounts: Counter[str] = Counter()
+        for payment in payments:
+            offset = self._paid_totals[payment.account_id] + amounts[payment.account_id]
+            if payment.payment_id != self._compute_payment_id(payment.account_id, offset):
+                return False
+            amounts[payment.account_id] += payment.amount
+        return bool(payments)
+
+    def _compute_payment_id(self, account_id: str, offset: int) -> str:
+        return "pay-" + blake3(f"{self._network_id}/{account_id}/{offset}".encode()).hexdigest(16)
 
 
 async def export_payouts(
@@ -116,6 +129,7 @@ class _Exporter:
             elif (archived := self._load_payments(current)) is not None:
                 # A restore has removed the batch. It pays no further withdrawal of this ledger.
                 payments = archived
+                self._require_next_batch(book, current, payments)
                 await self._record_batch(
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
@@ -149,11 +163,20 @@ class _Exporter:
                 f"Batch {batch.number} was exported before the ledger was restored. Copy its file "
                 f"to {path}."
             )
+        self._require_next_batch(book, batch.number, archived)
         raise PayoutError(
             f"{path} differs from the ledger's batch {batch.number}, so that number was exported "
             "again after a restore. Move the file away, export that number, and reconcile the two "
             "by payment_id."
         )
+
+    def _require_next_batch(self, book: PayoutBook, number: int, payments: list[Payment]) -> None:
+        if not book.is_next_batch(payments):
+            raise PayoutError(
+                f"{self._get_path(number)} is not batch {number} of this network: it has no "
+                f"payments, or a payment_id does not follow from network {self._client.network_id} "
+                "and the earlier batches. Replace it with the file that was exported for this one."
+            )
 
     def _require_no_later_file(self, number: int) -> None:
         for path in self._archive_directory.glob("payouts-*.csv"):
