@@ -65,5 +65,10 @@ class Election:
     def get_quorum_contact_ms(self) -> int | None:
         """Return the send time of the newest request that a quorum has granted, if any."""
         state = self._state
+        loss_count = state.has_lost_entries_after(state.log.last_index) + sum(
+            reply.has_lost_entries for reply in self._grants.values()
+        )
+        if loss_count > state.replica_count // 2:
+            return None  # An entry that a majority has lost may have been committed.
         send_times = [(reply, reply.request_sent_ms) for reply in self._grants.values()]
         return get_quorum_value(state.replica_count, state.now_ms, state.is_active, send_times)

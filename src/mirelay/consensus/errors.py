@@ -17,6 +17,10 @@ class LogCorruptionError(RuntimeError):
     """The log cannot be read or fails verification. The host must stop."""
 
 
+class LogReadError(OSError):
+    """The disk failed a read of the log. If that repeats, the log is damaged."""
+
+
 class LogWriteError(RuntimeError):
     """A log write failed and its outcome is unknown. The host must stop."""
 

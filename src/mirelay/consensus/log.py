@@ -27,7 +27,8 @@ class HardState(msgspec.Struct, frozen=True):
     """The state that is stored atomically with the entries.
 
     `commit_index` is a lower bound, which is updated only by writes that are needed anyway.
-    `write_id` and `previous_write_id` are the inputs of `WriteCounter`.
+    `write_id` and `previous_write_id` are the inputs of `WriteCounter`. Entries through
+    `release_index` may name blobs that entries after the end of this log have released.
     """
 
     term: int = 0
@@ -35,6 +36,23 @@ class HardState(msgspec.Struct, frozen=True):
     commit_index: int = 0
     write_id: WriteId | None = None
     previous_write_id: WriteId | None = None
+    release_index: int = 0
+
+
+class LogLoss(msgspec.Struct, frozen=True):
+    """What a log held before it lost its end. The host keeps it until the replica is ACTIVE."""
+
+    commit_index: int = 0
+    commit_term: int = 0  # Of entry `commit_index`, or 0 if that is unreadable.
+    last_index: int | None = None  # None if it is unknown.
+    is_accepted: bool = False  # The operator lets the ledger continue without the lost entries.
+
+    def has_entries_after(self, index: int) -> bool:
+        return not self.is_accepted and (self.last_index is None or self.last_index > index)
+
+    def has_commits_after(self, term: int, index: int) -> bool:
+        """Whether a log whose last entry has `term` and `index` lacks a committed entry."""
+        return not self.is_accepted and (index < self.commit_index or term < self.commit_term)
 
 
 class LogWrite(msgspec.Struct, frozen=True):

@@ -3,18 +3,24 @@
 import glob
 import itertools
 import sqlite3
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
 
 from mirelay.consensus import log_format
-from mirelay.consensus.errors import LogCorruptionError, LogWriteError
-from mirelay.consensus.log import HardState, take_prefix
+from mirelay.consensus.errors import LogCorruptionError, LogReadError, LogWriteError
+from mirelay.consensus.log import HardState, LogLoss, take_prefix
 from mirelay.consensus.log_format import LogTail
+from mirelay.consensus.log_loss import record_log_loss
 from mirelay.consensus.messages import MAX_BATCH_ENTRIES, MAX_PAYLOAD_BYTES, Entry
 from mirelay.storage.files import fsync_directory, fsync_file
 
-# These errors say nothing about the content of the file, so they never start a salvage.
+_Result = TypeVar("_Result")
+
+# Except for `_READ_ERROR_CODES`, these say nothing about the file, so they never start a salvage.
 _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_BUSY,
     sqlite3.SQLITE_CANTOPEN,
@@ -23,6 +29,12 @@ _ENVIRONMENT_ERROR_CODES = (
     sqlite3.SQLITE_PERM,
     sqlite3.SQLITE_PROTOCOL,  # A lost race for the locks of the write-ahead log.
 )
+_READ_ERROR_CODES = (
+    sqlite3.SQLITE_IOERR_CORRUPTFS,
+    sqlite3.SQLITE_IOERR_READ,
+    sqlite3.SQLITE_IOERR_SHORT_READ,
+)
+_READ_ATTEMPT_COUNT = 2
 _FILE_SUFFIXES = ("", "-wal", "-shm", "-journal")
 
 
@@ -90,6 +102,27 @@ def list_damaged_logs(path: Path) -> list[Path]:
     return sorted(path.parent.glob(f"{glob.escape(path.name)}.damaged-*"))
 
 
+def get_file_ids(path: Path) -> dict[str, tuple[int, int]]:
+    """Return the device and inode of each existing file of the log `path`, by suffix."""
+    file_ids = {}
+    for suffix in ("", "-wal", "-shm"):
+        with suppress(FileNotFoundError):
+            status = _append_suffix(path, suffix).stat()
+            file_ids[suffix] = status.st_dev, status.st_ino
+    return file_ids
+
+
+def retry_read(read: Callable[[], _Result]) -> _Result:
+    """Return `read()`. A `LogReadError` in every attempt becomes a `LogCorruptionError`."""
+    for _ in range(_READ_ATTEMPT_COUNT - 1):
+        with suppress(LogReadError):
+            return read()
+    try:
+        return read()
+    except LogReadError as error:
+        raise LogCorruptionError(str(error)) from error
+
+
 def check_tail(tail: LogTail, expected_tail: LogTail) -> None:
     if tail != expected_tail:
         raise LogCorruptionError(
@@ -106,7 +139,10 @@ def read_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
             yield connection
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         # UnicodeDecodeError arises when SQLite's error message quotes a damaged schema.
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in _ENVIRONMENT_ERROR_CODES:
+        error_code = getattr(error, "sqlite_errorcode", 0)
+        if error_code in _READ_ERROR_CODES:
+            raise LogReadError(f"cannot read log {path}: {error}") from error
+        if error_code & 0xFF in _ENVIRONMENT_ERROR_CODES:
             raise OSError(f"cannot access log {path}: {error}") from error
         raise LogCorruptionError(f"cannot read log {path}: {error}") from error
 
@@ -158,23 +194,42 @@ def install_database(temporary_path: Path, path: Path) -> None:
     fsync_directory(path.parent)
 
 
-def _read_valid_prefix(path: Path) -> Iterator[Entry]:
-    with suppress(LogCorruptionError), read_snapshot(path) as connection:
-        # With this setting, SQLite reads a file that is shorter than its header states.
+def _read_valid_prefix(path: Path) -> Generator[Entry, None, None]:
+    next_index = 1
+    for _ in range(_READ_ATTEMPT_COUNT):
+        with suppress(LogCorruptionError, LogReadError), read_snapshot(path) as connection:
+            # With this setting, SQLite reads a file that is shorter than its header states.
+            connection.execute("PRAGMA writable_schema = ON")
+            for entry in log_format.read_entries(connection, next_index):
+                yield entry
+                next_index += 1
+
+
+def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
+    """Return defaults for whatever is unreadable."""
+    hard_state, loss = HardState(), LogLoss()
+    with suppress(LogCorruptionError, LogReadError), read_snapshot(path) as connection:
         connection.execute("PRAGMA writable_schema = ON")
-        yield from log_format.read_entries(connection, 1)
+        hard_state, tail = log_format.read_state(connection)
+        loss = LogLoss(hard_state.commit_index, last_index=tail.index)
+        if index := loss.commit_index:
+            (entry,) = log_format.read_entries(connection, index, index + 1)
+            loss = replace(loss, commit_term=entry.term)
+    return hard_state, loss
 
 
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
-    last_term = max((entry.term for entry in _read_valid_prefix(path)), default=0)
+    positions = ((entry.index, entry.term) for entry in _read_valid_prefix(path))
+    last_index, last_term = max(positions, default=(0, 0))
+    stored_state, loss = _read_damaged_state(path)
     # The commit index is dropped, because it may describe other entries than the salvaged ones.
     hard_state = HardState(term=last_term)
-    with suppress(LogCorruptionError), read_snapshot(path) as connection:
-        stored_state, _ = log_format.read_state(connection)
-        if stored_state.term >= last_term:
-            hard_state = HardState(stored_state.term, stored_state.voted_for)
-    temporary_path = build_database(path, hard_state, _read_valid_prefix(path))
+    if stored_state.term >= last_term:
+        hard_state = HardState(stored_state.term, stored_state.voted_for)
+    with closing(_read_valid_prefix(path)) as entries:
+        temporary_path = build_database(path, hard_state, itertools.islice(entries, last_index))
+    record_log_loss(path, loss)
     names = (_append_suffix(path, f".damaged-{number}") for number in itertools.count(1))
     damaged_path = next(name for name in names if not name.exists())
     for suffix in ("", "-wal"):

@@ -25,8 +25,10 @@ from mirelay.consensus.log_files import (
     check_structure,
     check_tail,
     checkpoint_log,
+    get_file_ids,
     install_database,
     read_snapshot,
+    retry_read,
     salvage_database,
     sync_database,
 )
@@ -75,7 +77,7 @@ class SqliteLogStore:
             install_database(build_database(path, HardState(), ()), path)
         sync_database(path)
         try:
-            self._verify_database(verified_prefix)
+            retry_read(lambda: self._verify_database(verified_prefix))
         except LogCorruptionError as error:
             damaged_path = salvage_database(path)
             _logger.error("log %s is damaged (%s); it is kept as %s", path, error, damaged_path)
@@ -84,8 +86,10 @@ class SqliteLogStore:
         try:
             self._writer = log_format.open_connection(path)
             self._reader = log_format.open_connection(path)
+            log_format.read_state(self._writer)  # Opens the write-ahead log and its index.
         except sqlite3.Error as error:
             raise OSError(f"cannot access log {path}: {error}") from error
+        self._file_ids = get_file_ids(path)
 
     def load_hard_state(self) -> HardState:
         return self._hard_state
@@ -104,9 +108,16 @@ class SqliteLogStore:
         check_index_range(start_index, stop_index, self._last_index)
         try:
             with closing(log_format.read_entries(self._reader, start_index, stop_index)) as entries:
-                return take_prefix(entries, max_bytes)
+                prefix = take_prefix(entries, max_bytes)
         except sqlite3.Error as error:
             raise LogCorruptionError(f"cannot read log {self.path}: {error}") from error
+        # A page whose last write was lost has replaced entries with consistent checksums.
+        for entry in prefix:
+            if entry.term != (term := self.get_term(entry.index)):
+                raise LogCorruptionError(
+                    f"entry {entry.index} of log {self.path} has term {entry.term}, expected {term}"
+                )
+        return prefix
 
     def find_committed_prefix(self, index: int) -> VerifiedPrefix | None:
         """Return the prefix through `index`, once the stored hard state records its commit."""
@@ -125,17 +136,31 @@ class SqliteLogStore:
         """Store `write` in one transaction, and return when it is durable."""
         check_write(write, self._last_index)
         retained_index = write.entries[0].index - 1 if write.entries else self._last_index
-        try:
-            with self._write_lock, self._writer as connection:
-                connection.execute("BEGIN IMMEDIATE")
-                connection.execute("DELETE FROM entries WHERE id > ?", (retained_index,))
-                tail = log_format.read_tail(connection, retained_index)
-                tail = log_format.append_entries(connection, tail, write.entries)
-                log_format.write_state(connection, write.hard_state, tail)
-        except sqlite3.Error as error:
-            raise LogWriteError(f"cannot write log {self.path}: {error}") from error
-        self._index_terms(retained_index, write.entries)
-        self._hard_state = write.hard_state
+        with self._write_lock:
+            try:
+                with self._writer as connection:
+                    connection.execute("BEGIN IMMEDIATE")
+                    connection.execute("DELETE FROM entries WHERE id > ?", (retained_index,))
+                    tail = log_format.read_tail(connection, retained_index)
+                    tail = log_format.append_entries(connection, tail, write.entries)
+                    log_format.write_state(connection, write.hard_state, tail)
+            except sqlite3.Error as error:
+                raise LogWriteError(f"cannot write log {self.path}: {error}") from error
+            self._check_file_ids()
+            self._index_terms(retained_index, write.entries)
+            self._hard_state = write.hard_state
+
+    def verify_last_write(self) -> None:
+        """Check that a new connection finds the last write. Any thread may call this."""
+        with self._write_lock:
+            self._check_file_ids()
+            with read_snapshot(self.path) as connection:
+                hard_state, tail = log_format.read_state(connection)
+            if (hard_state, tail.index) != (self._hard_state, self._last_index):
+                raise LogCorruptionError(
+                    f"log {self.path} lacks its last write: it ends at index {tail.index}, "
+                    f"expected {self._last_index}"
+                )
 
     def remove_write_ids(self) -> None:
         """No `WriteCounter` then accepts the log as current. No node may be using the store."""
@@ -144,11 +169,19 @@ class SqliteLogStore:
     def checkpoint(self) -> None:
         """Run `checkpoint_log` between two writes. Any thread may call this."""
         with self._write_lock:
+            self._check_file_ids()
             checkpoint_log(self.path)
 
     def close(self) -> None:
         self._reader.close()
         self._writer.close()
+
+    def _check_file_ids(self) -> None:
+        """SQLite keeps writing to an open file that was unlinked, and no later start reads that."""
+        file_ids = get_file_ids(self.path)
+        for suffix, file_id in self._file_ids.items():
+            if file_ids.get(suffix) != file_id:
+                raise LogCorruptionError(f"log file {self.path}{suffix} was deleted or replaced")
 
     def _index_terms(self, retained_index: int, entries: Iterable[Entry]) -> None:
         term_starts = [start for start in self._term_starts if start[0] <= retained_index]

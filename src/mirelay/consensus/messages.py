@@ -76,6 +76,8 @@ class VoteRequest(Request, frozen=True):
 class VoteReply(Reply, frozen=True):
     is_pre_vote: bool
     is_granted: bool
+    # The voter's log may have lost entries after the candidate's last one.
+    has_lost_entries: bool = False
 
 
 class AppendRequest(Request, frozen=True):

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.errors import InvariantError
-from mirelay.consensus.log import Vote
+from mirelay.consensus.log import LogLoss, Vote
 from mirelay.consensus.messages import Entry, NonceVector, Rejoin, Request
 
 
@@ -25,6 +25,8 @@ class NodeState:
     is_repair_failing: bool = False
     # The index of the first `Rejoin` entry of this process in `log`.
     rejoin_index: int | None = None
+    release_index: int = 0  # As in `HardState`.
+    log_loss: LogLoss | None = None  # None once this process has recovered.
 
     @property
     def replica_count(self) -> int:
@@ -48,6 +50,11 @@ class NodeState:
         )
 
     @property
+    def known_commit_index(self) -> int:
+        """The highest index that is known to be committed, even if the log has lost its entry."""
+        return max(self.commit_index, self.log_loss.commit_index if self.log_loss else 0)
+
+    @property
     def acknowledged_index(self) -> int:
         """The highest index for which this replica may count toward a commit."""
         if self.acknowledgment_limit is None:
@@ -62,6 +69,23 @@ class NodeState:
             and self.rejoin_index <= min(self.commit_index, self.log.durable_index)
             and not self.is_limited
         )
+
+    @property
+    def lacks_known_commits(self) -> bool:
+        loss, log = self.log_loss, self.log
+        return loss is not None and loss.has_commits_after(log.last_term, log.last_index)
+
+    def has_lost_entries_after(self, index: int) -> bool:
+        return self.log_loss is not None and self.log_loss.has_entries_after(index)
+
+    def is_log_electable(self, last_term: int, last_index: int) -> bool:
+        """Whether this replica may vote for a log with this last entry."""
+        if self.log_loss and self.log_loss.has_commits_after(last_term, last_index):
+            return False
+        own_index = self.log.last_index
+        if self.is_limited and (self.acknowledgment_limit or 0) >= self.known_commit_index:
+            own_index = self.commit_index  # Lets a leader replace the entry that lacks its blobs.
+        return (last_term, last_index) >= (self.log.get_term(own_index), own_index)
 
     def record_nonce(self, replica_id: int, boot_nonce: int) -> None:
         if self.nonce_vector[replica_id] != boot_nonce:

@@ -6,9 +6,10 @@ Unnoticed damage would accumulate on all replicas, and a restart would then lose
 import asyncio
 import logging
 import time
+from functools import partial
 from typing import NoReturn
 
-from mirelay.consensus.log_files import verify_log_batch, verify_log_structure
+from mirelay.consensus.log_files import retry_read, verify_log_batch, verify_log_structure
 from mirelay.consensus.log_store import SqliteLogStore
 
 _PASS_INTERVAL_S = 5.0
@@ -34,7 +35,7 @@ async def scrub_log(log: SqliteLogStore, start_index: int = 1) -> NoReturn:
 async def scrub_structure(log: SqliteLogStore) -> None:
     """For a disk that no write counter confirms: it may mix pages of different ages."""
     try:
-        await asyncio.to_thread(verify_log_structure, log.path)
+        await asyncio.to_thread(retry_read, partial(verify_log_structure, log.path))
     except OSError as error:
         _logger.warning("Cannot check the structure of the log: %s", error)
 
@@ -42,7 +43,8 @@ async def scrub_structure(log: SqliteLogStore) -> None:
 async def run_scrub_pass(log: SqliteLogStore, start_index: int = 1) -> None:
     index: int | None = start_index
     while index is not None:
+        await asyncio.to_thread(retry_read, log.verify_last_write)
         started_s = time.monotonic()
-        index = await asyncio.to_thread(verify_log_batch, log.path, index)
+        index = await asyncio.to_thread(retry_read, partial(verify_log_batch, log.path, index))
         await asyncio.sleep(min(_IDLE_FACTOR * (time.monotonic() - started_s), _PASS_INTERVAL_S))
-    await asyncio.to_thread(log.checkpoint)
+    await asyncio.to_thread(retry_read, log.checkpoint)
