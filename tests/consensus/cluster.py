@@ -32,6 +32,7 @@ class Machine:
     counter: WriteId | None = None
     write_delay_ms: int = 1
     fetch_delay_ms: int = 1
+    is_disk_frozen: bool = False  # No log write completes.
 
 
 class Process:
@@ -83,6 +84,8 @@ class Process:
         if node.is_active:
             self.machine.counter = node.durable_hard_state.write_id
             cluster.damaged_ids.discard(self.replica_id)
+        else:
+            self.machine.counter = None
         messages = node.take_messages()
         cluster.checker.check_process(self, messages)
         for message in messages:
@@ -126,7 +129,7 @@ class Process:
 
     def _store_blobs(self, payloads):
         self._fetching -= payloads
-        self.machine.blobs |= payloads
+        self.machine.blobs |= set(filter(self.cluster.is_blob_available, payloads))
         if self.limit is not None:
             self.update_limit()
 
@@ -138,6 +141,9 @@ class Process:
         self._schedule_step(self.cluster.tick_interval_ms, self._handle_tick)
 
     def _finish_write(self):
+        if self.machine.is_disk_frozen:
+            self._schedule_step(self.cluster.tick_interval_ms, self._finish_write)
+            return
         self.cluster.apply_write(self.replica_id)
         self.node.complete_write()
 
@@ -162,6 +168,7 @@ class Cluster:
         self.blocked_links = set()
         # Maps a message to the delay of each delivered copy.
         self.get_delays = lambda message: [1]
+        self.is_blob_available = lambda payload: True
         self.machines = [Machine() for _ in self.replica_ids]
         self.processes = [None] * replica_count
         self._events = []

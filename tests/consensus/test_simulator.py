@@ -2,6 +2,7 @@ from collections import Counter
 
 import pytest
 
+from mirelay.consensus.node import RaftNode
 from tests.consensus.mutants import MUTANTS
 from tests.consensus.simulator import run_seed
 
@@ -15,6 +16,16 @@ def test_random_fault_schedules_are_safe_and_end_with_progress():
     for name in ("old_or_empty_disks", "cluster_restarts", "lost_writes", "trusted_starts"):
         assert totals[name] >= 20, name
     assert totals["transfer_campaigns"] >= 20
+
+
+def test_late_transfer_requests_expose_only_the_mutant():
+    """Few mixed schedules deliver a transfer request in a later term."""
+
+    def list_kinds(node_type):
+        return {run_seed(seed, node_type, "late_transfer")[1] for seed in range(20)}
+
+    assert list_kinds(RaftNode) == {None}
+    assert "stale_transfer" in list_kinds(MUTANTS["stale_transfer"])
 
 
 def test_seed_determines_the_run():
@@ -31,7 +42,6 @@ def test_seed_determines_the_run():
         ("no_limit", "limit_ignored"),
         ("no_retransmission", "no_progress"),
         ("unelected_successor", "false_contact"),
-        ("stale_transfer", "stale_transfer"),
         ("early_transfer", "unfit_successor"),
         ("endless_transfer", "endless_transfer"),
     ],

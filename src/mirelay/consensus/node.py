@@ -93,6 +93,8 @@ class RaftNode:
         self._write_count = 0
         self._follower: Follower | None = None
         self._election: Election | None = None
+        # This term's round of votes after its timeout. Voters with slow disks can still decide it.
+        self._overdue_election: Election | None = None
         self._leader: Leader | None = None
         self._leader_id: int | None = None
         self._deferred_term: int | None = None
@@ -191,7 +193,7 @@ class RaftNode:
                 self._leader.transfer = None
             self._check_quorum(self._leader)
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
-            self._become_follower()
+            self._suspend_campaign()
             if self.last_index > 0:
                 self._start_election(is_pre_vote=True)
         self._apply_transitions()
@@ -273,9 +275,9 @@ class RaftNode:
             messages += self._leader.take_requests()
             if transfer_request := self._leader.take_transfer_request():
                 messages.append(transfer_request)
-        if self._election:
+        for election in self._list_elections():
             # A request promises nothing, so the candidate's and the voters' writes can overlap.
-            messages += self._election.take_requests()
+            messages += election.take_requests()
         if self._is_vote_durable:
             if self._held_vote:
                 messages.append(self._held_vote)
@@ -366,9 +368,12 @@ class RaftNode:
             self._outbox.append(reply)
             self._defer_campaign(request)
         else:
-            state.voted_for = Vote(request.source, request.boot_nonce)
+            # A candidate with a frozen disk repeats its request for ever, so only the first grant
+            # resets the election timer.
+            if state.voted_for is None:
+                state.voted_for = Vote(request.source, request.boot_nonce)
+                self._become_follower()
             self._held_vote = reply
-            self._become_follower()
 
     def _handle_transfer_request(self, request: TransferRequest) -> None:
         """Only the pre-vote is skipped, so the votes protect the log as in any election."""
@@ -385,7 +390,7 @@ class RaftNode:
             self._election and self._election.has_priority_over(request)
         ):
             self._deferred_term = self.term
-            self._become_follower()
+            self._suspend_campaign()
 
     def _can_grant_vote(self, request: VoteRequest) -> bool:
         state = self._state
@@ -395,7 +400,8 @@ class RaftNode:
         if (request.last_term, request.last_index) < (state.log.get_term(last_index), last_index):
             return False
         if request.is_pre_vote:
-            return (
+            # A new term would discard the vote that is being stored, and start another write.
+            return (self._is_vote_durable or state.voted_for is None) and (
                 self._follower is None
                 or state.now_ms - self._follower.contact_ms >= self._config.election_timeout_ms
             )
@@ -406,8 +412,9 @@ class RaftNode:
             return
         if isinstance(reply, AppendReply) and self._leader:
             self._leader.handle_reply(reply)
-        elif isinstance(reply, VoteReply) and self._election:
-            self._election.handle_reply(reply)
+        elif isinstance(reply, VoteReply):
+            for election in self._list_elections():
+                election.handle_reply(reply)
 
     def _apply_transitions(self) -> None:
         """Make the role and status changes whose conditions now hold."""
@@ -415,15 +422,15 @@ class RaftNode:
         if state.is_limited:
             if not state.can_vote:
                 self._held_vote = None
-            if self._leader or self._election:
+            if self._leader or self._list_elections():
                 self._become_follower()
-        if self._election and (contact_ms := self._election.get_quorum_contact_ms()) is not None:
-            if self._election.is_pre_vote:
-                self._become_candidate()
-            elif self._is_vote_durable:
-                self._become_leader(
-                    contact_ms, is_cold_start=not self._election.has_active_majority
-                )
+        for election in self._list_elections():
+            if (contact_ms := election.get_quorum_contact_ms()) is not None:
+                if election.is_pre_vote:
+                    self._become_candidate()
+                elif self._is_vote_durable:
+                    self._become_leader(contact_ms, is_cold_start=not election.has_active_majority)
+                break
         if self._leader:
             self._leader.evaluate_quorum()
         if not state.is_active and state.has_recovered and not self.is_activation_deferred:
@@ -440,10 +447,19 @@ class RaftNode:
     def _enter_term(self, term: int) -> None:
         self._state.term = term
         self._state.voted_for = None
-        self._follower = self._leader_id = self._held_vote = None
+        self._follower = self._leader_id = self._held_vote = self._overdue_election = None
+
+    def _list_elections(self) -> list[Election]:
+        return [election for election in (self._overdue_election, self._election) if election]
+
+    def _suspend_campaign(self) -> None:
+        """Become a follower that still collects the votes that it requested in this term."""
+        election = next((item for item in self._list_elections() if not item.is_pre_vote), None)
+        self._become_follower()
+        self._overdue_election = election
 
     def _become_follower(self) -> None:
-        self._leader = self._election = self._leader_id = None
+        self._leader = self._election = self._overdue_election = self._leader_id = None
         self._reset_election_timer()
 
     def _become_candidate(self) -> None:
@@ -461,7 +477,7 @@ class RaftNode:
         self._reset_election_timer()
 
     def _become_leader(self, quorum_contact_ms: int, *, is_cold_start: bool) -> None:
-        self._election = None
+        self._election = self._overdue_election = None
         self._leader_id = self._config.replica_id
         self._leader = Leader(
             self._state,
