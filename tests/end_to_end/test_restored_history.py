@@ -95,4 +95,5 @@ async def test_restored_history_is_refused_until_it_is_accepted(start_network, t
     assert not state.submission_path.exists()
     await withdraw_credits(state, 100, "payee")
     assert (await fetch_statement(state)).balance == 900
-    assert (await operator.set_paused(True)).ledger_index == last_index + 2
+    # The operator's acceptance and the withdrawal precede it.
+    assert (await operator.set_paused(True)).ledger_index == last_index + 3

@@ -19,6 +19,7 @@ from tests.ledger.driver import (
     SUCCESSOR,
     UNREGISTERED,
     VALIDATORS,
+    LedgerDriver,
     compute_hash,
     create_key,
     get_events,
@@ -129,11 +130,24 @@ def test_request_requires_its_role(driver, key, request_message, expected_code):
     assert get_refusal_code(driver.send(key, request_message)) is expected_code
 
 
+@pytest.mark.parametrize(("rules_version", "expected_generation"), [(2, 0), (3, 7)])
+def test_generations_are_skipped_from_rules_3_on(rules_version, expected_generation):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    member = Member(Role.VALIDATOR, 1, 7, create_key("replacement").public_key)
+    driver.send(OPERATOR, commands.ReplaceMember(member))
+    for generation in (2, 7):
+        entry = driver.send(
+            OPERATOR, commands.ReplaceMember(replace(member, generation=generation))
+        )
+        assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+    assert driver.state.members[Role.VALIDATOR, 1].generation == expected_generation
+
+
 def test_replaced_validator_loses_its_authority(driver):
     turn_id = driver.complete_turn()
     new_key = create_key("replacement")
     member = Member(Role.VALIDATOR, 1, 1, new_key.public_key)
-    entry = driver.send(OPERATOR, commands.ReplaceMember(replace(member, generation=2)))
+    entry = driver.send(OPERATOR, commands.ReplaceMember(replace(member, generation=0)))
     assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
     driver.send(OPERATOR, commands.ReplaceMember(member))
     assert get_refusal_code(driver.report_audit(turn_id)) is ErrorCode.UNAUTHORIZED

@@ -37,6 +37,7 @@ from mirelay.protocol.api import (
     UploadStatus,
     ValidatorProblem,
 )
+from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.commands import Request
 from mirelay.protocol.entries import LedgerEntry, StoredEntry, decode_entry
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -62,6 +63,11 @@ class ByteRange(msgspec.Struct, frozen=True):
 
 class NetworkClient(BaseClient):
     """One method for each route. `BaseClient` describes the retries, errors and arguments."""
+
+    @property
+    def checkpoint(self) -> Checkpoint | None:
+        """The newest ledger entry that this client has seen."""
+        return self._history.checkpoint
 
     async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
         return await self._call_replica(REPLICA_STATUS_CALL, replica_id)
@@ -202,8 +208,16 @@ class NetworkClient(BaseClient):
         self, key: SigningKey, request: Request, *, timeout_s: float | None = None
     ) -> Receipt:
         """Sign and commit `request`. Submitting the same object again is also idempotent."""
-        message = key.sign(self.network_id, Purpose.REQUEST, request, self._history.checkpoint)
-        return await self.submit_signed(message, timeout_s=timeout_s)
+        while True:
+            checkpoint = self.checkpoint
+            message = key.sign(self.network_id, Purpose.REQUEST, request, checkpoint)
+            try:
+                return await self.submit_signed(message, timeout_s=timeout_s)
+            except RequestError as error:
+                # The refusal of a checkpoint from before a cold start supplies a newer one.
+                is_outdated = error.code is ErrorCode.STATE_CONFLICT and error.body.ledger_index
+                if not is_outdated or self.checkpoint == checkpoint:
+                    raise
 
     async def submit_signed(
         self, message: SignedMessage, *, timeout_s: float | None = None

@@ -1,6 +1,7 @@
 """Detects that a ledger lacks a stored checkpoint, and finds the checkpoint to replace it."""
 
 import contextlib
+from typing import cast
 
 import msgspec
 
@@ -26,5 +27,7 @@ async def detect_restore(invite: Invite, checkpoint_file: CheckpointFile) -> Res
             await client.get_network()
             return None
     async with NetworkClient(invite) as client:
-        head = await client.get_head()
-    return Restore(stored_checkpoint, Checkpoint(head.ledger_index, head.ledger_hash), head.version)
+        # Not the signed head: the restored ledger may name the key of no running replica.
+        await client.get_genesis()
+        status = await client.get_status()
+        return Restore(stored_checkpoint, cast(Checkpoint, client.checkpoint), status.version)

@@ -136,6 +136,8 @@ def _decide_operator_request(
             return administration.close_network(state, request)
         case commands.RecordPayouts():
             return credits.record_payouts(state, request)
+        case commands.AcceptRestore():
+            return credits.accept_restore(state)
         case commands.RotateSecret():
             return administration.rotate_secret(state, request.secret_data_hash)
         case commands.SetMirrors():

@@ -54,6 +54,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         audit_backlog=len(state.unaudited_turns),
         open_turns=tuple(state.open_turns),
         books=state.balances.compute_books(),
+        cold_start_index=state.cold_start_index,
     )
 
 

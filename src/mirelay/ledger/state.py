@@ -58,6 +58,9 @@ class LedgerState(Struct, kw_only=True):
     withdrawals: AppendOnlyList[Withdrawal] = field(default_factory=AppendOnlyList)
     payout_batches: AppendOnlyList[PayoutBatch] = field(default_factory=AppendOnlyList)
     are_payouts_held: bool = False  # From a cold start until the next confirmed batch.
+    # The last cold start or accepted restore. Entries may have been lost just before it.
+    cold_start_index: int = 0
+    are_keyless_vouchers_suspended: bool = False
     agreed_deposits: Table[str, int] = field(default_factory=Table)
     tickets: Table[str, Ticket] = field(default_factory=Table)
     last_ticket_number: int = 0
@@ -256,7 +259,7 @@ class LedgerState(Struct, kw_only=True):
             case events.PayoutsRecorded():
                 self.payout_batches.append(event.batch)
             case events.PayoutHoldChanged():
-                self.are_payouts_held = event.is_held
+                self._change_payout_hold(event.is_held)
             case events.SecretRotated():
                 self.secret_data_hashes.append(event.secret_data_hash)
             case events.MirrorsChanged():
@@ -306,6 +309,13 @@ class LedgerState(Struct, kw_only=True):
             for turn_id in self._open_turn_ids:
                 self._update_turn(turn_id, rules_version=rules_version)
         self.rules_version = rules_version
+
+    def _change_payout_hold(self, is_held: bool) -> None:
+        self.are_payouts_held = is_held
+        if is_held:
+            self.cold_start_index = self.index
+            # The upgrade from rules 1 stops all replicas, and must keep every voucher valid.
+            self.are_keyless_vouchers_suspended = self.rules_version > 1
 
     def _change_exclusion(self, event: events.ExclusionChanged) -> None:
         if event.is_excluded:

@@ -19,6 +19,7 @@ from mirelay.operator.layout import (
     CONFIG_FILE,
     INVITE_FILE,
     OPERATOR_DIRECTORY,
+    PAYOUT_HOLD_FILE,
     SIGNING_KEY_FILE,
     TASK_FILE,
     OperatorConfig,
@@ -33,6 +34,7 @@ from mirelay.operator.parameter_rules import (
 )
 from mirelay.operator.specification import derive_durations
 from mirelay.protocol.commands import (
+    AcceptRestore,
     ActivateRules,
     ArchiveVersions,
     ChangeParameters,
@@ -60,6 +62,7 @@ from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, T, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
+from mirelay.storage.files import write_file_atomically
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
@@ -134,14 +137,31 @@ class Operator:
             yield client
 
     async def accept_restore(self) -> Restore | None:
-        """Return None if the ledger contains the checkpoint of this directory."""
-        if restore := await detect_restore(self.invite, self._checkpoint_file):
+        """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
+        restore = await detect_restore(self.invite, self._checkpoint_file)
+        # Also without `restore`, because another directory may have written the lost entries.
+        await self._record_restore()
+        if restore is not None:
             self._checkpoint_file.replace_checkpoint(restore.checkpoint)
         return restore
 
-    def issue_voucher(self, amount: int, *, is_sponsored: bool = False) -> VoucherToken:
-        voucher = _validate_message(Voucher(amount, is_sponsored))
-        return VoucherToken.create(self.key, self.invite.network_id, voucher)
+    async def _record_restore(self) -> None:
+        hold_path = self.directory / PAYOUT_HOLD_FILE
+        async with NetworkClient(self.invite) as client:
+            if (await client.get_status()).rules_version >= 3:
+                await client.submit_request(self.key, AcceptRestore())
+                hold_path.unlink(missing_ok=True)
+            else:
+                write_file_atomically(hold_path, b"")
+
+    def issue_voucher(
+        self, amount: int, *, is_sponsored: bool = False, serial: str | None = None
+    ) -> VoucherToken:
+        """Only one of the vouchers that share a `serial` can be redeemed."""
+        voucher = Voucher(amount, is_sponsored)
+        if serial is not None:
+            voucher = Voucher(amount, is_sponsored, serial)
+        return VoucherToken.create(self.key, self.invite.network_id, _validate_message(voucher))
 
     async def fund_pool(self, amount: int, reference: str | None = None) -> Receipt:
         """Add `amount` to the reward pool, at most once per pair of `amount` and `reference`."""

@@ -21,6 +21,7 @@ CONFIG_FILE = "config.toml"
 DATA_DIRECTORY = "data"
 INVITE_FILE = "invite.txt"
 OPERATOR_DIRECTORY = "operator"
+PAYOUT_HOLD_FILE = "payouts-held"  # Empty. It records a restore that rules 2 cannot.
 SECRET_DATA_NAME = "secret-data"
 SIGNING_KEY_FILE = "signing-key.json"
 TASK_FILE = "task.py"

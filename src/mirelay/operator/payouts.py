@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
+from mirelay.operator.layout import PAYOUT_HOLD_FILE
 from mirelay.operator.payout_files import (
     Payment,
     PayoutError,
@@ -191,7 +192,13 @@ class _Exporter:
         self, number: int, withdrawal_count: int, payments: list[Payment], origin: PayoutOrigin
     ) -> None:
         batch = PayoutBatch(number, withdrawal_count, compute_file_hash(number, payments))
+        hold_path = self._operator.directory / PAYOUT_HOLD_FILE
         try:
+            if origin is PayoutOrigin.NEW and hold_path.exists():
+                raise RequestError(
+                    ErrorCode.PAYOUTS_HELD,
+                    f"The ledger was restored, so batch {number} may have been exported already.",
+                )
             await self._client.submit_request(self._operator.key, RecordPayouts(batch, origin))
         except RequestError as error:
             if error.code is not ErrorCode.PAYOUTS_HELD:
@@ -200,6 +207,8 @@ class _Exporter:
                 f"{error.body.message} If your payment system has had it, copy its file to "
                 f"{self._get_path(number)}. Otherwise repeat the command with --confirm-unpaid."
             ) from error
+        if origin is PayoutOrigin.CONFIRMED:
+            hold_path.unlink(missing_ok=True)
 
     def _load_payments(self, number: int) -> list[Payment] | None:
         path = self._get_path(number)

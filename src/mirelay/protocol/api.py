@@ -95,6 +95,7 @@ class NetworkStatus(Message, frozen=True):
     rules_version: int = 1
     recipe_revision: int = 0
     evaluation: Evaluation | None = None  # The newest one of a version in the lineage.
+    cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
 
 
 class RecoveryState(StrEnum):

@@ -210,6 +210,10 @@ class RecordPayouts(_Request, frozen=True, tag="record_payouts"):
     origin: PayoutOrigin = PayoutOrigin.NEW
 
 
+class AcceptRestore(_Request, frozen=True, tag="accept_restore"):
+    """The ledger may have lost entries, even if its replicas recorded no cold start."""
+
+
 class ReplaceMember(_Request, frozen=True, tag="replace_member"):
     member: Member
 
@@ -266,6 +270,7 @@ OperatorRequest = (
     | RotateSecret
     | SetMirrors
     | ArchiveVersions
+    | AcceptRestore
 )
 Request = ContributorRequest | ValidatorRequest | OperatorRequest
 

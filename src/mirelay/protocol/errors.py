@@ -71,7 +71,8 @@ class ErrorBody(msgspec.Struct, frozen=True, omit_defaults=True):
     message: str
     leader_id: int | None = None  # With `not_leader`, when a leader is known.
     # With `request_replayed`: the entry that applied it. With `storage_unavailable` for a blob:
-    # the entries through it no longer need the blob.
+    # the entries through it no longer need the blob. With `state_conflict`: the lowest index that
+    # the checkpoint of a signed request may have.
     ledger_index: int | None = None
 
 

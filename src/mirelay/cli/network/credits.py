@@ -25,12 +25,20 @@ _output_type = click.Path(dir_okay=False, path_type=Path)
 @click.option("--count", type=click.IntRange(1, 100_000), default=1, help="Number of vouchers.")
 @click.option("--sponsored", "is_sponsored", is_flag=True, help="Usable only for deposits.")
 @click.option("-o", "--output", type=_output_type, help="Write a new file that only you can read.")
+@click.option("--serial", help="Replace the voucher with this serial. Only one can be redeemed.")
 def issue_vouchers(
-    operator: Operator, amount: int, count: int, is_sponsored: bool, output: Path | None
+    operator: Operator,
+    amount: int,
+    count: int,
+    is_sponsored: bool,
+    output: Path | None,
+    serial: str | None,
 ) -> Output:
     """Print vouchers for AMOUNT credits each, offline. Whoever has one can redeem it once."""
+    if serial is not None and count > 1:
+        raise click.UsageError(f"--serial names one voucher, but --count is {count}.")
     vouchers = [
-        encode_voucher(operator.issue_voucher(amount, is_sponsored=is_sponsored))
+        encode_voucher(operator.issue_voucher(amount, is_sponsored=is_sponsored, serial=serial))
         for _ in range(count)
     ]
     if output is None:

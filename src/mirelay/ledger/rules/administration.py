@@ -115,7 +115,9 @@ def replace_member(state: LedgerState, member: Member) -> list[Event]:
     current = state.members.get((member.role, member.index))
     if current is None:
         raise RequestError(ErrorCode.NOT_FOUND, f"There is no {member.role} {member.index}.")
-    if member.generation != current.generation + 1:
+    # After a restore, the operator skips the generations that lost entries may have issued.
+    is_valid_skip = state.rules_version >= 3 and member.generation > current.generation
+    if member.generation != current.generation + 1 and not is_valid_skip:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"The next generation of {member.role} {member.index} is {current.generation + 1}, "

@@ -51,6 +51,15 @@ def hold_payouts() -> list[Event]:
     return [events.PayoutHoldChanged(is_held=True)]
 
 
+def accept_restore(state: LedgerState) -> list[Event]:
+    if state.rules_version < 3:
+        raise RequestError(
+            ErrorCode.MALFORMED_REQUEST,
+            f"accept_restore needs rules_version=3, and {state.rules_version} is active.",
+        )
+    return hold_payouts()
+
+
 def record_payouts(state: LedgerState, request: commands.RecordPayouts) -> list[Event]:
     """Each number is taken once, so two exports cannot cover the same withdrawals."""
     batch, batches = request.batch, state.payout_batches

@@ -16,6 +16,7 @@ from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import Purpose, SignedMessage
 from mirelay.protocol.types import Message, decode_json
+from mirelay.replica.lost_requests import refuse_lost_request
 from mirelay.replica.routes import batches
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
@@ -136,6 +137,7 @@ class WriteApi:
         """Apply the limits that keep the log from growing for free."""
         self._core.get_proposer()
         state, signer = self._state, message.signer
+        refuse_lost_request(state, message, request)
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts

@@ -13,7 +13,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.protocol.commands import Request, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
+from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tokens import Invite
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.load.zipf import draw_zipf_index
@@ -50,7 +50,7 @@ class BackgroundLoad:
         self._on_receipt = on_receipt
         self._generator = random.Random(f"{seed}/load")
         self._keys = [SigningKey.generate()]
-        self._messages: list[SignedMessage] = []
+        self._requests: list[tuple[SigningKey, Request]] = []
 
     async def run(self) -> NoReturn:
         writes: dict[_Operation, int] = {
@@ -105,9 +105,8 @@ class BackgroundLoad:
     async def _submit_request(
         self, client: NetworkClient, key: SigningKey, request: Request
     ) -> None:
-        message = key.sign(client.network_id, Purpose.REQUEST, request)
-        self._messages = [*self._messages[-_RECENT_REQUEST_COUNT:], message]
-        await client.submit_signed(message)
+        self._requests = [*self._requests[-_RECENT_REQUEST_COUNT:], (key, request)]
+        await client.submit_request(key, request)
         self._on_receipt()
 
     async def _redeem_voucher(self, client: NetworkClient, key: SigningKey) -> None:
@@ -128,10 +127,11 @@ class BackgroundLoad:
 
     async def _repeat_request(self, client: NetworkClient) -> None:
         """Send a recent request again. Its first attempt may still be in flight."""
-        await client.submit_signed(self._generator.choice(self._messages))
+        await client.submit_request(*self._generator.choice(self._requests))
 
     async def _read_receipt(self, client: NetworkClient) -> None:
-        await client.get_receipt(self._generator.choice(self._messages).compute_id())
+        key, request = self._generator.choice(self._requests)
+        await client.get_receipt(key.sign(client.network_id, Purpose.REQUEST, request).compute_id())
 
     async def _read_recent_turn(self, client: NetworkClient) -> None:
         for turn in itertools.islice((await client.get_status()).open_turns, 1):

@@ -1,0 +1,134 @@
+"""What strangers and a second operator machine can do with the entries that a ledger has lost."""
+
+import json
+import re
+import shutil
+
+import msgspec
+import pytest
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.administration import Operator
+from mirelay.operator.payout_files import PayoutError
+from mirelay.operator.payouts import export_payouts
+from mirelay.protocol import commands, rules_versions
+from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.tokens import decode_voucher
+from mirelay.protocol.vouchers import VoucherToken
+from tests.support.commands import run_mirelay_process
+from tests.support.restores import back_up_network, restore_network
+
+
+async def commit_request(network, key, request, *, reads_first=True):
+    """Return the signed message that the ledger publishes."""
+    async with NetworkClient(network.invite) as client:
+        if reads_first:
+            await client.get_status()
+        receipt = await client.submit_request(key, request)
+        (entry,) = await client.get_ledger(receipt.ledger_index, 1)
+    return entry.commands[0]
+
+
+async def replay_message(network, message):
+    """Return the error code, or None if the ledger applied `message`."""
+    data, headers = msgspec.json.encode(message), {"Mirelay-Min-Index": "0"}
+    response = await network.send_raw(0, "POST", "/v1/requests", headers, data=data)
+    return None if response.status == 200 else response.decode_error().code
+
+
+async def copy_stopped_disk(network, source, destination):
+    """Copy the only replica's directory with its write counter, like a snapshot of the machine."""
+    network.cluster.kill_node(Role.REPLICA, 0)
+    shutil.rmtree(destination, ignore_errors=True)
+    shutil.copytree(source, destination)
+    network.cluster.start_node(Role.REPLICA, 0)
+    await network.cluster.wait_until_serving()
+
+
+async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_network):
+    network = await start_network(1)
+    key, operator = (await network.add_contributor()).key, network.operator
+    await network.synchronize()
+    await back_up_network(network)
+    lost_messages = [
+        await commit_request(network, operator.key, commands.SetPaused(True)),
+        await commit_request(network, key, commands.WithdrawCredits(5, "old"), reads_first=False),
+    ]
+    for checkpoint in (network.client.checkpoint, Checkpoint(network.client.index + 2, None)):
+        request = commands.WithdrawCredits(5, "old")
+        lost_messages.append(
+            key.sign(network.invite.network_id, Purpose.REQUEST, request, checkpoint)
+        )
+        assert await replay_message(network, lost_messages[-1]) is None
+
+    for _ in range(2):  # Both restores of one backup append the same entry for their cold start.
+        await restore_network(network)
+        assert await replay_message(network, lost_messages[0]) is ErrorCode.STATE_CONFLICT
+        await operator.accept_restore()
+        for message in lost_messages:
+            code = await replay_message(network, message)
+            assert code in (ErrorCode.STATE_CONFLICT, ErrorCode.HISTORY_DIVERGED)
+        # The owner's client signs again by itself, and an applied request stays idempotent.
+        request = commands.WithdrawCredits(7, "new")
+        lost_messages.append(await commit_request(network, key, request, reads_first=False))
+        copy = key.sign(network.invite.network_id, Purpose.REQUEST, request)
+        assert await replay_message(network, copy) is ErrorCode.REQUEST_REPLAYED
+
+    export = await export_payouts(operator, 1, is_confirmed_unpaid=True)
+    assert [(item.amount, item.payout_reference) for item in export.payments] == [(7, "new")]
+
+
+async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_network):
+    network = await start_network(1)
+    operator, owner, stranger = network.operator, SigningKey.generate(), SigningKey.generate()
+    signed = operator.key.sign(network.invite.network_id, Purpose.VOUCHER, commands.Voucher(50))
+
+    def redeem_voucher(key, token):
+        return commit_request(network, key, token.create_request(key.public_key))
+
+    await back_up_network(network)
+    await redeem_voucher(owner, keyless := VoucherToken(signed, None))
+    await restore_network(network)
+    with pytest.raises(RequestError, match="has no key") as refusal:
+        await redeem_voucher(stranger, keyless)
+
+    arguments = re.search("`mirelay (.*)`", str(refusal.value))[1].split()
+    _, output, _ = await run_mirelay_process(*arguments, "-d", operator.directory, "--json")
+    await redeem_voucher(owner, decode_voucher(json.loads(output)["vouchers"][0]))
+    with pytest.raises(RequestError, match="voucher_redeemed"):
+        await redeem_voucher(stranger, keyless)
+    async with NetworkClient(network.invite) as client:
+        assert (await client.get_account(owner.public_key)).balance == 50
+
+
+@pytest.mark.parametrize("rules_version", [2, 3])
+@pytest.mark.parametrize("has_seen_batch", [True, False])
+async def test_accepted_rollback_holds_payouts(
+    start_network, tmp_path, monkeypatch, rules_version, has_seen_batch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(rules_versions, "MAX_RULES_VERSION", rules_version)  # Of the genesis entry.
+        network = await start_network(1)
+    await network.validator.stop_polling()
+    key = (await network.add_contributor()).key
+    await commit_request(network, key, commands.WithdrawCredits(777, "payee"))
+    node_directory = network.cluster.layout.get_node_directory(Role.REPLICA, 0)
+    await copy_stopped_disk(network, node_directory, tmp_path / "old-disk")
+    second = Operator.load(shutil.copytree(network.operator.directory, tmp_path / "second"))
+    await export_payouts(network.operator, 1)
+    if has_seen_batch:
+        await second.fund_pool(1)
+    await copy_stopped_disk(network, tmp_path / "old-disk", node_directory)
+
+    assert (await second.accept_restore() is not None) == has_seen_batch
+    with pytest.raises(PayoutError, match="batch 1 may have been exported already"):
+        await export_payouts(second, 1)
+
+    shutil.copytree(network.operator.directory / "payouts", second.directory / "payouts")
+    for number in (2, 3):  # One confirmation ends the hold.
+        await commit_request(network, key, commands.WithdrawCredits(6, "payee"))
+        export = await export_payouts(second, number, is_confirmed_unpaid=number == 2)
+        assert [payment.amount for payment in export.payments] == [6]
