@@ -7,7 +7,7 @@ import shutil
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -18,6 +18,8 @@ from mirelay.storage.files import (
     create_directory,
     fsync_directory,
     fsync_file,
+    is_unreadable_file_error,
+    recreate_directory,
     remove_temporary_files,
     write_file_atomically,
 )
@@ -43,7 +45,7 @@ class BlobMissingError(BlobUnavailableError):
 
 class BlobCorruptError(BlobUnavailableError):
     def __str__(self) -> str:
-        return f"blob {self.blob_hash} did not match its hash and was removed"
+        return f"blob {self.blob_hash} is unreadable or does not match its hash"
 
 
 class BlobHashMismatchError(ValueError):
@@ -69,12 +71,16 @@ class BlobStore:
     A partial is a resumable write. Its name has the form of a hash, and the same first byte as
     the hash of its blob, which selects the lock.
 
+    A blob that fails its verification moves to `damaged/`. It may be the only copy, and the read
+    may be at fault, so `verify` reinstates it once it reads correctly.
+
     Methods are thread-safe and block on the disk. A directory has one instance at a time.
     """
 
     def __init__(self, directory: Path) -> None:
         self._blob_directory = directory / _BLOB_DIRECTORY
         self._partial_directory = directory / "partial"
+        self._damaged_directory = directory / "damaged"
         # One lock per first hash byte serializes the mutations of a blob and of its partial.
         self._hash_locks = [threading.RLock() for _ in range(256)]
         # Never held across an fsync, so `contains` does not wait for a slow disk.
@@ -100,12 +106,16 @@ class BlobStore:
 
     def list_sizes(self) -> dict[str, int]:
         """Return the size of each durable blob, by hash."""
+        sizes = {}
         with self._visibility_lock, os.scandir(self._blob_directory) as files:
-            return {
-                file.name: file.stat().st_size
-                for file in files
-                if is_hash(file.name) and file.name not in self._unsynced_hashes
-            }
+            for file in files:
+                try:
+                    if is_hash(file.name) and file.name not in self._unsynced_hashes:
+                        sizes[file.name] = file.stat().st_size
+                except OSError as error:
+                    if not is_unreadable_file_error(error):
+                        raise
+        return sizes
 
     def put(self, data: bytes) -> str:
         """Durably store `data` and return its hash. A corrupt stored copy is replaced."""
@@ -123,19 +133,24 @@ class BlobStore:
                 raise BlobMissingError(blob_hash)
             data = self.get_path(blob_hash).read_bytes()
             if blake3(data).hexdigest() != blob_hash:
-                self.delete(blob_hash)
+                self.quarantine_blob(blob_hash)
                 raise BlobCorruptError(blob_hash)
             return data
 
     def verify(self, blob_hash: str) -> bool:
-        """Return whether an intact copy is stored. A corrupt copy is removed."""
+        """Return whether an intact copy is stored. A damaged copy is quarantined."""
         with self._get_lock(blob_hash):
-            if not self.contains(blob_hash):
-                return False
-            is_intact = _hash_file(self.get_path(blob_hash)) == blob_hash
-            if not is_intact:
-                self.delete(blob_hash)
+            if self.contains(blob_hash):
+                if not (is_intact := has_file_hash(self.get_path(blob_hash), blob_hash)):
+                    self.quarantine_blob(blob_hash)
+            elif is_intact := has_file_hash(self._damaged_directory / blob_hash, blob_hash):
+                self._install_file(self._damaged_directory / blob_hash, blob_hash)
             return is_intact
+
+    def quarantine_blob(self, blob_hash: str) -> None:
+        with self._get_lock(blob_hash), suppress(FileNotFoundError):
+            self._damaged_directory.mkdir(exist_ok=True)
+            self.get_path(blob_hash).replace(self._damaged_directory / blob_hash)
 
     def delete(self, blob_hash: str) -> None:
         """Remove a blob if it is stored. It may reappear after a power loss."""
@@ -161,6 +176,7 @@ class BlobStore:
             return 0
 
     def list_partial_names(self) -> list[str]:
+        recreate_directory(self._partial_directory)
         return list_hash_names(self._partial_directory)
 
     def append_partial(self, partial_name: str, offset: int, data: bytes) -> None:
@@ -168,6 +184,7 @@ class BlobStore:
         with self._get_lock(partial_name):
             if offset != (expected_offset := self.get_partial_size(partial_name)):
                 raise PartialOffsetError(partial_name, offset, expected_offset)
+            recreate_directory(self._partial_directory)
             with self._get_partial_path(partial_name).open("ab") as file:
                 file.write(data)
 
@@ -202,6 +219,7 @@ class BlobStore:
         return self._hash_locks[int(check_hash(blob_hash)[:2], 16)]
 
     def _put_stream(self, source: BinaryIO) -> str:
+        recreate_directory(self._partial_directory)
         descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, ".", self._partial_directory)
         path = Path(name)
         try:
@@ -216,22 +234,37 @@ class BlobStore:
     def _publish_file(self, path: Path, blob_hash: str) -> None:
         """Move the verified file at `path` into the store, unless an intact copy is there."""
         with self._get_lock(blob_hash):
-            if self.verify(blob_hash):
-                return
-            with path.open("r+b") as file:
-                fsync_file(file.fileno())
-            with self._visibility_lock:
-                self._unsynced_hashes.add(blob_hash)
-            path.replace(self.get_path(blob_hash))
-            # If this fails, the hash stays unsynced, and so invisible, until a later write.
-            fsync_directory(self._blob_directory)
-            with self._visibility_lock:
-                self._unsynced_hashes.remove(blob_hash)
+            if not self.verify(blob_hash):
+                self._install_file(path, blob_hash)
+                with suppress(OSError):
+                    (self._damaged_directory / blob_hash).unlink()
+
+    def _install_file(self, path: Path, blob_hash: str) -> None:
+        with path.open("r+b") as file:
+            fsync_file(file.fileno())
+        recreate_directory(self._blob_directory)
+        with self._visibility_lock:
+            self._unsynced_hashes.add(blob_hash)
+        path.replace(self.get_path(blob_hash))
+        # If this fails, the hash stays unsynced, and so invisible, until a later write.
+        fsync_directory(self._blob_directory)
+        with self._visibility_lock:
+            self._unsynced_hashes.remove(blob_hash)
 
 
 def get_blob_path(directory: Path, blob_hash: str) -> Path:
     """Locate a blob in the store of another process, which must not be opened."""
     return directory / _BLOB_DIRECTORY / check_hash(blob_hash)
+
+
+def has_file_hash(path: Path, blob_hash: str) -> bool:
+    """Return False if `path` is absent, unreadable or corrupt. The file is never changed."""
+    try:
+        return _hash_file(path) == blob_hash
+    except OSError as error:
+        if not is_unreadable_file_error(error):
+            raise
+        return False
 
 
 def _hash_file(path: Path) -> str:

@@ -6,7 +6,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -20,10 +20,19 @@ _MAX_UNSYNCED_BYTES = 8 << 20
 _REPLACE_RETRY_DELAYS_S = (0.01, 0.1, 0.5, 2.0) if sys.platform == "win32" else ()
 _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY)
 FULL_DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
+_RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN)
 
 
 class DirectoryLockedError(OSError):
     """Another process holds the lock of a data directory."""
+
+
+def is_unreadable_file_error(error: OSError) -> bool:
+    """Return whether a failed read is due to the file, and not to this process's resources.
+
+    File systems report damage in many ways, such as EIO, EUCLEAN, EBADMSG and ESTALE.
+    """
+    return error.errno not in _RESOURCE_ERRNOS
 
 
 @contextmanager
@@ -69,6 +78,12 @@ def create_directory(path: Path) -> None:
     path.mkdir(exist_ok=True)
     # Unconditional, because an earlier process may have crashed between mkdir and fsync.
     fsync_directory(path.parent)
+
+
+def recreate_directory(path: Path) -> None:
+    """Like `create_directory`, but without an fsync unless `path` was deleted."""
+    if not path.is_dir():
+        create_directory(path)
 
 
 @contextmanager
@@ -127,15 +142,16 @@ def remove_temporary_files(directory: Path) -> None:
 
 
 @contextmanager
-def _lock_file(path: Path, *, is_blocking: bool) -> Iterator[None]:
+def _lock_file(path: Path, *, is_blocking: bool, is_shared: bool = False) -> Iterator[None]:
     """filelock polls, so it is used only where `flock` is missing."""
     with ExitStack() as stack:
         try:
             if sys.platform == "win32":
                 stack.enter_context(filelock.FileLock(path, blocking=is_blocking))
             else:
-                file = stack.enter_context(path.open("ab"))
-                fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+                file = stack.enter_context(path.open("rb" if is_shared else "ab"))
+                operation = fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX
+                fcntl.flock(file, operation | (0 if is_blocking else fcntl.LOCK_NB))
         except (BlockingIOError, TimeoutError):
             raise DirectoryLockedError(
                 f"directory {path.parent} is in use by another process"
@@ -158,4 +174,13 @@ def lock_directory(path: Path) -> Iterator[None]:
     """
     create_directory(path)
     with _lock_file(path / "lock", is_blocking=False):
+        yield
+
+
+@contextmanager
+def lock_directory_for_reading(path: Path) -> Iterator[None]:
+    """Exclude `lock_directory` without a write. No writer holds a directory without a lock file."""
+    with ExitStack() as stack:
+        with suppress(FileNotFoundError):
+            stack.enter_context(_lock_file(path / "lock", is_blocking=False, is_shared=True))
         yield

@@ -1,13 +1,18 @@
 """A directory of full weights: a bounded cache, or a replica's checkpoints."""
 
+import itertools
+import os
 import sys
 import threading
+import time
 from collections import OrderedDict
 from pathlib import Path
 
 from mirelay.storage.files import (
     create_directory,
+    is_unreadable_file_error,
     open_atomically,
+    recreate_directory,
     remove_temporary_files,
     write_gradually,
 )
@@ -16,6 +21,9 @@ from mirelay.weights.model_weights import Weights
 from mirelay.weights.snapshot import SnapshotError, iterate_snapshot_parts, load_weights
 
 _SUFFIX = ".safetensors"
+_HEADER_LENGTH_BYTES = 8
+_MAX_HEADER_BYTES = 100_000_000  # The limit of the safetensors format.
+_PIN_DURATION_S = 2.0
 
 
 def get_snapshot_path(directory: Path, weights_hash: str) -> Path:
@@ -23,10 +31,18 @@ def get_snapshot_path(directory: Path, weights_hash: str) -> Path:
 
 
 def read_snapshot(path: Path, weights_hash: str) -> Weights | None:
-    """Return None if the file is absent or malformed, or does not have `weights_hash`."""
+    """Return None if the file is absent, unreadable or malformed, or lacks `weights_hash`."""
     try:
+        # safetensors maps the header, and an unreadable page of a mapping raises SIGBUS.
+        with path.open("rb") as file:
+            header_bytes = int.from_bytes(file.read(_HEADER_LENGTH_BYTES), "little")
+            file.read(min(header_bytes, _MAX_HEADER_BYTES))
         weights = load_weights(path)
-    except (SnapshotError, FileNotFoundError):
+    except SnapshotError:
+        return None
+    except OSError as error:
+        if not is_unreadable_file_error(error):
+            raise
         return None
     return weights if weights.compute_hash() == weights_hash else None
 
@@ -53,6 +69,7 @@ class SnapshotCache:
         self._max_count = max_count
         # Never held while a snapshot is deleted, because an event loop calls `get_path`.
         self._lock = threading.Lock()
+        self._pin_expiries_s: OrderedDict[str, float] = OrderedDict()
         create_directory(directory)
         remove_temporary_files(directory)
         # Recency is kept in memory, so a clock jump cannot evict the newest entry. Modification
@@ -71,6 +88,7 @@ class SnapshotCache:
 
     def reserve_path(self, weights_hash: str) -> Path:
         """Evict before a write to the returned path, so that its temporary file counts too."""
+        recreate_directory(self.directory)
         self._evict_excess(self._max_count - 1)
         return self._build_path(weights_hash)
 
@@ -89,9 +107,21 @@ class SnapshotCache:
             self.delete(weights_hash)
         return weights
 
-    def delete(self, weights_hash: str) -> None:
+    def pin_snapshot(self, weights_hash: str) -> None:
+        """Postpone its eviction until a reader has opened it. The last `max_count` pins count."""
+        with self._lock:
+            self._pin_expiries_s[weights_hash] = time.monotonic() + _PIN_DURATION_S
+            self._pin_expiries_s.move_to_end(weights_hash)
+            if len(self._pin_expiries_s) > self._max_count:
+                self._pin_expiries_s.popitem(last=False)
+
+    def invalidate_snapshot(self, weights_hash: str) -> None:
+        """Treat the snapshot as absent until `record_snapshot`, but keep its file."""
         with self._lock:
             self._recency.pop(weights_hash, None)
+
+    def delete(self, weights_hash: str) -> None:
+        self.invalidate_snapshot(weights_hash)
         self._build_path(weights_hash).unlink(missing_ok=True)
 
     def list_hashes(self) -> list[str]:
@@ -104,7 +134,7 @@ class SnapshotCache:
         with self._lock:
             if weights_hash not in self._recency:
                 return None
-            if not path.exists():
+            if not os.path.exists(path):  # noqa: PTH110 (`Path.exists` raises after EIO)
                 del self._recency[weights_hash]
                 return None
             self._recency.move_to_end(weights_hash)
@@ -115,7 +145,10 @@ class SnapshotCache:
 
     def _evict_excess(self, max_count: int) -> None:
         with self._lock:
-            excess_count = len(self._recency) - max_count
-            evicted_hashes = [self._recency.popitem(last=False)[0] for _ in range(excess_count)]
+            now = time.monotonic()
+            excess = itertools.islice(self._recency, max(len(self._recency) - max_count, 0))
+            evicted_hashes = [item for item in excess if self._pin_expiries_s.get(item, now) <= now]
+            for weights_hash in evicted_hashes:
+                del self._recency[weights_hash]
         for weights_hash in evicted_hashes:
             self._build_path(weights_hash).unlink(missing_ok=True)

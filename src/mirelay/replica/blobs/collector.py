@@ -1,6 +1,7 @@
 """Deletes blobs that have no name in the log, once two successive passes have found them unused."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -11,6 +12,8 @@ from mirelay.storage.blobs import BlobStore
 
 _COLLECTION_INTERVAL_S = 10.0
 _MAX_DELETION_S = 0.1  # For each pass, because deletions block the event loop.
+
+_logger = logging.getLogger(__name__)
 
 
 async def collect_garbage(
@@ -23,7 +26,11 @@ async def collect_garbage(
     previous_unused_names: set[str] = set()
     while True:
         await asyncio.sleep(_COLLECTION_INTERVAL_S)
-        partial_names = await asyncio.to_thread(store.list_partial_names)
+        try:
+            partial_names = await asyncio.to_thread(store.list_partial_names)
+        except OSError as error:
+            _logger.warning("Cannot list the partial blobs: %s", error)
+            partial_names = []
         # Until it has caught up, a replica's log may lack the entries that name its blobs.
         if not core.is_serving:
             continue
@@ -39,9 +46,12 @@ async def collect_garbage(
                 continue
             # Waiting for a thread's fsync would delay consensus messages.
             with store.try_lock(name) as is_locked:
-                if is_locked and not core.inventory.is_missing(name):
-                    store.discard_partial(name)
-                if is_locked and name in unnamed_hashes:
-                    runtime.record_lost_blob(name)
-                    store.delete(name)
+                try:
+                    if is_locked and name in unnamed_hashes:
+                        runtime.record_lost_blob(name)
+                        store.delete(name)
+                    if is_locked and not core.inventory.is_missing(name):
+                        store.discard_partial(name)
+                except OSError as error:
+                    _logger.warning("Cannot delete the unused blob %s: %s", name, error)
         previous_unused_names = unused_names

@@ -10,7 +10,9 @@ import pickle
 import signal
 import subprocess
 import sys
+from asyncio.subprocess import Process
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -19,6 +21,7 @@ from blake3 import blake3
 
 from mirelay.protocol.types import T
 from mirelay.storage.blobs import BlobCorruptError, BlobMissingError
+from mirelay.storage.files import is_unreadable_file_error
 from mirelay.storage.snapshots import read_snapshot, write_snapshot
 from mirelay.weights.segment import apply_segments
 from mirelay.weights.snapshot import load_weights
@@ -27,6 +30,8 @@ from mirelay.weights.snapshot import load_weights
 MIN_CHILD_WEIGHTS_BYTES = 1024 * 1024
 _NICENESS_INCREMENT = 5  # As for the workers, with which it competes for cores.
 _LENGTH_BYTES = 4
+_HEARTBEAT_INTERVAL_S = 0.5  # During a call, the child sends empty messages.
+_SILENCE_TIMEOUT_S = 20.0
 
 
 class TurnFiles(NamedTuple):
@@ -55,59 +60,88 @@ def _read_segment(blob_hash: str, path: Path) -> bytes:
         data = path.read_bytes()
     except FileNotFoundError:
         raise BlobMissingError(blob_hash) from None
+    except OSError as error:
+        if not is_unreadable_file_error(error):
+            raise
+        raise BlobCorruptError(blob_hash) from error
     if blake3(data).hexdigest() != blob_hash:
         raise BlobCorruptError(blob_hash)
     return data
 
 
 class ReplayProcess:
-    """Runs one call at a time. The child starts on demand, and exits when its input closes."""
+    """Runs each call in an idle child, or starts one. The caller bounds the concurrent calls.
+
+    A child exits when its input closes.
+    """
 
     def __init__(self) -> None:
-        self._process: asyncio.subprocess.Process | None = None
+        self._idle_processes: list[Process] = []
 
     async def run_call(self, call: partial[T], weights_bytes: int) -> T:
-        """Return the result of `call`, or raise its exception, or `OSError` if the child exits."""
+        """Return the result of `call`, or raise its exception, or `OSError` if the child fails."""
         if weights_bytes < MIN_CHILD_WEIGHTS_BYTES:
             return await asyncio.to_thread(call)
+        process = await self._acquire_process()
         try:
-            result = await self._exchange_messages(call)
+            result = await self._exchange_messages(process, call)
         except asyncio.IncompleteReadError:
-            await self.aclose()
+            await _kill_process(process)
             raise ChildProcessError("The process that rebuilds weights has exited.") from None
+        except TimeoutError:
+            await _kill_process(process)
+            raise ChildProcessError(
+                f"The process that rebuilds weights was silent for {_SILENCE_TIMEOUT_S:g} s."
+            ) from None
         except BaseException:  # Otherwise the next call would receive this one's result.
-            await self.aclose()
+            await _kill_process(process)
             raise
+        self._idle_processes.append(process)
         if isinstance(result, Exception):
             raise result
         return cast(T, result)
 
     async def aclose(self) -> None:
-        if process := self._process:
-            self._process = None
-            with contextlib.suppress(ProcessLookupError):
-                process.kill()
-            await process.communicate()
+        """End the idle children. A busy one ends when its call is cancelled."""
+        while self._idle_processes:
+            await _kill_process(self._idle_processes.pop())
 
-    async def _exchange_messages(self, call: Callable[[], object]) -> object:
-        if self._process is None or self._process.returncode is not None:
-            self._process = await asyncio.create_subprocess_exec(
-                sys.executable, "-P", "-m", __name__, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-            )
-        cast(asyncio.StreamWriter, self._process.stdin).write(pickle.dumps(call))
-        output = cast(asyncio.StreamReader, self._process.stdout)
-        size_bytes = int.from_bytes(await output.readexactly(_LENGTH_BYTES))
-        return pickle.loads(await output.readexactly(size_bytes))
+    async def _acquire_process(self) -> Process:
+        while self._idle_processes:
+            if (process := self._idle_processes.pop()).returncode is None:
+                return process
+        return await asyncio.create_subprocess_exec(
+            sys.executable, "-P", "-m", __name__, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+
+    async def _exchange_messages(self, process: Process, call: Callable[[], object]) -> object:
+        cast(asyncio.StreamWriter, process.stdin).write(pickle.dumps(call))
+        output = cast(asyncio.StreamReader, process.stdout)
+        size_bytes = 0
+        while not size_bytes:
+            async with asyncio.timeout(_SILENCE_TIMEOUT_S):
+                size_bytes = int.from_bytes(await output.readexactly(_LENGTH_BYTES))
+                message = await output.readexactly(size_bytes)
+        return pickle.loads(message)
+
+
+async def _kill_process(process: Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.communicate()
 
 
 def _answer_calls() -> None:
+    executor = ThreadPoolExecutor(1)
     while True:
-        call = pickle.load(sys.stdin.buffer)
-        try:
-            reply = pickle.dumps(call())
-        except Exception as error:  # noqa: BLE001
-            reply = pickle.dumps(error)
-        os.write(sys.stdout.fileno(), len(reply).to_bytes(_LENGTH_BYTES) + reply)
+        future = executor.submit(pickle.load(sys.stdin.buffer))
+        while not wait([future], _HEARTBEAT_INTERVAL_S).done:
+            _send_message(b"")
+        _send_message(pickle.dumps(future.exception() or future.result()))
+
+
+def _send_message(message: bytes) -> None:
+    os.write(sys.stdout.fileno(), len(message).to_bytes(_LENGTH_BYTES) + message)
 
 
 if __name__ == "__main__":

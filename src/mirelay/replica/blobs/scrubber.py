@@ -1,7 +1,6 @@
 """Verifies stored blobs, on demand and in rotation, and reports the lost ones to the core."""
 
 import asyncio
-import errno
 import logging
 import random
 import time
@@ -13,6 +12,7 @@ from mirelay.protocol.api import ScrubProgress
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.storage.blobs import BlobStore
+from mirelay.storage.files import is_unreadable_file_error
 
 _SCRUB_INTERVAL_S = 5.0
 _SCRUB_IDLE_FACTOR = 20  # The scrubber uses at most a twentieth of the disk's time.
@@ -22,13 +22,13 @@ _logger = logging.getLogger(__name__)
 
 
 def verify_file(store: BlobStore, blob_hash: str) -> bool:
-    """Like `BlobStore.verify`, but an unreadable file counts as corrupt too."""
+    """Like `BlobStore.verify`, but a file with an unreadable inode counts as corrupt too."""
     try:
         return store.verify(blob_hash)
     except OSError as error:
-        if error.errno != errno.EIO:  # Only an unreadable sector is damage to the file.
+        if not is_unreadable_file_error(error):
             raise
-    store.delete(blob_hash)
+    store.quarantine_blob(blob_hash)
     return False
 
 
@@ -41,7 +41,13 @@ class BlobScrubber:
 
     async def verify_blob(self, blob_hash: str) -> bool:
         """Return whether an intact copy is stored. If not, a copy that the log names is fetched."""
-        is_intact = await asyncio.to_thread(verify_file, self._store, blob_hash)
+        try:
+            is_intact = await asyncio.to_thread(verify_file, self._store, blob_hash)
+        except OSError as error:
+            if not is_unreadable_file_error(error):
+                raise
+            self._runtime.record_lost_blob(blob_hash)  # It can be neither read nor quarantined.
+            return False
         if not is_intact and not self._store.contains(blob_hash):
             self._runtime.record_lost_blob(blob_hash)
         return is_intact
