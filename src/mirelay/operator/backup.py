@@ -15,7 +15,7 @@ import msgspec
 from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
 from mirelay.consensus.log_files import backup_log, read_log
 from mirelay.consensus.log_store import SqliteLogStore
-from mirelay.consensus.messages import Entry
+from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.machine import Ledger
@@ -26,10 +26,14 @@ from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
-from mirelay.storage.blobs import BlobStore, get_blob_path
-from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
-from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path
-from mirelay.weights.snapshot import load_weights
+from mirelay.storage.blobs import BlobStore, get_blob_path, has_file_hash
+from mirelay.storage.files import (
+    fsync_directory,
+    lock_directory,
+    lock_directory_for_reading,
+    write_file_atomically,
+)
+from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path, read_snapshot
 
 MANIFEST_FILE = "backup.json"
 _STAGED_LOG_FILE = "staged-log.sqlite"
@@ -74,11 +78,11 @@ def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummar
     source, backup = DataDirectory(config.data_directory), DataDirectory(backup_directory)
     if not (backup_directory / MANIFEST_FILE).exists():
         _create_manifest(backup_directory, config.network_id)
-    with _open_backup(backup_directory, config.network_id):
+    with _open_backup(backup_directory, config.network_id, is_writable=True):
         failures: set[str] = set()
         while True:
             try:
-                return _update_backup(source, backup, config.network_id)
+                return _update_backup(source, backup, config)
             except _AbsentBlobError as error:
                 # If the replica has released the blob since, a newer log does not need it.
                 if str(error) in failures:
@@ -86,33 +90,34 @@ def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummar
                 failures.add(str(error))
 
 
-def _update_backup(source: DataDirectory, backup: DataDirectory, network_id: str) -> BackupSummary:
+def _update_backup(
+    source: DataDirectory, backup: DataDirectory, config: ReplicaConfig
+) -> BackupSummary:
     with _stage_log(source, backup) as log_path:
-        content = _read_log_content(log_path, network_id)
+        content = _read_log_content(log_path, config.network_id)
         if content.last_entry.index == GENESIS_INDEX:
             # Its restore would look like the network's first start, which holds no payouts.
             raise BackupError("The log has only the genesis entry. Start the replicas first.")
         if backup.log_path.exists():
-            _check_successor(_read_log_content(backup.log_path, network_id), log_path)
-        blobs, checkpoint_hashes = _replay_log(log_path, source)
+            _check_successor(backup, log_path, config)
+        blobs, checkpoint_hashes = _replay_log(log_path)
         _copy_checkpoints(checkpoint_hashes, source, backup)
         return content.create_summary(blobs, _copy_blobs(blobs, source, backup))
 
 
 def verify_backup(backup_directory: Path) -> BackupSummary:
-    """Check the log's checksums, and the hash of every file that it needs."""
+    """Check the log's checksums, and the hash of every file that it needs. Nothing is written."""
     backup = DataDirectory(backup_directory)
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
-        store = BlobStore(backup.blob_directory)
-        blobs, checkpoint_hashes = _replay_log(backup.log_path, backup)
+        blobs, checkpoint_hashes = _replay_log(backup.log_path)
         for weights_hash in checkpoint_hashes:
-            if not SnapshotCache(backup.checkpoint_directory).load(weights_hash):
+            if not _has_checkpoint(backup, weights_hash):
                 raise BackupError(
                     f"Checkpoint {weights_hash} in {backup_directory} is missing or corrupt. "
                     "`mirelay backup create` copies it again."
                 )
-        if hashes := [blob.hash for blob in blobs if not store.verify(blob.hash)]:
+        if hashes := _list_absent_hashes(blobs, backup):
             raise BackupError(
                 f"{len(hashes)} of {len(blobs)} blobs in {backup_directory} are missing or "
                 f"corrupt, such as {hashes[0]}. `mirelay backup create` copies them again."
@@ -149,7 +154,9 @@ def _create_manifest(directory: Path, network_id: str) -> None:
 
 
 @contextmanager
-def _open_backup(directory: Path, expected_network_id: str | None = None) -> Iterator[str]:
+def _open_backup(
+    directory: Path, expected_network_id: str | None = None, *, is_writable: bool = False
+) -> Iterator[str]:
     """Lock the backup, and yield its network id."""
     try:
         manifest = msgspec.json.decode((directory / MANIFEST_FILE).read_bytes(), type=_Manifest)
@@ -161,7 +168,7 @@ def _open_backup(directory: Path, expected_network_id: str | None = None) -> Ite
             f"not of {expected_network_id}."
         )
     try:
-        with lock_directory(directory):
+        with lock_directory(directory) if is_writable else lock_directory_for_reading(directory):
             yield manifest.network_id
     except (LogCorruptionError, LogFormatError, LogWriteError, LedgerInvariantError) as error:
         raise BackupError(str(error)) from error
@@ -196,11 +203,16 @@ def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
     return _LogContent(network_id, last_entry, committed_entry)
 
 
-def _replay_log(log_path: Path, source: DataDirectory) -> tuple[list[BlobReference], list[str]]:
+def _replay_log(
+    log_path: Path, restored: DataDirectory | None = None
+) -> tuple[list[BlobReference], list[str]]:
     """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
 
-    The newest blobs come first, because a running replica may soon release them. A version after
-    the stored commit index may be uncommitted, so its checkpoint counts only if `source` has it.
+    The newest blobs come first, because a running replica may soon release them.
+
+    The stored commit index is a lower bound. An archive entry after it releases nothing here, so
+    the blobs rebuild its boundary. A version after it needs its base checkpoint like any other,
+    except that a `restored` backup without that checkpoint is better than none.
     """
     retention, uncommitted_names, committed_version = BlobRetention(), [], 0
     with read_log(log_path) as (hard_state, entries):
@@ -223,8 +235,9 @@ def _replay_log(log_path: Path, source: DataDirectory) -> tuple[list[BlobReferen
         for item in state.versions.iterate_from(archived_count)
         if is_base_checkpoint(item, archived_count)
         and (
-            item.version <= committed_version
-            or get_snapshot_path(source.checkpoint_directory, item.weights_hash).exists()
+            restored is None
+            or item.version <= committed_version
+            or get_snapshot_path(restored.checkpoint_directory, item.weights_hash).exists()
         )
     ]
 
@@ -235,36 +248,63 @@ def _copy_checkpoints(
     """Copy the weights from which the unarchived versions are rebuilt."""
     for weights_hash in weights_hashes:
         checkpoints = SnapshotCache(target.checkpoint_directory)
-        if checkpoints.load(weights_hash) is not None:
+        if _has_checkpoint(target, weights_hash):
             continue
         path = get_snapshot_path(source.checkpoint_directory, weights_hash)
-        try:
-            checkpoints.save(load_weights(path), weights_hash)
-        except (FileNotFoundError, ValueError) as error:
+        if (weights := read_snapshot(path, weights_hash)) is None:
             raise _AbsentBlobError(
                 f"Checkpoint {path} is missing or corrupt. A running replica repairs it."
-            ) from error
+            )
+        checkpoints.save(weights, weights_hash)
 
 
-def _check_successor(previous: _LogContent, log_path: Path) -> None:
-    """A scheduled backup of a replica that has just lost data must not destroy the last copy."""
-    has_committed_entry, position = False, (0, 0)
+def _has_checkpoint(directory: DataDirectory, weights_hash: str) -> bool:
+    path = get_snapshot_path(directory.checkpoint_directory, weights_hash)
+    return read_snapshot(path, weights_hash) is not None
+
+
+def _list_absent_hashes(blobs: list[BlobReference], directory: DataDirectory) -> list[str]:
+    return [
+        blob.hash
+        for blob in blobs
+        if not has_file_hash(get_blob_path(directory.blob_directory, blob.hash), blob.hash)
+    ]
+
+
+def _check_successor(backup: DataDirectory, log_path: Path, config: ReplicaConfig) -> None:
+    """A scheduled backup of a replica that has just lost data must not destroy the last copy.
+
+    The entries after the backup's stored commit index are usually committed too. Only a leader
+    that an ACTIVE majority elected shows otherwise, by replacing them.
+    """
+    previous = _read_log_content(backup.log_path, config.network_id)
+    previous_position, position = (previous.last_entry.term, previous.last_entry.index), (0, 0)
+    has_committed_entry = has_cold_start = False
     with read_log(log_path) as (_, entries):
         for entry in entries:
+            if entry == previous.last_entry:
+                return
+            if has_committed_entry and isinstance(entry.payload, Rejoin):
+                has_cold_start |= entry.payload.is_cold_start
             has_committed_entry |= entry == previous.committed_entry
             position = (entry.term, entry.index)
-    if not has_committed_entry or position < (previous.last_entry.term, previous.last_entry.index):
+    is_replaced = has_committed_entry and position[0] > previous_position[0]
+    if not is_replaced or has_cold_start or len(config.replicas) == 1:
         raise BackupError(
             f"The replica's log, which ends at index {position[1]}, lacks entries of the existing "
             f"backup, which ends at index {previous.last_entry.index}. Wait until the replica has "
             "caught up, or use another directory."
         )
+    # The log does not show whether that majority was ACTIVE only by `--trust-disk`.
+    replaced_path = backup.root / "replaced-log-{}-{}.sqlite".format(*previous_position)
+    if not replaced_path.exists():
+        backup_log(backup.log_path, replaced_path)
 
 
 def _copy_blobs(blobs: list[BlobReference], source: DataDirectory, target: DataDirectory) -> int:
     """Copy the blobs that `target` has no intact copy of, and return their number."""
     store = BlobStore(target.blob_directory)
-    absent_hashes = [blob.hash for blob in blobs if not store.verify(blob.hash)]
+    absent_hashes = _list_absent_hashes(blobs, target)
     for blob_hash in absent_hashes:
         path = get_blob_path(source.blob_directory, blob_hash)
         if not path.exists() or store.put_file(path) != blob_hash:

@@ -1,0 +1,100 @@
+"""No backup command destroys what a backup holds."""
+
+import shutil
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from mirelay.consensus.log import HardState, LogWrite
+from mirelay.consensus.log_files import read_log
+from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.messages import Entry, Rejoin
+from mirelay.operator.backup import BackupError, create_backup, restore_backup, verify_backup
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.storage.files import DirectoryLockedError, lock_directory
+from tests.support.faults import flip_bit
+from tests.support.networks import run_replicas
+
+
+def write_second_entry(config, term, is_cold_start=False):
+    entry = Entry(2, term, Rejoin(0, term, is_cold_start))
+    with closing(SqliteLogStore(DataDirectory(config.data_directory).log_path)) as log:
+        log.write(LogWrite(HardState(term=term, commit_index=1), (entry,)))
+
+
+def list_terms(log_path):
+    with read_log(log_path) as (_, entries):
+        return [entry.term for entry in entries]
+
+
+@pytest.fixture
+def backup(request, tmp_path, monkeypatch):
+    monkeypatch.setattr(LocalCluster, "start_nodes", lambda self, role: None)
+    with run_replicas(tmp_path, getattr(request, "param", 1)) as cluster:
+        config = load_config(cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+        write_second_entry(config, term=2)
+        create_backup(config, root := tmp_path / "backup")
+        yield SimpleNamespace(config=config, root=root, log_path=DataDirectory(root).log_path)
+
+
+def test_misread_blob_stays_in_the_backup(backup):
+    shutil.rmtree(DataDirectory(backup.config.data_directory).blob_directory)
+    flip_bit(path := next(backup.root.glob("store/blobs/*")))
+    with pytest.raises(BackupError, match=path.name):
+        verify_backup(backup.root)
+    with pytest.raises(BackupError, match=path.name):
+        create_backup(backup.config, backup.root)
+    flip_bit(path)
+    assert verify_backup(backup.root).last_index == 2
+
+
+@pytest.mark.parametrize("has_lock_file", [True, False])
+def test_verify_and_restore_only_read_the_backup(backup, tmp_path, monkeypatch, has_lock_file):
+    """File modes would not restrict root."""
+    open_file = Path.open
+
+    def open_for_reading(path, mode="r", *arguments, **keywords):
+        assert mode in ("r", "rb") or not path.is_relative_to(backup.root)
+        return open_file(path, mode, *arguments, **keywords)
+
+    def list_change_times():
+        return {path: path.stat().st_ctime_ns for path in (backup.root, *backup.root.rglob("*"))}
+
+    (backup.root / "store" / "partial").rmdir()  # Some tools do not copy empty directories.
+    if not has_lock_file:
+        (backup.root / "lock").unlink()
+    monkeypatch.setattr(Path, "open", open_for_reading)
+    expected = list_change_times()
+    verify_backup(backup.root)
+    restore_backup(backup.root, replace(backup.config, data_directory=tmp_path / "restored"))
+    assert list_change_times() == expected
+
+
+def test_verify_refuses_a_backup_that_is_being_updated(backup):
+    with lock_directory(backup.root), pytest.raises(DirectoryLockedError):
+        verify_backup(backup.root)
+
+
+@pytest.mark.parametrize(
+    ("backup", "is_cold_start"), [(1, False), (1, True), (3, True)], indirect=["backup"]
+)
+def test_log_that_lost_its_last_write_does_not_replace_the_backup(backup, is_cold_start):
+    write_second_entry(backup.config, term=3, is_cold_start=is_cold_start)
+    with pytest.raises(BackupError, match="lacks entries of the existing backup"):
+        create_backup(backup.config, backup.root)
+    assert list_terms(backup.log_path) == [1, 2]
+
+
+@pytest.mark.parametrize("backup", [3], indirect=True)
+def test_entry_that_an_active_majority_replaced_is_set_aside(backup):
+    write_second_entry(backup.config, term=3)
+    create_backup(backup.config, backup.root)
+    assert list_terms(backup.log_path) == [1, 3]
+    assert list_terms(backup.root / "replaced-log-2-2.sqlite") == [1, 2]
