@@ -23,7 +23,7 @@ from mirelay.replica.serving.admission import ACCEPTS_PER_ITERATION, Admission
 from mirelay.replica.serving.channel import Channel
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.downloads import Download
-from mirelay.replica.serving.http import CONNECTION, read_body
+from mirelay.replica.serving.http import CONNECTION, create_error_response, read_body
 from mirelay.replica.serving.listeners import create_admission, create_overload_response
 from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.signed_messages import precheck_message
@@ -113,6 +113,8 @@ async def _relay_request(
         download.set_status(reply.status)
         download.headers.update(reply.headers)
         await download.send(request, pacer)
+    except RequestError as error:  # The file is unreadable, and nothing has been sent.
+        return create_error_response(error)
     finally:
         channel.send_message(exchange_id, messages.DownloadEnded())
     return download
