@@ -1,11 +1,14 @@
 """Rebuilds a version from the nearest full weights (journal/weight-checkpoints.md)."""
 
 import asyncio
+import os
 import tempfile
 from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import aiohttp
 
@@ -13,19 +16,39 @@ from mirelay.client import mirrors
 from mirelay.client.transfers import read_verified_blob
 from mirelay.ledger.lineage import get_base_version, is_checkpoint
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.records import Version
+from mirelay.protocol.records import Archive, Version
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.blobs.replay import ReplayProcess, TurnFiles, replay_turns, verify_snapshot
-from mirelay.storage.blobs import BlobCorruptError, BlobStore
-from mirelay.storage.files import TEMPORARY_SUFFIX
-from mirelay.storage.snapshots import SnapshotCache
+from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
+from mirelay.storage.files import TEMPORARY_SUFFIX, recreate_directory
+from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path
 
+# `ValueError` means that an input changed after its verification, or that memory is faulty.
+REBUILD_ERRORS = (BlobUnavailableError, OSError, ValueError)
 _DOWNLOAD_TIMEOUT_S = 10.0
 _SCAN_BATCH_LENGTH = 64
 
 
+class ArchiveRequiredError(Exception):
+    """A rebuild needs the archived weights of `checkpoint`, or else the archived `blob_hashes`."""
+
+    def __init__(self, checkpoint: Version | None, blob_hashes: Sequence[str] = ()) -> None:
+        super().__init__(checkpoint, blob_hashes)
+        self.checkpoint = checkpoint
+        self.blob_hashes = blob_hashes
+
+
+@dataclass
+class _Downloads:
+    paths: dict[str, Path] = field(default_factory=dict)  # By weights hash or blob hash.
+    absent_version: int | None = None  # Of a checkpoint that the archive has no intact copy of.
+
+
 class VersionRebuilder:
-    """Selects and downloads the files that `process` decodes. It never loads weights itself."""
+    """Selects and downloads the files that `process` decodes. It never loads weights itself.
+
+    No lock is held during a download, whose duration another machine controls.
+    """
 
     def __init__(
         self,
@@ -38,27 +61,81 @@ class VersionRebuilder:
         self._blobs = blobs
         self._snapshots = snapshots
         self._process = process
-        self._lock = asyncio.Lock()  # For `process`, and against the eviction of a base.
+        self._lock = asyncio.Lock()  # One replay at a time, so that none evicts another's base.
+        self._verification_lock = asyncio.Lock()  # Stored weights never wait for a replay.
 
     def find_path(self, version: Version) -> Path | None:
         """Return the path of stored weights, without verifying them."""
         weights_hash = version.weights_hash
         return self.checkpoints.get_path(weights_hash) or self._snapshots.get_path(weights_hash)
 
+    async def find_verified_path(self, weights_hash: str) -> Path | None:
+        """Return the path of stored and intact weights."""
+        async with self._verification_lock:
+            # A damaged checkpoint keeps its file: it may be the only copy, and the read at fault.
+            path = get_snapshot_path(self.checkpoints.directory, weights_hash)
+            if await asyncio.to_thread(os.path.exists, path):
+                if await self._verify_weights(path, weights_hash):
+                    self.checkpoints.record_snapshot(weights_hash)
+                    return path
+                self.checkpoints.invalidate_snapshot(weights_hash)
+            if cached_path := self._snapshots.get_path(weights_hash):
+                if await self._verify_weights(cached_path, weights_hash):
+                    return cached_path
+                await asyncio.to_thread(self._snapshots.delete, weights_hash)
+        return None
+
+    def pin_version(self, version: Version) -> None:
+        self._snapshots.pin_snapshot(version.weights_hash)
+
     async def write_version(self, state: LedgerState, version: int) -> Path:
-        """Return the path of verified weights, or raise `BlobUnavailableError` or `OSError`."""
-        async with self._lock, AsyncExitStack() as downloads:
+        """Return the path of verified weights, or raise one of `REBUILD_ERRORS`."""
+        downloads = _Downloads()
+        async with AsyncExitStack() as stack:
+            while True:
+                try:
+                    return await self._replay_version(state, version, downloads)
+                except ArchiveRequiredError as required:
+                    await self._download_required_files(state, required, downloads, stack)
+
+    async def write_local_version(self, state: LedgerState, version: int) -> Path:
+        """Like `write_version`, but raise `ArchiveRequiredError` instead of downloading."""
+        return await self._replay_version(state, version, _Downloads())
+
+    async def fetch_archived_blob(self, state: LedgerState, blob_hash: str) -> BlobReference:
+        async with self._download_archived_blob(state, blob_hash) as path:
+            await asyncio.to_thread(self._blobs.put_file, path)
+            return BlobReference(blob_hash, path.stat().st_size)
+
+    async def fetch_checkpoint(
+        self,
+        state: LedgerState,
+        version: Version,
+        session: aiohttp.ClientSession,
+        peer_url: str,
+        timeout_s: float,
+    ) -> None:
+        download = self._download_weights(state, version, session, peer_url, timeout_s)
+        async with download as path, self._lock:
+            await self._save_weights(state, version, self.checkpoints, path, ())
+
+    async def _replay_version(
+        self, state: LedgerState, version: int, downloads: _Downloads
+    ) -> Path:
+        async with self._lock:
             base, later_versions = state.versions[version], []
             while (path := await self._find_weights(state, base, downloads)) is None:
                 later_versions.append(base)
                 base = state.versions[get_base_version(base) or 0]
                 if len(later_versions) % _SCAN_BATCH_LENGTH == 0:
                     await asyncio.sleep(0)  # A ledger from an earlier release has no checkpoints.
+            await self._require_archived_segments(state, later_versions, downloads)
+            self.pin_version(base)
             turns: list[TurnFiles] = []
             for item in (base, *reversed(later_versions)):
                 if item is not base and item.turn_id is not None:
                     segments = [
-                        (blob.hash, await self._find_segment(state, item, blob.hash, downloads))
+                        (blob.hash, downloads.paths.get(blob.hash, self._blobs.get_path(blob.hash)))
                         for blob in item.segments
                     ]
                     turns.append(TurnFiles(item.turn_id, base.weights_hash, segments))
@@ -71,51 +148,81 @@ class VersionRebuilder:
                 await self._save_weights(state, base, self._snapshots, path, turns)
             )
 
-    async def fetch_archived_blob(self, state: LedgerState, blob_hash: str) -> BlobReference:
-        async with self._download_archived_blob(state, blob_hash) as path:
-            await asyncio.to_thread(self._blobs.put_file, path)
-            return BlobReference(blob_hash, path.stat().st_size)
-
-    async def fetch_checkpoint(
-        self, state: LedgerState, version: Version, session: aiohttp.ClientSession, peer_url: str
-    ) -> None:
-        async with self._lock, self._download_weights(state, version, session, peer_url) as path:
-            await self._save_weights(state, version, self.checkpoints, path, ())
-
     async def _find_weights(
-        self, state: LedgerState, version: Version, downloads: AsyncExitStack
+        self, state: LedgerState, version: Version, downloads: _Downloads
     ) -> Path | None:
-        """Return the path of verified weights. A download exists until `downloads` closes."""
-        for cache in (self.checkpoints, self._snapshots):
-            if path := cache.get_path(version.weights_hash):
-                if await self._verify_weights(state, version, path):
-                    return path
-                await asyncio.to_thread(cache.delete, version.weights_hash)
+        """Return the path of verified weights, or None if the replay starts at an older version."""
+        genesis_blob, weights_hash = state.genesis.weights, version.weights_hash
+        if path := await self.find_verified_path(weights_hash):
+            return path
         if version.version == 0:
-            genesis_hash = state.genesis.weights.hash
-            if not await asyncio.to_thread(self._blobs.verify, genesis_hash):
-                raise BlobCorruptError(genesis_hash)
-            return self._blobs.get_path(genesis_hash)
-        if not (
-            state.archive and version.version <= state.archived_count and is_checkpoint(version)
+            if not await asyncio.to_thread(self._blobs.verify, genesis_blob.hash):
+                raise BlobCorruptError(genesis_blob.hash)
+            return self._blobs.get_path(genesis_blob.hash)
+        if (
+            version.version <= state.archived_count
+            and is_checkpoint(version)
+            and weights_hash not in downloads.paths
+            and version.version != downloads.absent_version
+            and not await self._has_local_inputs(state, version)
         ):
-            return None
-        async with mirrors.create_mirror_session() as session:
-            download = self._download_weights(state, version, session, state.archive.url)
-            return await downloads.enter_async_context(download)
+            raise ArchiveRequiredError(version)
+        return downloads.paths.get(weights_hash)
 
-    async def _find_segment(
-        self, state: LedgerState, version: Version, blob_hash: str, downloads: AsyncExitStack
-    ) -> Path:
-        is_archived = version.version < state.archived_count
-        if is_archived and not await asyncio.to_thread(self._blobs.verify, blob_hash):
+    async def _has_local_inputs(self, state: LedgerState, version: Version) -> bool:
+        """A restored backup can have the segments of archived versions instead of a checkpoint."""
+        while all(self._blobs.contains(blob.hash) for blob in version.segments):
+            version = state.versions[get_base_version(version) or 0]
+            if version.version == 0 or self.find_path(version):
+                return True
+            if version.version % _SCAN_BATCH_LENGTH == 0:
+                await asyncio.sleep(0)
+        return False
+
+    async def _require_archived_segments(
+        self, state: LedgerState, versions: Sequence[Version], downloads: _Downloads
+    ) -> None:
+        if absent_hashes := [
+            blob.hash
+            for version in versions
+            for blob in version.segments
+            if version.version < state.archived_count
+            and blob.hash not in downloads.paths
+            and not await asyncio.to_thread(self._blobs.verify, blob.hash)
+        ]:
+            raise ArchiveRequiredError(None, absent_hashes)
+
+    async def _download_required_files(
+        self,
+        state: LedgerState,
+        required: ArchiveRequiredError,
+        downloads: _Downloads,
+        stack: AsyncExitStack,
+    ) -> None:
+        """The files exist until `stack` closes."""
+        for blob_hash in required.blob_hashes:
             download = self._download_archived_blob(state, blob_hash)
-            return await downloads.enter_async_context(download)
-        return self._blobs.get_path(blob_hash)
+            downloads.paths[blob_hash] = await stack.enter_async_context(download)
+        if checkpoint := required.checkpoint:
+            async with mirrors.create_mirror_session() as session:
+                url = cast(Archive, state.archive).url
+                download = self._download_weights(state, checkpoint, session, url)
+                try:
+                    path = await stack.enter_async_context(download)
+                    downloads.paths[checkpoint.weights_hash] = path
+                except mirrors.MirrorMissError:
+                    # Only one is skipped, so that no request replays the whole archive.
+                    if downloads.absent_version is not None:
+                        raise
+                    downloads.absent_version = checkpoint.version
 
-    async def _verify_weights(self, state: LedgerState, version: Version, path: Path) -> bool:
-        call = partial(verify_snapshot, path, version.weights_hash)
-        return await self._process.run_call(call, state.genesis.weights.size_bytes)
+    async def _verify_weights(self, path: Path, weights_hash: str) -> bool:
+        """The caller holds `_verification_lock`."""
+        size_bytes = 0
+        with suppress(OSError):  # The verification then fails too.
+            size_bytes = (await asyncio.to_thread(path.stat)).st_size
+        call = partial(verify_snapshot, path, weights_hash)
+        return await self._process.run_call(call, size_bytes)
 
     async def _save_weights(
         self,
@@ -133,12 +240,19 @@ class VersionRebuilder:
 
     @asynccontextmanager
     async def _download_weights(
-        self, state: LedgerState, version: Version, session: aiohttp.ClientSession, base_url: str
+        self,
+        state: LedgerState,
+        version: Version,
+        session: aiohttp.ClientSession,
+        base_url: str,
+        timeout_s: float = _DOWNLOAD_TIMEOUT_S,
     ) -> AsyncIterator[Path]:
         url = f"{base_url}/{mirrors.get_weights_key(version)}"
-        async with self._download_file(session, url, state.genesis.weights.size_bytes) as path:
-            if not await self._verify_weights(state, version, path):
-                raise mirrors.MirrorError(f"{url} is corrupt: its weights do not have that hash")
+        size_bytes = state.genesis.weights.size_bytes
+        async with self._download_file(session, url, size_bytes, timeout_s) as path:
+            async with self._verification_lock:
+                if not await self._verify_weights(path, version.weights_hash):
+                    raise mirrors.MirrorMissError(f"{url} is corrupt: it has other weights")
             yield path
 
     @asynccontextmanager
@@ -162,15 +276,18 @@ class VersionRebuilder:
 
     @asynccontextmanager
     async def _download_file(
-        self, session: aiohttp.ClientSession, url: str, max_bytes: int
+        self,
+        session: aiohttp.ClientSession,
+        url: str,
+        max_bytes: int,
+        timeout_s: float = _DOWNLOAD_TIMEOUT_S,
     ) -> AsyncIterator[Path]:
+        await asyncio.to_thread(recreate_directory, self._snapshots.directory)
         with tempfile.NamedTemporaryFile(
             suffix=TEMPORARY_SUFFIX, prefix=".", dir=self._snapshots.directory
         ) as file:
             path = Path(file.name)
-            await mirrors.append_from_url(
-                session, url, path, max_bytes, timeout_s=_DOWNLOAD_TIMEOUT_S
-            )
+            await mirrors.append_from_url(session, url, path, max_bytes, timeout_s=timeout_s)
             yield path
             await asyncio.to_thread(file.close)  # Deleting a large file blocks.
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -13,11 +13,12 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
-from mirelay.replica.blobs.rebuilder import VersionRebuilder
+from mirelay.replica.blobs.rebuilder import REBUILD_ERRORS, ArchiveRequiredError, VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.storage.blobs import BlobStore, BlobUnavailableError
+from mirelay.storage.snapshots import get_snapshot_path
 
 _VERIFICATION_LIFETIME_S = 60.0
 _MAX_VERIFIED_FILE_COUNT = 1024
@@ -33,7 +34,7 @@ class _VerifiedFiles:
         self._records: OrderedDict[Path, tuple[int, float]] = OrderedDict()
 
     def __contains__(self, path: Path) -> bool:
-        with contextlib.suppress(KeyError, FileNotFoundError):
+        with contextlib.suppress(KeyError, OSError):
             change_time_ns, expiry_s = self._records[path]
             return time.monotonic() < expiry_s and path.stat().st_ctime_ns == change_time_ns
         return False
@@ -43,7 +44,7 @@ class _VerifiedFiles:
         self._records.pop(path, None)
         try:
             change_time_ns = path.stat().st_ctime_ns
-        except FileNotFoundError:
+        except OSError:
             return False
         self._records[path] = (change_time_ns, time.monotonic() + _VERIFICATION_LIFETIME_S)
         if len(self._records) > _MAX_VERIFIED_FILE_COUNT:
@@ -67,9 +68,13 @@ class ServedFiles:
         self._scrubber = repair.scrubber
         self._quotas = quotas
         self._verified_files = _VerifiedFiles()
-        self._rebuild_lock = asyncio.Lock()  # One copy of the weights in memory at a time.
+        # Each leaves at most one operation with a quota ahead of one without.
+        self._limited_verification_lock = asyncio.Lock()
         self._limited_rebuild_lock = asyncio.Lock()
+        self._limited_archive_lock = asyncio.Lock()
         self._verification_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        # By hash, so that the retries of a request do not download the same files concurrently.
+        self._download_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def find_blob_path(self, blob_hash: str) -> Path | None:
         path = self._blobs.get_path(blob_hash)
@@ -78,7 +83,10 @@ class ServedFiles:
         # Concurrent requests would otherwise occupy every thread with hashing the same file.
         async with self._verification_locks.setdefault(blob_hash, asyncio.Lock()):
             if path not in self._verified_files:
-                is_intact = await self._scrubber.verify_blob(blob_hash)
+                try:
+                    is_intact = await self._scrubber.verify_blob(blob_hash)
+                except OSError as error:
+                    raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
                 if not (is_intact and self._verified_files.add_path(path)):
                     return None
         return path
@@ -87,7 +95,7 @@ class ServedFiles:
         self, state: LedgerState, blob_hash: str, quota_key: str | None
     ) -> Path:
         """Store a temporary copy, for a client that does not read the archive itself."""
-        async with self._acquire_rebuilder(quota_key):
+        async with self._acquire_archive(blob_hash, quota_key):
             if path := await self.find_blob_path(blob_hash):
                 return path
             try:
@@ -101,23 +109,55 @@ class ServedFiles:
         self, state: LedgerState, version: int, quota_key: str | None = None
     ) -> Path:
         """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
-        if path := self._find_verified_snapshot(state.versions[version]):
-            return path
-        is_recent = version == _get_recent_version(state)
-        async with self._acquire_rebuilder(None if is_recent else quota_key):
-            return await self._rebuild_version(state, version)
+        record = state.versions[version]
+        if version == _get_recent_version(state):
+            quota_key = None
+        try:
+            path = (
+                self._find_verified_snapshot(record)
+                or await self._verify_stored_snapshot(record, quota_key)
+                or await self._rebuild_version(state, version, quota_key)
+            )
+        except REBUILD_ERRORS as error:
+            if isinstance(error, BlobUnavailableError):
+                with contextlib.suppress(OSError):
+                    await self._scrubber.verify_blob(error.blob_hash)
+            raise RequestError(
+                ErrorCode.STORAGE_UNAVAILABLE, f"Cannot rebuild version {version} now: {error}"
+            ) from error
+        self._rebuilder.pin_version(record)
+        return path
+
+    async def get_stored_weights_path(self, weights_hash: str) -> Path:
+        """For a peer. It needs no ledger, since this replica may be recovering too."""
+        checkpoint_path = get_snapshot_path(self._rebuilder.checkpoints.directory, weights_hash)
+        try:
+            path = await self._verify_weights(weights_hash, checkpoint_path)
+        except OSError as error:
+            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error)) from error
+        if path is None:
+            raise RequestError(ErrorCode.NOT_FOUND, f"No stored weights have hash {weights_hash}.")
+        return path
 
     @contextlib.asynccontextmanager
-    async def _acquire_rebuilder(self, quota_key: str | None) -> AsyncIterator[None]:
+    async def _acquire_archive(self, file_hash: str, quota_key: str | None) -> AsyncIterator[None]:
+        async with (
+            self._acquire_rebuilder(self._limited_archive_lock, quota_key),
+            self._download_locks.setdefault(file_hash, asyncio.Lock()),
+        ):
+            yield
+
+    @contextlib.asynccontextmanager
+    async def _acquire_rebuilder(
+        self, limited_lock: asyncio.Lock, quota_key: str | None
+    ) -> AsyncIterator[None]:
         if quota_key is None:
-            async with self._rebuild_lock:
-                yield
+            yield
             return
         rebuild_time = self._quotas.rebuild_time
         rebuild_time.check_quota(quota_key)
         with self._quotas.rebuilds.acquire(quota_key):
-            # The outer lock leaves at most one limited rebuild ahead of an unlimited one.
-            async with self._limited_rebuild_lock, self._rebuild_lock:
+            async with limited_lock:
                 rebuild_time.check_quota(quota_key)
                 start_time = time.monotonic()
                 try:
@@ -143,19 +183,44 @@ class ServedFiles:
         path = self._rebuilder.find_path(version)
         return path if path is not None and path in self._verified_files else None
 
-    async def _rebuild_version(self, state: LedgerState, version: int) -> Path:
+    async def _verify_stored_snapshot(self, record: Version, quota_key: str | None) -> Path | None:
+        if (path := self._rebuilder.find_path(record)) is None:
+            return None
+        async with self._acquire_rebuilder(self._limited_verification_lock, quota_key):
+            return await self._verify_weights(record.weights_hash, path)
+
+    async def _verify_weights(self, weights_hash: str, expected_path: Path) -> Path | None:
+        async with self._verification_locks.setdefault(weights_hash, asyncio.Lock()):
+            if expected_path in self._verified_files:
+                return expected_path
+            path = await self._rebuilder.find_verified_path(weights_hash)
+            return path if path and self._verified_files.add_path(path) else None
+
+    async def _rebuild_version(
+        self, state: LedgerState, version: int, quota_key: str | None
+    ) -> Path:
+        weights_hash = state.versions[version].weights_hash
+        try:
+            async with (
+                self._acquire_rebuilder(self._limited_rebuild_lock, quota_key),
+                self._verification_locks.setdefault(weights_hash, asyncio.Lock()),
+            ):
+                return await self._write_once(state, version, self._rebuilder.write_local_version)
+        except ArchiveRequiredError:
+            async with self._acquire_archive(weights_hash, quota_key):
+                return await self._write_once(state, version, self._rebuilder.write_version)
+
+    async def _write_once(
+        self,
+        state: LedgerState,
+        version: int,
+        write_version: Callable[[LedgerState, int], Awaitable[Path]],
+    ) -> Path:
         if path := self._find_verified_snapshot(state.versions[version]):
             return path
         # This counts as a use, so that old versions do not evict the snapshot for newcomers.
         self._rebuilder.find_path(state.versions[_get_recent_version(state)])
-        try:
-            path = await self._rebuilder.write_version(state, version)
-        except (BlobUnavailableError, OSError) as error:
-            if isinstance(error, BlobUnavailableError):
-                await self._scrubber.verify_blob(error.blob_hash)
-            raise RequestError(
-                ErrorCode.STORAGE_UNAVAILABLE, f"Cannot rebuild version {version} now: {error}"
-            ) from error
+        path = await write_version(state, version)
         self._verified_files.add_path(path)
         return path
 

@@ -121,6 +121,9 @@ class ReadApi:
 
     async def get_immutable_weights(self, request: web.Request) -> Download:
         """A cache needs the hash in the URL, because a restored ledger reuses version numbers."""
+        if _is_peer_request(request):
+            path = await self._files.get_stored_weights_path(request.match_info["hash"])
+            return create_file_download(request, path)
         version = parse_integer("version", request.match_info["version"])
         state, weights_hash = self._state, request.match_info["hash"]
         if version > state.head.version or state.versions[version].weights_hash != weights_hash:
@@ -140,11 +143,10 @@ class ReadApi:
         """For operator processes. It also answers during recovery, since peers may need it."""
         blob_hash = request.match_info["hash"]
         path = await self._files.find_blob_path(blob_hash)
-        if path is None and self._is_archived(blob_hash):
+        # A replica that catches up needs only the release index.
+        if path is None and self._is_archived(blob_hash) and not _is_peer_request(request):
             quota_key = _get_quota_key(request)
-            # A replica that catches up needs only the release index.
-            if quota_key is not None or get_caller_identity(request).role != "replica":
-                path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
+            path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
         if path is None:
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE,
@@ -196,6 +198,10 @@ class ReadApi:
 def _get_quota_key(request: web.Request) -> str | None:
     connection = request.get(CONNECTION)
     return connection.quota_key if connection else None
+
+
+def _is_peer_request(request: web.Request) -> bool:
+    return _get_quota_key(request) is None and get_caller_identity(request).role == "replica"
 
 
 def _allow_caching(download: Download) -> Download:
