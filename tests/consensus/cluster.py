@@ -61,6 +61,7 @@ class Process:
             is_disk_trusted=is_trusted,
             random=cluster.random,
             now_ms=self.now_ms,
+            is_trust_overridden=is_override,
         )
         self.update_limit()
         self._schedule_step(cluster.random.randrange(cluster.tick_interval_ms), self._handle_tick)
@@ -98,7 +99,8 @@ class Process:
         if missing := self._find_missing_blobs(entries):
             self.cluster.statistics["cut_appends"] += 1
             self._fetch_blobs(missing)
-            self._schedule_step(self.machine.fetch_delay_ms, self.receive_message, message)
+            if self.cluster.is_blob_available(missing[0].payload):
+                self._schedule_step(self.machine.fetch_delay_ms, self.receive_message, message)
             prefix = entries[: missing[0].index - entries[0].index]
             message = msgspec.structs.replace(message, entries=prefix)
         previous_term = self.node.term

@@ -29,6 +29,8 @@ class Machine:
     write_delay_ms: int = 0
     send_delay_ms: int = 0
     is_disk_full: bool = False
+    is_disk_frozen: bool = False  # No log write completes, and no blob is read or stored.
+    is_port_blocked: bool = False  # Peers fetch no blob, but consensus messages still arrive.
     drops_replies: bool = False  # Requests of clients still arrive.
     is_retired: bool = False  # A retired machine never starts again.
     process: object = None

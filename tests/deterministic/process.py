@@ -14,6 +14,7 @@ TICK_INTERVAL_MS = 200
 MAINTENANCE_INTERVAL_MS = 1500
 FETCH_CONCURRENCY = 4  # For each of the two queues, as in `BlobFetcher`.
 FETCH_RETRY_DELAY_MS = 200
+HUNG_DISK_MS = 10_000  # As in `UploadApi`.
 
 
 class Process:
@@ -41,6 +42,7 @@ class Process:
             is_disk_trusted=is_trusted,
             random=world.random,
             now_ms=self.now_ms,
+            is_trust_overridden=is_override,
         )
         peers = PeerDirectory(self.replica_id, machine.configured_peers)
         inventory = BlobInventory(machine.blob_sizes)
@@ -95,6 +97,10 @@ class Process:
             if self.machine.is_disk_full:
                 scheduler.clock.record_disruption()
                 raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The disk is full.")
+            if self.machine.is_disk_frozen:
+                self.core.record_slow_upload()
+                self.schedule_step(HUNG_DISK_MS, self._check_hung_upload)
+                raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The upload timed out.")
             self._store_blob(declaration.segment)
         scheduler.record_stored_segment()
 
@@ -122,6 +128,10 @@ class Process:
         self.world.checker.record_write(self.replica_id, self.outstanding_write)
         self.outstanding_write = None
 
+    def _check_hung_upload(self):
+        if self.machine.is_disk_frozen:
+            self.core.record_failed_upload()
+
     def _run_step(self, action, arguments):
         if self.machine.process is not self:
             return
@@ -144,6 +154,8 @@ class Process:
         effects = core.advance(self.now_ms)
         if self.node.is_active:
             self.machine.write_counter = self.node.durable_hard_state.write_id
+        else:
+            self.machine.write_counter = None
         world.checker.check_step(self, effects)
         self._record_handover(effects.handover)
         if effects.write is not None:
@@ -164,6 +176,9 @@ class Process:
             self.world.record_event("handover", handover.cause.name.lower(), self.machine)
 
     def _finish_write(self):
+        if self.machine.is_disk_frozen:
+            self.schedule_step(TICK_INTERVAL_MS, self._finish_write)
+            return
         if self.machine.is_disk_full and self.world.random.random() < 0.1:
             # The log has some preallocated space. A failed write ends the process.
             self.outstanding_write = None
@@ -188,7 +203,9 @@ class Process:
                 self.schedule_step(delay_ms, self._fetch_blob, blob)
 
     def _fetch_blob(self, blob):
-        if not self.machine.is_disk_full and self.world.download_blob(self, blob):
+        if self.machine.is_disk_frozen:
+            self.schedule_step(TICK_INTERVAL_MS, self._fetch_blob, blob)
+        elif not self.machine.is_disk_full and self.world.download_blob(self, blob):
             self._fetch_queues.pop(blob.hash)
             self._store_blob(blob)
         elif not self.core.is_blob_needed(blob):

@@ -200,7 +200,7 @@ class World:
             if (
                 machine is not None
                 and (peer := machine.process) is not None
-                and not peer.is_paused
+                and not (peer.is_paused or machine.is_disk_frozen or machine.is_port_blocked)
                 and self.are_connected(process.machine, machine)
                 and peer.core.peers.is_current(process.machine.identity)
             ):

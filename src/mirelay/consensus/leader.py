@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from mirelay.consensus.errors import InvalidMessageError
 from mirelay.consensus.messages import (
     MAX_BATCH_ENTRIES,
+    NO_PROCESS_NONCE,
     AppendReply,
     AppendRequest,
     Entry,
@@ -40,7 +41,9 @@ class Leader:
         self.elected_ms = state.now_ms
         self.quorum_contact_ms = quorum_contact_ms
         # An ACTIVE leader appends a `Rejoin` too, since only entries of its term can be committed.
-        self._append_rejoin(Rejoin(state.replica_id, state.boot_nonce, is_cold_start))
+        # It may crash before storing that entry, which must not refute its successor's `DiskClaim`.
+        boot_nonce = NO_PROCESS_NONCE if state.is_active else state.boot_nonce
+        self._append_rejoin(Rejoin(state.replica_id, boot_nonce, is_cold_start))
         self.first_index = state.log.last_index
         self._progress = {peer_id: self._create_progress() for peer_id in state.peer_ids}
 
@@ -118,6 +121,10 @@ class Leader:
         reply = self._progress[peer_id].reply
         return reply is not None and reply.is_active and reply.acknowledged_index >= index
 
+    def list_replies(self) -> list[AppendReply]:
+        """Return the newest reply of each follower that has answered in this term."""
+        return [progress.reply for progress in self._progress.values() if progress.reply]
+
     def _create_progress(self) -> Progress:
         return Progress(self._state.log.last_index, self._heartbeat_interval_ms)
 
@@ -129,8 +136,7 @@ class Leader:
     def _get_quorum_value(
         self, own_value: int, get_value: Callable[[AppendReply], int]
     ) -> int | None:
-        replies = (progress.reply for progress in self._progress.values())
-        values = [(reply, get_value(reply)) for reply in replies if reply]
+        values = [(reply, get_value(reply)) for reply in self.list_replies()]
         return get_quorum_value(self._state.replica_count, own_value, self._state.is_active, values)
 
     def _create_request(

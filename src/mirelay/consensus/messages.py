@@ -12,6 +12,8 @@ MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES
 MAX_BATCH_ENTRIES = 1024
 # An entry adds at most 40 bytes to its payload, and the other fields need fewer than 256.
 MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + 64 * MAX_BATCH_ENTRIES
+# In the `Rejoin` of a leader that is already ACTIVE, which activates no process.
+NO_PROCESS_NONCE = 0
 
 Unsigned = Annotated[int, msgspec.Meta(ge=0)]
 # The boot nonce of each replica as the requester last saw it, indexed by replica id.
@@ -38,6 +40,16 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     @property
     def payload_size(self) -> int:
         return len(self.payload) if isinstance(self.payload, bytes) else 0
+
+
+class DiskClaim(msgspec.Struct, frozen=True, array_like=True):
+    """Sent by a process that is ACTIVE only because its write counter matched its disk.
+
+    The disk is old if a `Rejoin` of that replica after `commit_index` has an unknown nonce.
+    """
+
+    commit_index: Unsigned
+    known_nonces: frozenset[Unsigned]
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -71,6 +83,7 @@ class VoteRequest(Request, frozen=True):
     is_pre_vote: bool
     last_index: Unsigned
     last_term: Unsigned
+    refuted_nonce: Unsigned | None = None  # The target's boot nonce, if its `DiskClaim` is false.
 
 
 class VoteReply(Reply, frozen=True):
@@ -78,6 +91,7 @@ class VoteReply(Reply, frozen=True):
     is_granted: bool
     # The voter's log may have lost entries after the candidate's last one.
     has_lost_entries: bool = False
+    disk_claim: DiskClaim | None = None
 
 
 class AppendRequest(Request, frozen=True):
@@ -120,6 +134,8 @@ class AppendReply(Reply, frozen=True):
     acknowledged_index: Unsigned
     rejection: Rejection | None
     max_rules_version: Unsigned = 1  # Of the sender's ledger. Consensus does not read it.
+    disk_claim: DiskClaim | None = None
+    fetched_bytes: Unsigned = 0  # Of blobs, since the sender started.
 
 
 class TermNotice(Header, frozen=True):

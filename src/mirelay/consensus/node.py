@@ -7,7 +7,11 @@ write from `take_write`, updates its `WriteCounter`, and sends the result of `ta
 import random
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from mirelay.consensus.buffered_log import BufferedLog
+from mirelay.consensus.commit_timer import CommitTimer
+from mirelay.consensus.disk_claims import ClaimVerifier, list_known_nonces, list_rejoin_nonces
 from mirelay.consensus.election import Election
 from mirelay.consensus.errors import InvalidMessageError, InvariantError, NotLeaderError
 from mirelay.consensus.follower import Follower
@@ -17,6 +21,7 @@ from mirelay.consensus.messages import (
     MAX_BATCH_ENTRIES,
     AppendReply,
     AppendRequest,
+    DiskClaim,
     Entry,
     RaftMessage,
     Request,
@@ -56,7 +61,9 @@ class RaftNode:
     """One replica process. It is not thread-safe.
 
     `boot_nonce` is a fresh random unsigned 64-bit integer. Unless `is_disk_trusted`, the node is
-    RECOVERING until its own `Rejoin` entry is committed. `now_ms` is a monotonic clock.
+    RECOVERING until its own `Rejoin` entry is committed. A trusted node also becomes RECOVERING if
+    the replica turns out to have run on another disk, unless `is_trust_overridden` by the operator.
+    `now_ms` is a monotonic clock.
     """
 
     def __init__(
@@ -69,6 +76,7 @@ class RaftNode:
         is_disk_trusted: bool,
         random: random.Random,
         now_ms: int,
+        is_trust_overridden: bool = False,
     ) -> None:
         if not 0 <= boot_nonce < 1 << 64:
             raise ValueError(f"boot_nonce is {boot_nonce}, expected an unsigned 64-bit integer")
@@ -88,6 +96,13 @@ class RaftNode:
             now_ms=now_ms,
         )
         self._state.record_nonce(config.replica_id, boot_nonce)
+        # As in `DiskClaim`. None unless only the write counter vouches for the disk.
+        self._known_nonces: frozenset[int] | None = None
+        if is_disk_trusted and not is_trust_overridden and config.replica_count > 1:
+            self._known_nonces = list_known_nonces(config.replica_id, self._state.log, hard_state)
+        self._claim_verifier = ClaimVerifier(self._state.log)
+        self._commit_timer = CommitTimer(config.replica_count)
+        self._fetched_bytes = 0
         self._durable_state = hard_state
         self._outstanding_write: LogWrite | None = None
         self._write_count = 0
@@ -192,6 +207,7 @@ class RaftNode:
             if self._leader.transfer and now_ms >= self._leader.transfer.deadline_ms:
                 self._leader.transfer = None
             self._check_quorum(self._leader)
+            self._check_commits()
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
             self._suspend_campaign()
             if self.last_index > 0:
@@ -268,6 +284,14 @@ class RaftNode:
         """
         self._state.is_repair_failing = True
 
+    def record_fetched_bytes(self, byte_count: int) -> None:
+        """Report a received part of a blob. A leader stays while its followers make progress."""
+        self._fetched_bytes += byte_count
+
+    def set_commit_allowance(self, allowance_ms: int) -> None:
+        """Extend the commit timeout by the time that hashing and syncing blobs may take."""
+        self._commit_timer.allowance_ms = allowance_ms
+
     def take_messages(self) -> list[RaftMessage]:
         """Return the messages that are safe to send now."""
         messages, self._outbox = self._outbox, []
@@ -284,7 +308,7 @@ class RaftNode:
                 self._held_vote = None
             if self._follower and (reply := self._follower.take_reply()):
                 messages.append(reply)
-        return messages
+        return list(map(self._complete_message, messages))
 
     def take_write(self) -> LogWrite | None:
         """Return the next write, unless one is outstanding or nothing needs to be stored."""
@@ -320,6 +344,23 @@ class RaftNode:
         durable, state = self._durable_state, self._state
         return durable.term == state.term and durable.voted_for == state.voted_for
 
+    def _complete_message(self, message: RaftMessage) -> RaftMessage:
+        """Add the fields that no role knows."""
+        if isinstance(message, VoteRequest):
+            refuted_nonce = self._claim_verifier.get_refuted_nonce(message.target)
+            return replace(message, refuted_nonce=refuted_nonce)
+        if isinstance(message, AppendReply):
+            message = replace(message, fetched_bytes=self._fetched_bytes)
+        if isinstance(message, AppendReply | VoteReply) and self._known_nonces is not None:
+            message = replace(message, disk_claim=DiskClaim(self.commit_index, self._known_nonces))
+        return message
+
+    def _distrust_disk(self) -> None:
+        if self._known_nonces is not None:
+            self._state.is_active = False
+            self._known_nonces = self._held_vote = None
+            self._outbox.clear()  # Its replies say ACTIVE, and would be sent without a claim.
+
     def _check_message(self, message: RaftMessage) -> None:
         replica_id, replica_count = self._config.replica_id, self._config.replica_count
         is_peer = 0 <= message.source < replica_count and message.source != replica_id
@@ -345,11 +386,18 @@ class RaftNode:
         self._leader_id = request.source
         # A replica that forgot its vote in this term must not cast another one.
         state.voted_for = Vote(request.source, request.boot_nonce)
+        if self._known_nonces is not None:
+            entries = (entry for entry in request.entries if entry.index > state.commit_index)
+            if list_rejoin_nonces(state.replica_id, entries) - self._known_nonces:
+                self._distrust_disk()
         self._follower = self._follower or Follower(state, request)
         self._follower.handle_request(request)
+        self._claim_verifier.discard_results()
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
         state = self._state
+        if request.refuted_nonce == state.boot_nonce:
+            self._distrust_disk()
         reply = VoteReply(
             source=state.replica_id,
             target=request.source,
@@ -410,6 +458,12 @@ class RaftNode:
     def _handle_reply(self, reply: AppendReply | VoteReply) -> None:
         if reply.term != self._state.term or reply.request_nonce != self._state.boot_nonce:
             return
+        is_counted = reply.is_granted if isinstance(reply, VoteReply) else self.is_leader
+        if is_counted and (claim := reply.disk_claim):
+            is_valid = self._claim_verifier.verify_claim(reply.source, reply.boot_nonce, claim)
+            if is_valid is None:
+                return  # The request is repeated, and the scan continues with the next reply.
+            reply = replace(reply, is_active=reply.is_active and is_valid)
         if isinstance(reply, AppendReply) and self._leader:
             self._leader.handle_reply(reply)
         elif isinstance(reply, VoteReply):
@@ -443,6 +497,18 @@ class RaftNode:
         contact_ms = max(leader.quorum_contact_ms, leader.elected_ms)
         if self._state.now_ms - contact_ms >= self._config.election_timeout_ms:
             self._become_follower()
+
+    def _check_commits(self) -> None:
+        state, timer = self._state, self._commit_timer
+        if self._leader is None:
+            return
+        timer.record_progress(state.replica_id, state.acknowledged_index, 0, state.now_ms)
+        for reply in self._leader.list_replies():
+            timer.record_progress(
+                reply.source, reply.acknowledged_index, reply.fetched_bytes, state.now_ms
+            )
+        if timer.check_expiry(state.commit_index, state.log.last_index, state.now_ms):
+            self.relinquish_leadership()
 
     def _enter_term(self, term: int) -> None:
         self._state.term = term
@@ -479,6 +545,7 @@ class RaftNode:
     def _become_leader(self, quorum_contact_ms: int, *, is_cold_start: bool) -> None:
         self._election = self._overdue_election = None
         self._leader_id = self._config.replica_id
+        self._commit_timer.record_election(self._state.now_ms)
         self._leader = Leader(
             self._state,
             quorum_contact_ms=quorum_contact_ms,

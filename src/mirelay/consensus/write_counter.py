@@ -10,8 +10,8 @@ Obligations of the host:
 2. While the node is ACTIVE, call `record(node.durable_hard_state)` before sending any message or
    client response. A call that repeats the previous state costs nothing. Stop if it raises.
 3. Never call `record` while the node is RECOVERING.
-4. Use one path for all processes of a replica. Call `clear()` if the replica has run elsewhere
-   since the last `record`, because this machine's counter is then outdated.
+4. Call `clear()` before starting a write of a node that was ACTIVE and has become RECOVERING. It
+   has learned that the replica ran elsewhere, so this machine's counter is outdated.
 """
 
 import os

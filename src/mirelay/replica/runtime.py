@@ -56,6 +56,7 @@ class ReplicaRuntime:
         self.are_blobs_needed = asyncio.Event()
         self._log = snapshots.log
         self._counter = counter
+        self._was_active = core.node.is_active
         self._inbox: deque[tuple[NodeIdentity, Message]] = deque()
         self._write: asyncio.Future[None] | None = None
         self._outcomes: dict[str, asyncio.Future[Receipt | RequestError]] = {}
@@ -168,6 +169,10 @@ class ReplicaRuntime:
         core = self.core
         if core.node.is_active:
             self._counter.record_state(core.node.durable_hard_state)
+        elif self._was_active:
+            _logger.warning("This replica has run with another disk since this one was written.")
+            self._counter.clear()
+        self._was_active = core.node.is_active
         if effects.write is not None:
             self._write = asyncio.wrap_future(log_thread.submit(self._log.write, effects.write))
             self._write.add_done_callback(lambda _: self.schedule_advance())
