@@ -12,6 +12,8 @@ from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.failover import (
+    MAX_SILENCE_TIMEOUT_S,
+    REPLICA_STATUS_CALL,
     SILENCE_TIMEOUT_S,
     CallExecution,
 )
@@ -26,7 +28,7 @@ from mirelay.client.verification import verify_genesis
 from mirelay.protocol.api import (
     NetworkDescription,
 )
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.network import Genesis, Parameters, RecipeRecord
 from mirelay.protocol.tokens import Invite
@@ -34,6 +36,8 @@ from mirelay.protocol.types import T
 
 DEFAULT_TIMEOUT_S = 30.0
 _MEMBER_REFRESH_INTERVAL_S = 2.0
+_REBUILD_TIMEOUT_S = 600.0
+_BUSY_RETRY_DELAY_S = 2.0
 
 
 class BaseClient:
@@ -124,6 +128,42 @@ class BaseClient:
         while self._genesis is None or not self._membership.members:
             await self.get_network()
         return self._genesis
+
+    async def wait_for_file(self, path: str) -> None:
+        """Return once a replica serves `path`. One that must rebuild it first sends nothing.
+
+        Raise `NetworkUnavailableError` as soon as every replica has failed or refused.
+        """
+        replica_ids, failures = range(self.replica_count), []
+        tasks = [asyncio.create_task(self._poll_file(path, item)) for item in replica_ids]
+        try:
+            for task in asyncio.as_completed(tasks, timeout=_REBUILD_TIMEOUT_S):
+                try:
+                    return await task
+                except (AttemptError, NetworkUnavailableError, RequestError) as error:
+                    failures.append(str(error))
+        except TimeoutError:
+            failures.append(f"the rebuild exceeds {_REBUILD_TIMEOUT_S:g} s")
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        details = "; ".join(dict.fromkeys(failures))
+        raise NetworkUnavailableError(f"No replica serves {path} ({details})")
+
+    async def _poll_file(self, path: str, replica_id: int) -> None:
+        call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
+        while True:
+            await self._call_replica(REPLICA_STATUS_CALL, replica_id)  # A paused one is silent too.
+            try:
+                return await self._transport.send_attempt(call, replica_id, MAX_SILENCE_TIMEOUT_S)
+            except AttemptError as error:
+                if not isinstance(error.__cause__, TimeoutError):
+                    raise
+            except RequestError as error:
+                if error.code not in (ErrorCode.RATE_LIMITED, ErrorCode.OVERLOADED):
+                    raise
+                await asyncio.sleep(_BUSY_RETRY_DELAY_S)
 
     async def _call_replica(self, call: Call[T], replica_id: int) -> T:
         """Make one attempt, for routes that describe the replica and not the ledger."""

@@ -79,7 +79,7 @@ async def export_model(
 
     def iterate_weights() -> Iterator[Weights]:
         # One version at a time, because eight copies of a large model do not fit in memory.
-        for number in versions:
+        for number in (*versions[:-1], version):  # A restore outlasts its archived source.
             yield asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop).result()
 
     weights = await asyncio.to_thread(average_weights, iterate_weights())

@@ -3,18 +3,21 @@
 import asyncio
 import itertools
 import math
+import re
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from mirelay.client.errors import InvalidResponseError
+from msgspec.structs import replace
+
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import (
     count_stored_bytes,
     download_blob,
     download_weights,
 )
-from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, iterate_lineage
 from mirelay.protocol.api import SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
@@ -28,6 +31,7 @@ _LOCAL_READ_COST = 0.1  # Of reading and decoding a local byte, relative to down
 # The size limit of the directory, in snapshots: by default, and at least.
 MAX_DISK_SNAPSHOT_COUNT = 4
 MIN_DISK_SNAPSHOT_COUNT = 2
+_FILE_NAME_REGEX = re.compile(r"\d{10,}-(weights\.safetensors|[0-9a-f]{64}\.segment)(\.partial)?")
 
 
 class WeightsSynchronizer:
@@ -81,7 +85,9 @@ class WeightsSynchronizer:
         weights_hash = lineage[0].weights_hash
         async with self._lock:
             try:
-                weights = self._cache.get(weights_hash) or await self._build_weights(lineage)
+                weights = self._cache.get(weights_hash) or await self._build_weights(
+                    version, lineage
+                )
             finally:
                 self._planned_total_bytes = 0
             self.add_weights(weights_hash, weights)
@@ -115,8 +121,16 @@ class WeightsSynchronizer:
         if version not in self._records:
             raise RequestError(ErrorCode.NOT_FOUND, f"Version {version} does not exist.")
 
-    async def _build_weights(self, lineage: list[Version]) -> Weights:
+    async def _build_weights(self, version: int, lineage: list[Version]) -> Weights:
         base_index = await self._select_base(lineage)
+        base = lineage[base_index]
+        may_be_archived = base.version // CHECKPOINT_INTERVAL < version // CHECKPOINT_INTERVAL
+        # The mirrors and the archive may have changed during days in the queue.
+        if may_be_archived or base.weights_hash not in self._cache:
+            archive = (await self._client.get_network()).archive
+            if archive and base.version < archive.version_count <= version:
+                lineage = self._exclude_archived_versions(version, lineage, archive.version_count)
+                base_index = await self._select_base(lineage)
         base = lineage[base_index]
         await self._plan_downloads(lineage[: base_index + 1])
         # A client that follows the head would only wait for a mirror, which lags behind it.
@@ -125,11 +139,7 @@ class WeightsSynchronizer:
             weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
         else:
             await self._evict_files(base.version)
-            await (
-                self._client.get_network()
-            )  # The mirrors may have changed during days in the queue.
-            path = self._get_snapshot_path(base)
-            weights = await download_weights(self._client, base, path, is_mirrored=True)
+            weights = await self._download_snapshot(base)
         for index in reversed(range(base_index)):
             record, parent = lineage[index], lineage[index + 1]
             if record.turn_id is None:
@@ -151,6 +161,27 @@ class WeightsSynchronizer:
                 f"version {target.version} replays to hash {actual}, expected {target.weights_hash}"
             )
         return weights
+
+    def _exclude_archived_versions(
+        self, version: int, lineage: list[Version], archived_count: int
+    ) -> list[Version]:
+        """Shorten `lineage`, so that no replay from any of its items needs the archive."""
+        kept = [record for record in lineage if record.version >= archived_count]
+        archived = lineage[len(kept)]
+        equal_version = (kept[-1].parent_version or 0) if kept else version
+        if equal_version >= archived_count:  # It restores `archived`.
+            return [*kept, replace(archived, version=equal_version)]
+        return [*kept, archived] if archived.weights_hash in self._cache else kept
+
+    async def _download_snapshot(self, record: Version) -> Weights:
+        client, path = self._client, self._get_snapshot_path(record)
+        try:
+            return await download_weights(client, record, path, is_mirrored=True)
+        except NetworkUnavailableError:
+            if client.retry_policy.is_contributor:  # It retries by itself, with less load.
+                raise
+        await client.wait_for_file(f"/v1/versions/{record.version}/weights")
+        return await download_weights(client, record, path, is_mirrored=True)
 
     async def _plan_downloads(self, lineage: list[Version]) -> None:
         *replayed, base = lineage
@@ -229,7 +260,8 @@ def _estimate_cost(path: Path, size_bytes: int) -> float:
 
 def _prepare_directory(directory: Path, max_bytes: int, protected_prefix: str) -> None:
     directory.mkdir(parents=True, exist_ok=True)
-    sizes = {path: path.stat().st_size for path in sorted(directory.iterdir())}
+    paths = (path for path in directory.iterdir() if _FILE_NAME_REGEX.fullmatch(path.name))
+    sizes = {path: path.stat().st_size for path in sorted(paths)}
     excess_bytes = sum(sizes.values()) - max_bytes
     for path, size in sizes.items():
         if excess_bytes > 0 and not path.name.startswith(protected_prefix):
