@@ -86,10 +86,22 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
 @click.option(
     "--check-all", "is_full_check", is_flag=True, help="Also verify what is already archived."
 )
+@click.option(
+    "--accept-data-loss",
+    "is_loss_accepted",
+    is_flag=True,
+    help="Continue although archived files are missing or corrupt.",
+)
 @directory_option
 @json_option
 def archive_old_versions(
-    store: str, url: str, keep_count: int, is_full_check: bool, directory: Path, as_json: bool
+    store: str,
+    url: str,
+    keep_count: int,
+    is_full_check: bool,
+    is_loss_accepted: bool,
+    directory: Path,
+    as_json: bool,
 ) -> None:
     """Copy old versions to STORE and verify them. The replicas then delete their copies."""
     _require_extra()
@@ -98,12 +110,21 @@ def archive_old_versions(
 
     operator, url = Operator.load(directory), _parse_url(url)
     summary = run_command(
-        archive_versions(operator, ObjectStore(store), url, keep_count, is_full_check=is_full_check)
+        archive_versions(
+            operator,
+            ObjectStore(store),
+            url,
+            keep_count,
+            is_full_check=is_full_check,
+            is_loss_accepted=is_loss_accepted,
+        )
     )
     text = (
         f"{summary.version_count} versions are archived at {url}; "
         f"{summary.uploaded_count} files were uploaded."
     )
+    if summary.lost_keys:
+        text += f" {len(summary.lost_keys)} files of these versions are lost."
     print_result(summary, as_json, text)
 
 

@@ -27,6 +27,7 @@ class ArchiveSummary(msgspec.Struct, frozen=True):
     url: str
     version_count: int
     uploaded_count: int
+    lost_keys: tuple[str, ...] = ()
 
 
 async def archive_versions(
@@ -36,35 +37,66 @@ async def archive_versions(
     keep_count: int,
     *,
     is_full_check: bool = False,
+    is_loss_accepted: bool = False,
 ) -> ArchiveSummary:
     """Archive all but at least the newest `keep_count` versions. An interrupted call resumes.
 
-    With `is_full_check` or a new `url`, the versions that are already archived are checked too.
+    The store must have every file that is already archived, unless `is_loss_accepted`. With
+    `is_full_check` or a new `url`, their hashes are checked too, and not only their sizes.
     """
     await _check_url(store, url)
-    async with NetworkClient(operator.invite, timeout_s=_CLIENT_TIMEOUT_S) as client:
+    async with (
+        operator.connect() as current,
+        NetworkClient(
+            operator.invite, min_index=current.index, timeout_s=_CLIENT_TIMEOUT_S
+        ) as client,
+    ):
         status, previous = await client.get_status(), (await client.get_network()).archive
         archived_count = previous.version_count if previous else 0
-        publisher = Publisher(client, store, is_verified=True)
+        publisher = Publisher(client, store, is_verified=True, archived_count=archived_count)
         first_needed = await _find_first_needed_version(publisher, status, archived_count)
         max_version = min(max(status.version + 1 - keep_count, 0), first_needed)
         limit = get_archive_limit(max_version, status.open_turns)
         is_extension = previous is not None and previous.url == url and not is_full_check
         first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
+        stored_sizes = await store.list_sizes("v1") if is_extension else {}
+        await _repair_archived_versions(client, publisher, archived_count, stored_sizes)
+        if (lost_keys := publisher.lost_keys) and not is_loss_accepted:
+            raise ValueError(
+                f"{len(lost_keys)} archived files are missing or corrupt in {store.location}, and "
+                "no replica or mirror supplies them. Nothing more was archived. Restore them, or "
+                "pass --accept-data-loss to continue without them:\n" + "\n".join(lost_keys)
+            )
         # The archive also has the weights at `stop`, from which an empty replica starts.
-        async for version in publisher.iterate_versions(first_version, stop + 1):
+        async for version in publisher.iterate_versions(archived_count, stop + 1):
             number = version.version
             if lineage.is_checkpoint(version):
                 await publisher.publish_weights(version)
             is_boundary = number % lineage.CHECKPOINT_INTERVAL == 0
-            if is_boundary and number > max(first_version, archived_count):
+            if is_boundary and number > archived_count:
                 await operator.record_archive(Archive(url, number), first_version)
             if number < stop:
                 await publisher.publish_segments(version)
         if stop > first_version:
             # It may repeat the last request: a replica deletes only after one further entry.
             await operator.record_archive(Archive(url, stop), first_version)
-    return ArchiveSummary(url, stop, publisher.uploaded_count)
+    return ArchiveSummary(url, stop, publisher.uploaded_count, tuple(lost_keys))
+
+
+async def _repair_archived_versions(
+    client: NetworkClient, publisher: Publisher, archived_count: int, stored_sizes: dict[str, int]
+) -> None:
+    """Verify or replace each file for which `stored_sizes` lacks the expected size."""
+    weights_bytes = (await client.get_genesis()).weights.size_bytes
+    async for version in publisher.iterate_versions(0, archived_count):
+        key = mirrors.get_weights_key(version)
+        if lineage.is_checkpoint(version) and stored_sizes.get(key) != weights_bytes:
+            await publisher.publish_weights(version)
+        if any(
+            stored_sizes.get(mirrors.get_blob_key(blob.hash)) != blob.size_bytes
+            for blob in version.segments
+        ):
+            await publisher.publish_segments(version)
 
 
 async def _find_first_needed_version(

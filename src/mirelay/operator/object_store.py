@@ -39,6 +39,12 @@ class ObjectStore:
             return True
         return False
 
+    async def list_sizes(self, prefix: str) -> dict[str, int]:
+        """Return the size of each object below the directory `prefix`, by key."""
+        with self._report_errors():
+            pages = self._store.list(prefix)
+            return {item["path"]: item["size"] async for page in pages for item in page}
+
     async def upload_object(self, key: str, source: Path | bytes) -> None:
         """The object appears atomically, and is durable on return."""
         with self._report_errors():

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import logging
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
 from mirelay.client import transfers
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import is_checkpoint
@@ -16,12 +18,26 @@ from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 
+_logger = logging.getLogger(__name__)
+
 
 class Publisher:
-    """With `is_verified`, every object is read back and hashed, and a corrupt one is replaced."""
+    """With `is_verified`, every object is read back and hashed, and a corrupt one is replaced.
 
-    def __init__(self, client: NetworkClient, store: ObjectStore, *, is_verified: bool) -> None:
+    The files of versions below `archived_count` may have no other copy, and then join `lost_keys`.
+    """
+
+    def __init__(
+        self,
+        client: NetworkClient,
+        store: ObjectStore,
+        *,
+        is_verified: bool,
+        archived_count: int = 0,
+    ) -> None:
         self.uploaded_count = 0
+        self.lost_keys: list[str] = []
+        self._archived_count = archived_count
         self._client = client
         self._store = store
         self._is_verified = is_verified
@@ -42,14 +58,18 @@ class Publisher:
     async def publish_segments(self, version: Version) -> None:
         for blob in version.segments:
             await self._publish_file(
+                version,
                 get_blob_key(blob.hash),
+                blob.size_bytes,
                 partial(transfers.download_blob, self._client, blob, is_mirrored=True),
                 partial(transfers.read_verified_blob, blob.hash),
             )
 
     async def publish_weights(self, version: Version) -> None:
         await self._publish_file(
+            version,
             get_weights_key(version),
+            (await self._client.get_genesis()).weights.size_bytes,
             partial(transfers.download_weights, self._client, version, is_mirrored=True),
             partial(transfers.read_verified_weights, version.weights_hash),
         )
@@ -71,7 +91,9 @@ class Publisher:
 
     async def _publish_file(
         self,
+        version: Version,
         key: str,
+        size_bytes: int,
         download: Callable[[Path], Awaitable[object]],
         read_verified: Callable[[Path], object],
     ) -> None:
@@ -81,6 +103,18 @@ class Publisher:
                 with contextlib.suppress(ValueError):
                     await self._verify_object(key, path, read_verified)
                     return
+            if version.version < self._archived_count:
+                path.write_bytes(b"")
+                if (
+                    await self._client.mirrors.fetch_file(key, path, size_bytes, read_verified)
+                    is None
+                ):
+                    try:  # `download` would retry the replicas' refusals until its timeout.
+                        await self._client.wait_for_file(f"/{key}")
+                    except NetworkUnavailableError as error:
+                        _logger.warning("%s", error)
+                        self.lost_keys.append(key)
+                        return
             await download(path)
             await self._store.upload_object(key, path)
             self.uploaded_count += 1
