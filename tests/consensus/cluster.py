@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from mirelay.consensus.log import WriteId, create_genesis_write
+from mirelay.consensus.log import LogLoss, WriteId, create_genesis_write
 from mirelay.consensus.messages import AppendRequest, TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.write_counter import is_state_current
@@ -32,6 +32,7 @@ class Machine:
     counter: WriteId | None = None
     write_delay_ms: int = 1
     fetch_delay_ms: int = 1
+    log_loss: LogLoss | None = None
     is_disk_frozen: bool = False  # No log write completes.
 
 
@@ -61,6 +62,7 @@ class Process:
             is_disk_trusted=is_trusted,
             random=cluster.random,
             now_ms=self.now_ms,
+            log_loss=machine.log_loss,
             is_trust_overridden=is_override,
         )
         self.update_limit()
@@ -84,6 +86,7 @@ class Process:
             self._schedule_step(cluster.random.randint(delay_ms // 2, delay_ms), self._finish_write)
         if node.is_active:
             self.machine.counter = node.durable_hard_state.write_id
+            self.machine.log_loss = None
             cluster.damaged_ids.discard(self.replica_id)
         else:
             self.machine.counter = None

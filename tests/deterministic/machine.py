@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from mirelay.consensus.log import WriteId
+from mirelay.consensus.log import LogLoss, WriteId
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
 from tests.consensus.memory_log_store import MemoryLogStore
@@ -26,6 +26,7 @@ class Machine:
     # Blobs that are listed in `blob_sizes`, and that the next read finds damaged.
     corrupt_hashes: set[str] = field(default_factory=set)
     write_counter: WriteId | None = None  # A reboot clears it.
+    log_loss: LogLoss | None = None
     write_delay_ms: int = 0
     send_delay_ms: int = 0
     is_disk_full: bool = False

@@ -7,6 +7,7 @@ from mirelay.consensus.write_counter import is_state_current
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.disk.trust import restore_commit_index
 from tests.deterministic.snapshots import SnapshotHost
 
 # Coarser than in production, for speed.
@@ -29,6 +30,8 @@ class Process:
         self._fetch_queues = {}  # By the hash of each blob that is being fetched.
         self._unused_hashes = set()
         self._callbacks = {}
+        if machine.log_loss is not None:
+            restore_commit_index(machine.log, world.replica_count)
         hard_state = machine.log.load_hard_state()
         is_trusted = is_override or is_state_current(hard_state, machine.write_counter)
         if not is_trusted:
@@ -42,6 +45,7 @@ class Process:
             is_disk_trusted=is_trusted,
             random=world.random,
             now_ms=self.now_ms,
+            log_loss=machine.log_loss,
             is_trust_overridden=is_override,
         )
         peers = PeerDirectory(self.replica_id, machine.configured_peers)
@@ -154,6 +158,7 @@ class Process:
         effects = core.advance(self.now_ms)
         if self.node.is_active:
             self.machine.write_counter = self.node.durable_hard_state.write_id
+            self.machine.log_loss = None
         else:
             self.machine.write_counter = None
         world.checker.check_step(self, effects)

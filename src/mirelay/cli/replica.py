@@ -35,8 +35,8 @@ _logger = logging.getLogger(__name__)
     "--accept-data-loss",
     "is_loss_accepted",
     is_flag=True,
-    help="For a network with one replica, and for one start: continue from a log that has lost "
-    "committed entries.",
+    help="For one start: let the ledger continue although this log has lost committed entries "
+    "that no other replica has.",
 )
 @log_format_option
 def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_format: str) -> None:

@@ -218,15 +218,21 @@ def _read_damaged_state(path: Path) -> tuple[HardState, LogLoss]:
     return hard_state, loss
 
 
+def create_salvaged_state(stored_state: HardState, last_index: int, last_term: int) -> HardState:
+    """Return the hard state of a valid prefix whose last entry has `last_index` and `last_term`."""
+    if stored_state.term < last_term:
+        return HardState(last_term)
+    # A prefix that ends in an earlier term can have replaced entries from a stale page.
+    commit_index = stored_state.commit_index if stored_state.term == last_term else 0
+    return HardState(stored_state.term, stored_state.voted_for, min(commit_index, last_index))
+
+
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
     positions = ((entry.index, entry.term) for entry in _read_valid_prefix(path))
     last_index, last_term = max(positions, default=(0, 0))
     stored_state, loss = _read_damaged_state(path)
-    # The commit index is dropped, because it may describe other entries than the salvaged ones.
-    hard_state = HardState(term=last_term)
-    if stored_state.term >= last_term:
-        hard_state = HardState(stored_state.term, stored_state.voted_for)
+    hard_state = create_salvaged_state(stored_state, last_index, last_term)
     with closing(_read_valid_prefix(path)) as entries:
         temporary_path = build_database(path, hard_state, itertools.islice(entries, last_index))
     record_log_loss(path, loss)

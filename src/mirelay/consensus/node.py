@@ -16,7 +16,15 @@ from mirelay.consensus.election import Election
 from mirelay.consensus.errors import InvalidMessageError, InvariantError, NotLeaderError
 from mirelay.consensus.follower import Follower
 from mirelay.consensus.leader import Leader, Transfer
-from mirelay.consensus.log import HardState, LogReader, LogWrite, Vote, WriteId, check_payload_size
+from mirelay.consensus.log import (
+    HardState,
+    LogLoss,
+    LogReader,
+    LogWrite,
+    Vote,
+    WriteId,
+    check_payload_size,
+)
 from mirelay.consensus.messages import (
     MAX_BATCH_ENTRIES,
     AppendReply,
@@ -77,6 +85,7 @@ class RaftNode:
         random: random.Random,
         now_ms: int,
         is_trust_overridden: bool = False,
+        log_loss: LogLoss | None = None,
     ) -> None:
         if not 0 <= boot_nonce < 1 << 64:
             raise ValueError(f"boot_nonce is {boot_nonce}, expected an unsigned 64-bit integer")
@@ -94,6 +103,8 @@ class RaftNode:
             commit_index=hard_state.commit_index,
             is_active=is_disk_trusted,
             now_ms=now_ms,
+            release_index=max(hard_state.release_index, log.get_last_index() if log_loss else 0),
+            log_loss=log_loss,
         )
         self._state.record_nonce(config.replica_id, boot_nonce)
         # As in `DiskClaim`. None unless only the write counter vouches for the disk.
@@ -192,6 +203,18 @@ class RaftNode:
         """The hard state of the last completed write, or the initial one."""
         return self._durable_state
 
+    @property
+    def log_loss(self) -> LogLoss | None:
+        return self._state.log_loss
+
+    def may_lack_release(self, index: int) -> bool:
+        """Whether entry `index` is committed, and the log may end before its blobs' release."""
+        return index <= min(self._state.release_index, self._state.known_commit_index)
+
+    def raise_release_index(self, index: int) -> None:
+        """Declare that entries through `index` enter the log without their released blobs."""
+        self._state.release_index = max(self._state.release_index, index)
+
     def get_entries(self, start_index: int, stop_index: int) -> list[Entry]:
         """Return a prefix of [start_index, stop_index), which is empty only if the range is."""
         stop_index = min(stop_index, start_index + MAX_BATCH_ENTRIES)
@@ -210,7 +233,7 @@ class RaftNode:
             self._check_commits()
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
             self._suspend_campaign()
-            if self.last_index > 0:
+            if self.last_index > 0 and not self._state.lacks_known_commits:
                 self._start_election(is_pre_vote=True)
         self._apply_transitions()
 
@@ -280,6 +303,7 @@ class RaftNode:
         """Declare that no peer could supply the blobs of the entry after the limit.
 
         If that entry is uncommitted, the node votes like an old disk that ends at `commit_index`.
+        Otherwise it votes with its whole log.
         Such a vote counts only in a unanimous quorum, whose intact majority protects all commits.
         """
         self._state.is_repair_failing = True
@@ -323,6 +347,7 @@ class RaftNode:
             commit_index=state.commit_index,
             write_id=WriteId(state.boot_nonce, self._write_count),
             previous_write_id=self._durable_state.write_id,
+            release_index=state.release_index,
         )
         self._outstanding_write = LogWrite(hard_state, state.log.begin_write())
         return self._outstanding_write
@@ -409,6 +434,7 @@ class RaftNode:
             request_sent_ms=request.sent_ms,
             is_pre_vote=request.is_pre_vote,
             is_granted=self._can_grant_vote(request),
+            has_lost_entries=state.has_lost_entries_after(request.last_index),
         )
         if not reply.is_granted:
             self._outbox.append(reply)
@@ -444,8 +470,7 @@ class RaftNode:
         state = self._state
         if request.term < state.term or not state.can_vote or self._leader:
             return False
-        last_index = state.commit_index if state.is_limited else state.log.last_index
-        if (request.last_term, request.last_index) < (state.log.get_term(last_index), last_index):
+        if not state.is_log_electable(request.last_term, request.last_index):
             return False
         if request.is_pre_vote:
             # A new term would discard the vote that is being stored, and start another write.
@@ -489,6 +514,7 @@ class RaftNode:
             self._leader.evaluate_quorum()
         if not state.is_active and state.has_recovered and not self.is_activation_deferred:
             state.is_active = True
+            state.log_loss = None
             self._apply_transitions()
 
     def _check_quorum(self, leader: Leader) -> None:

@@ -44,10 +44,8 @@ class NodeState:
 
     @property
     def can_vote(self) -> bool:
-        """A limited replica votes only to replace an uncommitted entry that it cannot repair."""
-        return not self.is_limited or (
-            self.is_repair_failing and (self.acknowledgment_limit or 0) >= self.commit_index
-        )
+        """A limited replica votes only if no peer can repair it, and never as an ACTIVE one."""
+        return not self.is_limited or self.is_repair_failing
 
     @property
     def known_commit_index(self) -> int:

@@ -35,6 +35,7 @@ from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import BlobReference
 from mirelay.replica.append_filter import AppendFilter
+from mirelay.replica.blobs.abandonment import BlobAbandonment
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
@@ -97,6 +98,7 @@ class ReplicaCore:
         # The first request that a leader sent after it had received a message from this process.
         self._first_request: AppendRequest | None = None
         self._append_filter = AppendFilter(inventory)
+        self._abandonment = BlobAbandonment(node, inventory)
         # The inventory cannot replace it: that learns an entry only when its write starts.
         self._retention = BlobRetention()
         self._entry_hashes: AppendOnlyList[str] = AppendOnlyList()
@@ -213,8 +215,12 @@ class ReplicaCore:
 
         A leader has every blob or its release. Another peer may hold a history that was abandoned.
         """
+        self._abandonment.record_absence(peer_id, blob.hash)
         if self.node.leader_id in (peer_id, None):
+            was_needed = self.is_blob_needed(blob)
             self.inventory.record_peer_release(blob.hash, release_index)
+            if was_needed and not self.is_blob_needed(blob):
+                self.node.raise_release_index(release_index)
             self._resume_appending(now_ms)
 
     def _resume_appending(self, now_ms: int) -> None:
@@ -230,6 +236,7 @@ class ReplicaCore:
         """Record that the host asked every peer for `blob`, and that none supplied it."""
         if blob == self.inventory.first_missing_blob:
             self.node.record_failed_repair()
+        self._abandonment.record_failed_fetch(blob.hash, self.applied_index, self._retention)
 
     def record_slow_upload(self) -> None:
         """Record that this disk delays a holder's upload, so that a missed deadline is free."""
@@ -354,6 +361,7 @@ class ReplicaCore:
         return ledger.last_entry
 
     def _settle_blobs(self) -> None:
+        self._abandonment.renew_releases(self.applied_index, self._retention)
         durable_commit_index = self.node.durable_hard_state.commit_index
         self.inventory.settle_entries(min(self.applied_index, durable_commit_index))
         self._update_acknowledgment_limit()

@@ -10,9 +10,10 @@ from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.protocol import events
-from mirelay.protocol.commands import LeaderCommand
+from mirelay.protocol.commands import LeaderCommand, VoidTurn
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -137,11 +138,25 @@ class Proposer:
         batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
         # First, because a disruption lowers the fee of a withdrawal in the batch.
         disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
+        disruptions += self._void_abandoned_turns()  # Before a verdict in the batch accepts one.
         planned = self.scheduler.plan_commands()
         if batch or disruptions or planned or self._is_tick_due():
             entry = self._decide_entry(disruptions, batch, planned, refusals)
             self._propose_entry(_ProposedEntry(entry, batch, now_ms))
         return refusals
+
+    def _void_abandoned_turns(self) -> list[VoidTurn]:
+        """A leader lacks the segment of a pending turn only after a `BlobAbandonment`."""
+        inventory = self._inventory
+        return [
+            VoidTurn(turn.turn_id, (Reason("outage"),))
+            for turn in self._state.pending_turns
+            if turn.submission is not None
+            and not all(
+                inventory.is_stored(blob) or inventory.is_missing(blob.hash)
+                for blob in turn.submission.segments
+            )
+        ]
 
     def _advance_clock(self, now_ms: int) -> None:
         if self._proposed_entries:

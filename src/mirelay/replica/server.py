@@ -10,6 +10,7 @@ import aiohttp
 
 from mirelay.consensus.errors import LogCorruptionError, LogWriteError
 from mirelay.consensus.log_files import remove_database
+from mirelay.consensus.log_loss import read_log_loss
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter
@@ -26,7 +27,14 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.log_scrubber import scrub_log, scrub_structure
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError, remove_snapshot
 from mirelay.replica.disk.state_snapshots import StateSnapshots
-from mirelay.replica.disk.trust import check_disk, check_only_copy, open_write_counter
+from mirelay.replica.disk.trust import (
+    accept_data_loss,
+    check_disk,
+    check_only_copy,
+    open_write_counter,
+    remove_loss_after_recovery,
+    restore_commit_index,
+)
 from mirelay.replica.routes.applications import create_applications
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.connections import ConnectionTable
@@ -53,7 +61,7 @@ async def run_replica(
 
     Each resumes a ledger that has stopped, and is off by default because it can lose committed
     entries. `is_disk_trusted` is for a majority whose peer never returns (journal/consensus.md),
-    and `is_loss_accepted` for a single replica without a backup (journal/backup.md).
+    and `is_loss_accepted` for entries that no replica or backup has (journal/backup.md).
 
     After `UnusableSnapshotError`, call it again: the snapshot has been deleted.
     """
@@ -68,10 +76,17 @@ async def run_replica(
         state_snapshots = stack.enter_context(_open_state_snapshots(directory, counter))
         log = state_snapshots.log
         blobs = BlobStore(directory.blob_directory)
+        if is_loss_accepted:
+            accept_data_loss(log, counter)
         if len(config.replicas) == 1:
-            check_only_copy(directory, log, counter, is_loss_accepted)
+            check_only_copy(directory, log, counter)
+        restore_commit_index(log, len(config.replicas))
         core = _create_core(
-            config, state_snapshots, blobs, check_disk(log, counter, is_disk_trusted)
+            config,
+            state_snapshots,
+            blobs,
+            check_disk(log, counter, is_disk_trusted),
+            is_trust_overridden=is_disk_trusted,
         )
         runtime = ReplicaRuntime(core, state_snapshots, counter, client_context)
         connector = aiohttp.TCPConnector(ssl=client_context, limit=0)  # The quotas bound it.
@@ -141,7 +156,11 @@ def _open_state_snapshots(
 
 
 def _create_core(
-    config: ReplicaConfig, snapshots: StateSnapshots, blobs: BlobStore, is_disk_trusted: bool
+    config: ReplicaConfig,
+    snapshots: StateSnapshots,
+    blobs: BlobStore,
+    is_disk_trusted: bool,
+    is_trust_overridden: bool = False,
 ) -> ReplicaCore:
     generator = random.SystemRandom()  # Contributors must not predict the draw of calls.
     node = RaftNode(
@@ -152,6 +171,8 @@ def _create_core(
         is_disk_trusted=is_disk_trusted,
         random=generator,
         now_ms=get_monotonic_ms(),
+        is_trust_overridden=is_trust_overridden,
+        log_loss=read_log_loss(snapshots.log.path),
     )
     inventory = BlobInventory(blobs.list_sizes())
     peers = PeerDirectory(config.index, config.replicas)
@@ -177,6 +198,8 @@ async def _run_until_failure(
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
             if not runtime.core.node.is_active and runtime.snapshots.restored_state:
                 tasks.create_task(scrub_structure(runtime.snapshots.log))
+            if (node := runtime.core.node).log_loss is not None:
+                tasks.create_task(remove_loss_after_recovery(runtime.snapshots.log, node))
             tasks.create_task(files.keep_recent_snapshot())
             for serving_loop in serving_loops:
                 tasks.create_task(serving_loop)

@@ -158,8 +158,8 @@ class BlobFetcher:
             try:
                 await self._download_blob(self._core.peers.get_peer(peer_id).internal_url, blob)
             except RequestError as error:
-                if error.code is ErrorCode.STORAGE_UNAVAILABLE and error.body.ledger_index:
-                    release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
+                release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
+                if error.code is ErrorCode.STORAGE_UNAVAILABLE and release_index is not None:
                     self._core.record_peer_release(peer_id, blob, release_index, now_ms)
                     self._runtime.schedule_advance()
                 if not self._core.is_blob_needed(blob):

@@ -80,6 +80,9 @@ class BlobInventory:
     def is_missing(self, blob_hash: str) -> bool:
         return blob_hash in self._missing
 
+    def find_missing_name(self, blob_hash: str) -> NamedBlob | None:
+        return self._missing.get(blob_hash)
+
     def is_blocking(self, name: NamedBlob) -> bool:
         """Return whether the entry of `name` must wait for its blob before it enters the log."""
         release_index = self._peer_releases.get(name.blob.hash, self._settled_index)

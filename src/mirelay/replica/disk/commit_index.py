@@ -1,6 +1,6 @@
 """Derives a commit index from the entries of a log, whose stored one is only a lower bound.
 
-A salvage drops the stored index. Without the releases that it covered, the replica would wait for
+A salvage can drop it. Without the releases that it covered, the replica would wait for
 blobs that every replica has deleted.
 """
 

@@ -1,13 +1,22 @@
 """Decides at start whether a replica's disk may vote, must recover first, or must not run."""
 
+import asyncio
 import logging
 
+from msgspec.structs import replace
+
+from mirelay.consensus.log import LogLoss, LogWrite
 from mirelay.consensus.log_files import list_damaged_logs
+from mirelay.consensus.log_loss import read_log_loss, record_log_loss, remove_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.node import RaftNode
 from mirelay.consensus.write_counter import WriteCounter, get_default_counter_path
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.storage.files import fsync_directory
+
+_RECOVERY_CHECK_INTERVAL_S = 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -29,18 +38,29 @@ def open_write_counter(config: ReplicaConfig) -> WriteCounter:
 
 def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) -> bool:
     """Return whether the replica may vote at once, instead of recovering first."""
-    if is_overridden and (log.was_damaged or log.get_last_index() == 0):
-        raise ValueError("Cannot trust this disk: its log is empty or damaged.")
-    is_current = not log.was_damaged and counter.is_disk_current(log.load_hard_state())
+    loss, last_index = read_log_loss(log.path), log.get_last_index()
+    if loss is None and last_index > 0 and counter.has_lost_writes(log.load_hard_state()):
+        record_log_loss(log.path, loss := LogLoss())  # The counter is cleared below.
+    is_damaged = loss is not None and not loss.is_accepted
+    if is_overridden and (is_damaged or last_index == 0):
+        raise ValueError(
+            "Cannot trust this disk: its log is empty or damaged. Start without --trust-disk, so "
+            "that it recovers from the other replicas."
+        )
+    if is_damaged:
+        _logger.warning(
+            "The log may have lost entries after index %d. If no other replica has them, the "
+            "ledger stays stopped until this one is started once with --accept-data-loss.",
+            last_index,
+        )
+    is_current = loss is None and counter.is_disk_current(log.load_hard_state())
     if not (is_current or is_overridden):
         counter.clear()
-    _logger.info("The log ends at index %d; is_disk_current=%s", log.get_last_index(), is_current)
+    _logger.info("The log ends at index %d; is_disk_current=%s", last_index, is_current)
     return is_current or is_overridden
 
 
-def check_only_copy(
-    directory: DataDirectory, log: SqliteLogStore, counter: WriteCounter, is_loss_accepted: bool
-) -> None:
+def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: WriteCounter) -> None:
     """Refuse to run a single replica on a log that lost entries. A refusal keeps the evidence."""
     last_index = log.get_last_index()
     if last_index == 0:
@@ -53,16 +73,37 @@ def check_only_copy(
         cause = f"was salvaged from {damaged_paths[0]}"
     elif counter.has_lost_writes(log.load_hard_state()):
         cause = "lacks the last write that this replica acknowledged"
+    elif (loss := read_log_loss(log.path)) and not loss.is_accepted:
+        cause = "was salvaged"
     else:
         return
-    if not is_loss_accepted:
-        raise DataLossError(
-            f"The log {cause}, and this is the only replica. Committed entries after index "
-            f"{last_index} may be lost. Move {directory.root} aside and run `mirelay backup "
-            "restore`, or start once with --accept-data-loss to continue from that index."
-        )
-    _logger.warning("The log %s. The ledger continues from index %d.", cause, last_index)
+    raise DataLossError(
+        f"The log {cause}, and this is the only replica. Committed entries after index "
+        f"{last_index} may be lost. Move {directory.root} aside and run `mirelay backup "
+        "restore`, or start once with --accept-data-loss to continue from that index."
+    )
+
+
+def accept_data_loss(log: SqliteLogStore, counter: WriteCounter) -> None:
+    """Let the ledger continue from this log, unless another replica has a newer one."""
+    last_index = log.get_last_index()
+    _logger.warning("The loss of the entries after index %d is accepted.", last_index)
+    record_log_loss(log.path, LogLoss(commit_index=last_index, is_accepted=True))
     counter.clear()
-    for path in damaged_paths:
+    for path in list_damaged_logs(log.path):
         path.rename(path.with_name(f"accepted-at-{last_index}.{path.name}"))
-    fsync_directory(directory.root)
+    fsync_directory(log.path.parent)
+
+
+def restore_commit_index(log: SqliteLogStore, replica_count: int) -> None:
+    """The write ids stay, so the write counter judges the log as before."""
+    hard_state = log.load_hard_state()
+    commit_index = infer_commit_index(log, hard_state.commit_index, replica_count)
+    if commit_index > hard_state.commit_index:
+        log.write(LogWrite(replace(hard_state, commit_index=commit_index), ()))
+
+
+async def remove_loss_after_recovery(log: SqliteLogStore, node: RaftNode) -> None:
+    while not node.is_active:  # noqa: ASYNC110
+        await asyncio.sleep(_RECOVERY_CHECK_INTERVAL_S)
+    await asyncio.to_thread(remove_log_loss, log.path)
