@@ -1,6 +1,7 @@
 import pytest
+from msgspec.structs import replace
 
-from mirelay.operator.health import ReplicaHealth, find_ledger_stop
+from mirelay.operator.health import ReplicaHealth, find_ledger_stop, mark_lagging_followers
 from mirelay.protocol.api import RecoveryState, ReplicaStatus
 
 
@@ -30,6 +31,9 @@ def create_replica(replica_id, kind):
         ("alone down down", "replica 2 is unreachable. Start the unreachable"),
         ("alone recovering down", "counts only while all replicas run"),
         ("leader repairing down", "lacks blobs"),
+        ("leader follower catching_up", None),
+        ("leader catching_up down", "counts toward no commit"),
+        ("leader catching_up catching_up", "counts toward no commit"),
         ("empty empty empty", "Restore a backup"),
         ("alone alone alone", "internal ports"),
     ],
@@ -37,3 +41,10 @@ def create_replica(replica_id, kind):
 def test_stop_reason_names_the_remedy(kinds, expected):
     stop = find_ledger_stop([create_replica(*item) for item in enumerate(kinds.split())])
     assert stop is None if expected is None else expected in f"{stop.cause} {stop.remedy}"
+
+
+def test_leader_overrules_a_follower_that_calls_itself_current():
+    leader, *followers = map(create_replica, range(3), ["leader", "follower", "recovering"])
+    leader = replace(leader, status=replace(leader.status, lagging_peer_ids=(1, 2)))
+    problems = [replica.problem for replica in mark_lagging_followers([leader, *followers])]
+    assert problems == [None, "is catching up", "is recovering"]

@@ -7,7 +7,7 @@ import msgspec
 
 from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.estimates import compute_daily_turn_count
-from mirelay.operator.health import NetworkHealth, fetch_network_health
+from mirelay.operator.health import LAG_REMEDY, NetworkHealth, fetch_network_health
 from mirelay.protocol.api import NetworkStatus, SchedulerStatus
 from mirelay.protocol.stalls import Stall, list_stalls
 from mirelay.protocol.tokens import Invite
@@ -97,6 +97,9 @@ def _check_ledger(health: NetworkHealth) -> Iterator[Finding]:
 def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Finding]:
     for replica in health.replicas:
         name = f"Replica {replica.replica_id}"
+        if replica.is_lagging:
+            cause = f"{name} does not keep up with the log, so commits cannot count on it."
+            yield Finding("replica_lagging", False, cause, LAG_REMEDY)
         if replica.status is not None:
             yield from _check_certificate(name, replica.status.certificate_expiry_s, wall_time_s)
             if health.network is not None:

@@ -15,6 +15,7 @@ from mirelay.protocol.errors import RequestError
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
+LAG_REMEDY = "Check its disk and its links to the other replicas, and stop no other replica."
 
 
 class ReplicaLag(msgspec.Struct, frozen=True):
@@ -30,6 +31,14 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     status: ReplicaStatus | None
     error: str | None = None  # Why `status` is None.
     lag: ReplicaLag | None = None
+
+    @property
+    def is_lagging(self) -> bool:
+        """Whether the replica had caught up, and has fallen behind since."""
+        status = self.status
+        return bool(
+            status and status.is_serving and status.recovery_state is RecoveryState.CATCHING_UP
+        )
 
     @property
     def problem(self) -> str | None:
@@ -130,7 +139,8 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     states = Counter(status.recovery_state for status in statuses)
     voter_count = states[RecoveryState.CURRENT] + states[RecoveryState.CATCHING_UP]
     majority_count = get_majority_count(len(replicas))
-    if voter_count >= majority_count and any(status.is_leader for status in statuses):
+    has_current_majority = states[RecoveryState.CURRENT] >= majority_count
+    if has_current_majority and any(status.is_leader for status in statuses):
         return None
     if len(statuses) < majority_count:
         remedy = "Start the unreachable replicas, or renew their certificates if they expired."
@@ -146,6 +156,8 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
             "each recovering replica once with `mirelay replica CONFIG --trust-disk`, unless its "
             "disk was restored or erased."
         )
+    elif not has_current_majority and any(replica.is_lagging for replica in replicas):
+        remedy = f"A replica that is catching up counts toward no commit. {LAG_REMEDY}"
     else:
         remedy = "If no leader is elected within seconds, check the replicas' internal ports."
     problems = ", ".join(
@@ -167,7 +179,23 @@ async def fetch_replica_health(
         except (NetworkUnavailableError, RequestError) as error:
             return ReplicaHealth(replica_id, None, str(error))
 
-    return list(await asyncio.gather(*map(fetch_one, replica_ids)))
+    return mark_lagging_followers(await asyncio.gather(*map(fetch_one, replica_ids)))
+
+
+def mark_lagging_followers(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
+    """A follower with late or one-way messages calls itself current, and only the leader knows."""
+    statuses = [replica.status for replica in replicas if replica.status]
+    lagging_ids = {peer_id for status in statuses for peer_id in status.lagging_peer_ids}
+
+    def mark_status(status: ReplicaStatus) -> ReplicaStatus:
+        if status.replica_id in lagging_ids and status.recovery_state is RecoveryState.CURRENT:
+            return msgspec.structs.replace(status, recovery_state=RecoveryState.CATCHING_UP)
+        return status
+
+    return [
+        msgspec.structs.replace(replica, status=replica.status and mark_status(replica.status))
+        for replica in replicas
+    ]
 
 
 def find_common_leader(replicas: list[ReplicaHealth]) -> int | None:

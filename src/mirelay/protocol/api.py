@@ -101,7 +101,7 @@ class NetworkStatus(Message, frozen=True):
 class RecoveryState(StrEnum):
     RECOVERING = "recovering"  # Its disk may be old, so it counts only in a unanimous quorum.
     REPAIRING = "repairing"  # It lacks a base checkpoint, or lacks blobs and does not vote.
-    CATCHING_UP = "catching_up"  # It votes, but has not reached the leader's commit index yet.
+    CATCHING_UP = "catching_up"  # It votes, but lacks entries, so commits cannot count on it.
     CURRENT = "current"
 
 
@@ -133,6 +133,7 @@ class ReplicaStatus(Message, frozen=True):
     certificate_expiry_s: int | None = None  # Unix time.
     has_recent_leader: bool = True  # False once it has lacked a leader for longer than an election.
     max_rules_version: int = 1
+    lagging_peer_ids: tuple[int, ...] = ()  # A leader's followers that do not acknowledge its log.
 
 
 class ValidatorStatus(Message, frozen=True):

@@ -22,6 +22,7 @@ from mirelay.protocol.types import BlobReference
 from mirelay.replica.core import Effects, ReplicaCore
 from mirelay.replica.disk.state_snapshots import StateSnapshots
 from mirelay.replica.handover import Handover
+from mirelay.replica.lag_monitor import LagMonitor
 from mirelay.replica.leadership import LeadershipMonitor
 
 _TICK_INTERVAL_S = 0.02
@@ -50,6 +51,7 @@ class ReplicaRuntime:
         self.core = core
         self.snapshots = snapshots
         self.leadership = LeadershipMonitor()
+        self.lag_monitor = LagMonitor(core.node)
         # They see new entries, and not those that are replayed at start.
         self.entry_observers: list[Callable[[Sequence[LedgerEntry]], None]] = []
         self.transport = PeerTransport(core.peers, ssl_context, self._enqueue_message)
@@ -164,6 +166,7 @@ class ReplicaRuntime:
             identity, message = self._inbox.popleft()
             if self.core.peers.is_current(identity):
                 self.core.receive_message(message, get_monotonic_ms())
+                self.lag_monitor.record_message(message, get_monotonic_ms())
 
     def _execute_effects(self, effects: Effects, log_thread: ThreadPoolExecutor) -> None:
         core = self.core
@@ -189,6 +192,7 @@ class ReplicaRuntime:
             self.are_blobs_needed.set()
         _log_handover(effects.handover)
         self._update_leadership()
+        self.lag_monitor.record_state(core.applied_index, get_monotonic_ms())
         if self._update_role() or effects.entries:
             self.announce_change()
             self.schedule_advance()  # More entries may be committed than one step applies.

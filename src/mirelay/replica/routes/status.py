@@ -36,6 +36,7 @@ class StatusApi:
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
         self._core = runtime.core
         self._leadership = runtime.leadership
+        self._lag_monitor = runtime.lag_monitor
         self._repair = repair
         self._checkpoint_manager = checkpoint_manager
         # By validator index.
@@ -102,6 +103,7 @@ class StatusApi:
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
             has_recent_leader=self._leadership.has_recent_leader,
+            lagging_peer_ids=self._lag_monitor.lagging_peer_ids,
         )
 
     def describe_scheduler(self) -> api.SchedulerStatus:
@@ -155,4 +157,6 @@ class StatusApi:
             return RecoveryState.RECOVERING
         if self._core.inventory.missing_count or lacks_checkpoint:
             return RecoveryState.REPAIRING
-        return RecoveryState.CURRENT if self._core.is_serving else RecoveryState.CATCHING_UP
+        if self._lag_monitor.is_lagging or not self._core.is_serving:
+            return RecoveryState.CATCHING_UP
+        return RecoveryState.CURRENT
