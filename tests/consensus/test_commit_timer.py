@@ -1,0 +1,61 @@
+"""A leader keeps its role only while a majority makes progress toward its log."""
+
+import pytest
+
+from mirelay.consensus.commit_timer import COMMIT_TIMEOUT_MS
+from mirelay.consensus.messages import AppendRequest
+from tests.consensus.cluster import BLOB_PREFIX
+from tests.consensus.test_availability import start_cluster
+
+
+def propose_unavailable_blob(cluster, leader_id):
+    cluster.is_blob_available = lambda payload: False
+    return cluster.propose_payload(leader_id, BLOB_PREFIX)
+
+
+@pytest.mark.parametrize("allowance_ms", [0, 20_000])
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_leader_whose_blob_no_follower_can_fetch_is_replaced(replica_count, allowance_ms):
+    cluster, leader_id, _ = start_cluster(replica_count)
+    cluster.get_node(leader_id).set_commit_allowance(allowance_ms)
+    propose_unavailable_blob(cluster, leader_id)
+    cluster.run_for(COMMIT_TIMEOUT_MS + allowance_ms - 100)
+    assert cluster.get_node(leader_id).is_leader
+    cluster.run_for(2000)
+    assert cluster.has_converged()
+    assert cluster.find_ready_leader().replica_id != leader_id
+
+
+@pytest.mark.parametrize(("bytes_per_s", "is_leader_expected"), [(50_000, True), (2000, False)])
+def test_long_transfer_deposes_the_leader_only_below_the_minimum_rate(
+    bytes_per_s, is_leader_expected
+):
+    cluster, leader_id, (follower_id, _) = start_cluster()
+    propose_unavailable_blob(cluster, leader_id)
+    for _ in range(60):
+        cluster.get_node(follower_id).record_fetched_bytes(bytes_per_s)
+        cluster.run_for(1000)
+    assert cluster.get_node(leader_id).is_leader == is_leader_expected
+
+
+def test_leader_that_cannot_commit_its_first_entry_is_replaced():
+    cluster, leader_id, (successor_id, _) = start_cluster()
+
+    def drop_entries(message):
+        is_batch = isinstance(message, AppendRequest) and message.entries
+        return [] if is_batch and message.source == successor_id else [1]
+
+    cluster.get_delays = drop_entries
+    cluster.processes[leader_id].transfer_leadership(successor_id)
+    cluster.run_until(lambda: cluster.get_node(successor_id).is_leader)
+    leader = cluster.run_until(cluster.find_ready_leader, COMMIT_TIMEOUT_MS + 2000)
+    assert leader.replica_id != successor_id
+
+
+def test_disks_that_are_slower_than_the_timeout_still_commit():
+    cluster, leader_id, _ = start_cluster()
+    for machine in cluster.machines:
+        machine.write_delay_ms = 3 * COMMIT_TIMEOUT_MS
+    index = cluster.propose_payload(leader_id, b"entry")
+    cluster.run_until(lambda: len(cluster.checker.history) >= index, 600_000, step_ms=100)
+    assert cluster.checker.history[index - 1].payload == b"entry"
