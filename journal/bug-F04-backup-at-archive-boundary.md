@@ -24,6 +24,8 @@ at or below the boundary only from the archive.
   the write. `create` refuses that for a single replica, and after a cold start. In a cluster, a regular leader may
   replace an uncommitted entry, and refusing would stop scheduled backups for good. The old log is then kept as
   `replaced-log-TERM-INDEX.sqlite`, since a start with `--trust-disk` looks the same.
+- A salvaged log has no commit index, so its backup demanded every released blob. The commands infer the index from the
+  entries. `create` still fails if the prefix does not prove the release of a blob that is already deleted.
 
 **Cost.** After such a restore, one replica replays the archived segments once. `create` fails between a revert to an
 archived version and the arrival of its checkpoint. After a cold start that replaced an uncommitted last entry of the

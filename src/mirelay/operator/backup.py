@@ -13,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
+from mirelay.consensus.log import take_prefix
 from mirelay.consensus.log_files import backup_log, read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
@@ -20,9 +21,11 @@ from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.lineage import is_base_checkpoint
 from mirelay.ledger.machine import Ledger
 from mirelay.protocol.entries import GENESIS_INDEX
+from mirelay.protocol.network import REPLICA_COUNTS
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.types import BlobReference, Hash, Message
 from mirelay.replica.blobs.retention import BlobRetention, list_entry_names
+from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
@@ -71,6 +74,22 @@ class _LogContent:
         return BackupSummary(
             self.network_id, self.last_entry.index, len(blobs), blob_bytes, copied_blob_count
         )
+
+
+@dataclass(frozen=True)
+class _MemoryLog:
+    """A `LogReader`. Opening a `SqliteLogStore` would write to the backup."""
+
+    entries: list[Entry]
+
+    def get_last_index(self) -> int:
+        return len(self.entries)
+
+    def get_term(self, index: int) -> int:
+        return self.entries[index - 1].term if index else 0
+
+    def get_entries(self, start_index: int, stop_index: int, max_bytes: int) -> list[Entry]:
+        return take_prefix(self.entries[start_index - 1 : stop_index - 1], max_bytes)
 
 
 def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummary:
@@ -203,6 +222,14 @@ def _read_log_content(path: Path, expected_network_id: str) -> _LogContent:
     return _LogContent(network_id, last_entry, committed_entry)
 
 
+def _read_commit_index(log_path: Path) -> int:
+    """A salvaged log stores none until its replica has started."""
+    with read_log(log_path) as (hard_state, entries):
+        return hard_state.commit_index or infer_commit_index(
+            _MemoryLog(list(entries)), 0, max(REPLICA_COUNTS)
+        )
+
+
 def _replay_log(
     log_path: Path, restored: DataDirectory | None = None
 ) -> tuple[list[BlobReference], list[str]]:
@@ -215,13 +242,14 @@ def _replay_log(
     except that a `restored` backup without that checkpoint is better than none.
     """
     retention, uncommitted_names, committed_version = BlobRetention(), [], 0
-    with read_log(log_path) as (hard_state, entries):
+    commit_index = _read_commit_index(log_path)
+    with read_log(log_path) as (_, entries):
         genesis_entry = next(entries)
         ledger = Ledger(read_genesis_entry(genesis_entry))
         reader = EntryReader(lambda start, stop: [genesis_entry])  # It reads all the others.
         for entry in entries:
             ledger.apply_entry(reader.read_entry(entry, ledger.last_entry))
-            if entry.index <= hard_state.commit_index:
+            if entry.index <= commit_index:
                 retention.apply_entry(entry, ledger)
                 committed_version = ledger.state.head.version
             else:
