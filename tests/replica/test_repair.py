@@ -1,6 +1,7 @@
 """`BlobRepair` with a real store and inventory, and a peer that serves what the test chooses."""
 
 import asyncio
+import contextlib
 import errno
 import threading
 from types import SimpleNamespace
@@ -34,7 +35,10 @@ class Host:
         self.peer_blobs = {}
         self.peer_uploads = []
         self.are_blobs_needed = asyncio.Event()
-        self.node = SimpleNamespace(leader_id=1, is_leader=False)
+        self.fetched_sizes = []
+        self.node = SimpleNamespace(
+            leader_id=1, is_leader=False, record_fetched_bytes=self.fetched_sizes.append
+        )
         self.health = SimpleNamespace(get_contact_ms=lambda peer_id: 1000 if peer_id == 1 else 0)
         self.is_serving, self.has_needed_blobs = True, True
         self.record_stored_blob = self.inventory.record_stored
@@ -140,6 +144,35 @@ async def test_fetch_leaves_a_silent_leader_at_its_election_timeout(host, monkey
         host.node.leader_id = leader_id
         await host.run_until(lambda: host.inventory.is_stored(blob))
         connections[0].close()
+
+
+@pytest.mark.parametrize("has_other_copy", [True, False])
+async def test_fetch_leaves_a_slow_leader_and_returns_only_if_needed(
+    host, monkeypatch, has_other_copy
+):
+    monkeypatch.setattr(fetcher, "_INITIAL_TIME_SLICE_S", 0.02)
+    monkeypatch.setattr(fetcher, "_FETCH_TIMEOUT", aiohttp.ClientTimeout())
+    data = bytes(range(50)) * (10_000 if has_other_copy else 1)
+
+    async def serve_slowly(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            for value in data[request.http_range]:
+                await response.write(bytes([value]))
+                await asyncio.sleep(0.01)
+        return response
+
+    app, failed_blobs = web.Application(), []
+    app.router.add_get("/v1/blobs/{hash}", serve_slowly)
+    async with TestServer(app) as server:
+        slow_peer = Peer(str(server.make_url("")))
+        host.peers = PeerDirectory(0, [Peer(""), host.peers.get_peer(1), slow_peer])
+        host.node.leader_id, host.record_failed_fetch = 2, failed_blobs.append
+        blob = host.add_peer_blob(data) if has_other_copy else describe_blob(data)
+        host.held_blobs = [blob]
+        await host.run_until(lambda: host.inventory.is_stored(blob))
+    assert (sum(host.fetched_sizes), failed_blobs) == (len(data), [])
 
 
 async def test_full_disk_is_reported_and_the_blob_arrives_once_space_returns(host, monkeypatch):

@@ -51,6 +51,8 @@ _MAX_APPLIED_COMMANDS = 64
 # Under older rules, a peer may run a release that closes the connection after an unknown message.
 _HANDOVER_RULES_VERSION = 2
 _MAX_ENTRY_PAGE_BYTES = 1024 * 1024
+# A follower reports no progress while it hashes and syncs a segment at this rate.
+_MIN_SYNCED_BYTES_PER_MS = 20_000
 
 
 @dataclass(slots=True)
@@ -257,6 +259,9 @@ class ReplicaCore:
         self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)
         entries = self._apply_committed_entries()
+        if self._ledger is not None:
+            max_upload_bytes = self._ledger.state.parameters.max_upload_bytes
+            self.node.set_commit_allowance(max_upload_bytes // _MIN_SYNCED_BYTES_PER_MS)
         self._settle_blobs()
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -22,6 +23,9 @@ _FETCH_CONCURRENCY = 4  # For each of the two queues.
 _FETCH_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=3)
 _FETCH_RETRY_DELAY_S = 0.2
 _LEADER_CHECK_INTERVAL_S = 0.05
+# A download that falls behind this rate by more than the time slice continues at the next peer.
+_EXPECTED_BYTES_PER_S = 1_000_000
+_INITIAL_TIME_SLICE_S = 3.0
 _PEER_ERRORS = (
     aiohttp.ClientError,
     TimeoutError,
@@ -32,6 +36,10 @@ _PEER_ERRORS = (
 _ERROR_DECODER = LenientDecoder(ErrorBody)
 
 _logger = logging.getLogger(__name__)
+
+
+class _SlowPeerError(Exception):
+    """The peer has the blob, but has used up its time slice."""
 
 
 class BlobFetcher:
@@ -149,28 +157,44 @@ class BlobFetcher:
         """Return False if no peer supplies `blob`. A failure of the local disk raises OSError."""
         if await asyncio.to_thread(verify_file, self._store, blob.hash):
             return True
+        time_slice_s = _INITIAL_TIME_SLICE_S
+        while True:
+            try:
+                return await self._fetch_from_peers(blob, time_slice_s)
+            except _SlowPeerError:
+                time_slice_s *= 2  # If no peer is faster, each change wastes the bytes in flight.
+
+    async def _fetch_from_peers(self, blob: BlobReference, time_slice_s: float) -> bool:
+        """Ask each peer once. Raise `_SlowPeerError` if only a slow one can supply `blob`."""
+        has_slow_peer = False
         peer_ids = self._core.peers.peer_ids
         random.shuffle(peer_ids)
         peer_ids.sort(key=self._core.health.get_contact_ms, reverse=True)  # Silent peers are last.
         # Only the leader is certain to have a new blob.
         peer_ids.sort(key=lambda peer_id: peer_id != self._core.node.leader_id)
         for peer_id in peer_ids:
+            url = self._core.peers.get_peer(peer_id).internal_url
             try:
-                await self._download_blob(self._core.peers.get_peer(peer_id).internal_url, blob)
+                await self._download_blob(url, blob, time_slice_s)
+            except _SlowPeerError:
+                has_slow_peer = True
             except RequestError as error:
                 release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
                 if error.code is ErrorCode.STORAGE_UNAVAILABLE and release_index is not None:
                     self._core.record_peer_release(peer_id, blob, release_index, now_ms)
                     self._runtime.schedule_advance()
                 if not self._core.is_blob_needed(blob):
-                    break
+                    return False
             except _PEER_ERRORS as error:
                 _logger.debug("Cannot fetch %s from replica %d: %r", blob.hash, peer_id, error)
             else:
                 return True
+        if has_slow_peer:
+            raise _SlowPeerError
         return False
 
-    async def _download_blob(self, url: str, blob: BlobReference) -> None:
+    async def _download_blob(self, url: str, blob: BlobReference, time_slice_s: float) -> None:
+        deadline_s = time.monotonic() + time_slice_s
         offset = self._store.get_partial_size(blob.hash)
         if offset < blob.size_bytes:
             async with self._session.get(
@@ -183,4 +207,8 @@ class BlobFetcher:
                 async for chunk in iterate_blocks(response):
                     await asyncio.to_thread(self._store.append_partial, blob.hash, offset, chunk)
                     offset += len(chunk)
+                    self._core.node.record_fetched_bytes(len(chunk))
+                    deadline_s += len(chunk) / _EXPECTED_BYTES_PER_S
+                    if offset < blob.size_bytes and time.monotonic() > deadline_s:
+                        raise _SlowPeerError
         await asyncio.to_thread(self._store.commit_partial, blob.hash)
