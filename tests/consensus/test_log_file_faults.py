@@ -5,10 +5,11 @@ import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
-from mirelay.consensus import log_format
+from mirelay.consensus import log_files, log_format
 from mirelay.consensus.errors import LogCorruptionError
 from mirelay.consensus.log import HardState, LogLoss, LogWrite
 from mirelay.consensus.log_loss import read_log_loss
@@ -106,3 +107,15 @@ def test_second_salvage_keeps_the_record_of_the_first(store):
         corrupt_entry(store.path, index)
         SqliteLogStore(store.path).close()
         assert read_log_loss(store.path) == LogLoss(20, ENTRIES[19].term, len(ENTRIES))
+
+
+def test_interrupted_salvage_keeps_the_valid_prefix(store):
+    store.close()
+    corrupt_entry(store.path, 41)
+    with (
+        patch.object(log_files, "install_database", side_effect=SystemExit),
+        pytest.raises(SystemExit),
+    ):
+        SqliteLogStore(store.path)
+    with closing(SqliteLogStore(store.path)) as reopened:
+        assert read_all_entries(reopened) == ENTRIES[:40]

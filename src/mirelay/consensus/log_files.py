@@ -227,6 +227,13 @@ def create_salvaged_state(stored_state: HardState, last_index: int, last_term: i
     return HardState(stored_state.term, stored_state.voted_for, min(commit_index, last_index))
 
 
+def complete_salvage(path: Path) -> None:
+    """Install the prefix of a salvage that was killed after it set the damaged file aside."""
+    temporary_path = _append_suffix(path, ".new")
+    if not path.exists() and temporary_path.exists() and list_damaged_logs(path):
+        install_database(temporary_path, path)
+
+
 def salvage_database(path: Path) -> Path:
     """Replace `path` by its valid prefix, and return the new path of the damaged file."""
     positions = ((entry.index, entry.term) for entry in _read_valid_prefix(path))

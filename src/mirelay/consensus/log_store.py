@@ -25,6 +25,7 @@ from mirelay.consensus.log_files import (
     check_structure,
     check_tail,
     checkpoint_log,
+    complete_salvage,
     get_file_ids,
     install_database,
     read_snapshot,
@@ -72,6 +73,7 @@ class SqliteLogStore:
         self._write_lock = threading.Lock()
         # (first index, term) of each term in the log. A write replaces the list atomically.
         self._term_starts: list[tuple[int, int]] = []
+        complete_salvage(path)
         if not path.exists():
             create_directory(path.parent)
             install_database(build_database(path, HardState(), ()), path)

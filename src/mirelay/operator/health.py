@@ -142,12 +142,26 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     has_current_majority = states[RecoveryState.CURRENT] >= majority_count
     if has_current_majority and any(status.is_leader for status in statuses):
         return None
+    damaged_ids = [
+        item.replica_id for item in statuses if item.has_lost_entries and item.leader_id is None
+    ]
     if len(statuses) < majority_count:
         remedy = "Start the unreachable replicas, or renew their certificates if they expired."
     elif not any(status.last_index for status in statuses) and len(statuses) == len(replicas):
         remedy = "Every log is empty. Restore a backup."
+    elif damaged_ids and len(statuses) == len(replicas):
+        remedy = (
+            f"The logs of replicas {damaged_ids} have lost entries. If no leader is elected within "
+            "seconds, no other log is known to have them. Restore a backup that has them, or start "
+            "each of those replicas once with `mirelay replica CONFIG --accept-data-loss`, which "
+            "continues from the newest remaining log."
+        )
     elif voter_count < majority_count and any(status.missing_blob_count for status in statuses):
-        remedy = "A replica that lacks blobs does not vote until a peer has supplied them."
+        remedy = (
+            "A replica that lacks blobs does not vote until a peer has supplied them. If no peer "
+            "has one, copy it from a backup or the archive into data/store/blobs/. If its turn has "
+            "no verdict, one start with --accept-data-loss voids the turn instead."
+        )
     elif voter_count < majority_count and len(statuses) < len(replicas):
         remedy = (
             "A recovering replica counts only while all replicas run. Start the unreachable ones, "

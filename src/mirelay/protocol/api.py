@@ -134,6 +134,7 @@ class ReplicaStatus(Message, frozen=True):
     has_recent_leader: bool = True  # False once it has lacked a leader for longer than an election.
     max_rules_version: int = 1
     lagging_peer_ids: tuple[int, ...] = ()  # A leader's followers that do not acknowledge its log.
+    has_lost_entries: bool = False  # Its log lost its end, unaccepted and not yet recovered.
 
 
 class ValidatorStatus(Message, frozen=True):

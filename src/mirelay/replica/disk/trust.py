@@ -63,12 +63,13 @@ def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) 
 def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: WriteCounter) -> None:
     """Refuse to run a single replica on a log that lost entries. A refusal keeps the evidence."""
     last_index = log.get_last_index()
+    damaged_paths = list_damaged_logs(directory.log_path)
     if last_index == 0:
         raise DataLossError(
             f"The log in {directory.root} is empty, and this is the only replica. Move that "
             "directory aside, and run `mirelay backup restore`."
+            + "".join(f" The damaged or unreadable log is {path}." for path in damaged_paths[:1])
         )
-    damaged_paths = list_damaged_logs(directory.log_path)
     if damaged_paths:
         cause = f"was salvaged from {damaged_paths[0]}"
     elif counter.has_lost_writes(log.load_hard_state()):

@@ -103,6 +103,7 @@ class StatusApi:
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
             has_recent_leader=self._leadership.has_recent_leader,
+            has_lost_entries=(loss := core.node.log_loss) is not None and not loss.is_accepted,
             lagging_peer_ids=self._lag_monitor.lagging_peer_ids,
         )
 
