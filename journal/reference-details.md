@@ -321,6 +321,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | [Ledger entries](../docs/formats.md#the-ledger), in the log and in exports | 2 | `format_version` of each entry |
 | The ledger's [rules](../docs/formats.md#changing-the-rules) | 2 | `rules_version` of each entry |
 | The [consensus log](../docs/consensus.md#log-storage), `log.sqlite` | 1 | The first byte of its record of term and vote |
+| The record of a log's lost end, `log.sqlite.loss` | None | An unreadable one means a loss of unknown extent |
 | The blob store, `store/` | 1 | Its file `format` |
 | [Segments](../docs/weights.md#segment) | 2 | Bytes 4 to 7 |
 | [Tensor manifests](../docs/weights.md#manifest) | 1 | `format_version` |

@@ -116,6 +116,21 @@ def test_survivor_that_was_catching_up_loses_no_entry(is_backup_newer):
     assert not require_recovery(network, expected_entry).pending_turns
 
 
+def test_survivor_that_cannot_repair_a_committed_blob_votes_for_a_newer_backup():
+    """Nothing records that its log is old, as after a dropped write-ahead log and a reboot."""
+    network = Network()
+    (survivor, other), entries = network.followers, network.checker.chain.entries
+    last_index = void_submission(network)[0] + 2
+    disasters.stop_world(network)
+    survivor.log, _ = salvage_log(survivor.log, None, last_index)
+    restore_backup(other, take_backup(other))
+    disasters.erase_disk(network.leader)
+    with patch.object(network, "download_blob", return_value=False):
+        disasters.start_machines(network)
+        network.run_until(lambda: other.process.node.is_leader)
+    require_recovery(network, entries[-1])
+
+
 def test_blob_is_not_abandoned_while_a_silent_replica_may_have_it():
     network = Network()
     entries = network.checker.chain.entries

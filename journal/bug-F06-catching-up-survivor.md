@@ -1,0 +1,34 @@
+# F06: a survivor that was catching up blocked disaster recovery
+
+**Found by** an independent, model-run test of restores (`catching_up_survivor_blocks_recovery`).
+
+**Symptom.** The only surviving log ended between a submission and the entry that voided it. No leader was elected, and erasing
+the survivor lost 1,024 committed entries.
+
+**Cause.** The follower had stored the submission without its segments, on a peer's word that they were released. That word was
+only in memory. After a restart, the blob was missing below the commit index, so the replica neither voted nor campaigned, and a
+cold start needs every vote.
+
+**Fix.**
+
+- `HardState.release_index` is stored with the entries, and says that those through it may name released blobs. A log that has
+  lost its end sets it to its last index.
+- Such a replica abandons the segments of a committed submission without a verdict, once every peer has denied having them in one
+  round of requests (`replica/blobs/abandonment.py`). It issues itself a release that lasts one entry, and renews it while the turn is
+  pending. Followers get that release by the usual path. If a stored entry accepts the turn after all, the blob is missing again.
+- The leader voids that turn in its first proposal, ahead of any request, because a validator may still have the segments.
+- A replica that cannot repair a committed blob votes, as a RECOVERING one, for a log at least as new as its whole log.
+
+**Rejected.** Truncating before the submission loses the same entries as erasing. Abandoning any pending blob that nobody has would
+void a turn that a backup can still repair, so it needs evidence that the log is incomplete. Voting as if the log ended at the commit
+index is unsafe here: a replica that is only replaying would forget entries that it has acknowledged.
+
+**Limits.** A log that skipped the segments of accepted versions, and lacks the entry that archived them, does not know where they
+are. The operator copies them from the archive, as the status says. Only the simulator has run that step. A log that 6b06b76 wrote has no
+`release_index`, and needs one start with `--accept-data-loss`.
+
+**Cost.** One optional field in the log's state row. The turn is voided, whatever its lost verdict was.
+
+**Tests.** In `tests/replica/test_log_loss.py`: `test_survivor_that_was_catching_up_loses_no_entry`,
+`test_blob_is_not_abandoned_while_a_silent_replica_may_have_it` and
+`test_survivor_that_cannot_repair_a_committed_blob_votes_for_a_newer_backup`.
