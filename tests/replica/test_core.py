@@ -356,3 +356,19 @@ def test_inventory_limits_acknowledgments_at_the_oldest_missing_blob():
     assert inventory.acknowledgment_limit == 19
     inventory.truncate_names(20)
     assert (inventory.named_blobs, inventory.acknowledgment_limit) == (blobs[:1], None)
+
+
+def test_truncated_replacement_leaves_neither_its_fence_nor_its_address(network):
+    old_leader, index = network.leader, network.followers[0].identity.index
+    peers = old_leader.process.core.peers
+    original_peer = peers.get_peer(index)
+    member = create_member(Role.REPLICA, index, generation=1)
+    network.isolate_machines([old_leader])
+    network.post_request(OPERATOR_KEY, commands.ReplaceMember(member))
+    network.run_until(lambda: peers.get_peer(index).generation == 1)
+    network.run_for(10_000)
+    network.commit_request(OPERATOR_KEY, commands.FundPool(1))
+    network.isolate_machines([network.followers[0]])  # The old leader refuses its entries.
+    network.run_until(lambda: peers.get_peer(index) == original_peer)
+    network.set_blocked_links(())
+    network.run_until(network.has_converged)

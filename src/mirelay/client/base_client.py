@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import ssl
+from collections import Counter
 from collections.abc import Callable
 from typing import Self
 
-from mirelay.client.calls import Call, Observer, Response
+from mirelay.client.calls import Call, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
@@ -17,9 +19,10 @@ from mirelay.client.failover import (
     SILENCE_TIMEOUT_S,
     CallExecution,
 )
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.link import Link
-from mirelay.client.membership import Membership
+from mirelay.client.membership import Membership, get_replica_generations
 from mirelay.client.mirrors import MirrorSet
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.client.retry_policy import RetryPolicy
@@ -48,6 +51,7 @@ class BaseClient:
     No result is older than an earlier result, or than `min_index`, and a ledger that lacks an
     entry that the client saw causes `HistoryDivergedError`. `checkpoint_file` extends both across
     restarts. Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
+    Their old certificates are refused, with `generation_file` also after a restart.
     With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
     certificate.
     """
@@ -58,6 +62,7 @@ class BaseClient:
         *,
         min_index: int = 0,
         checkpoint_file: CheckpointFile | None = None,
+        generation_file: GenerationFile | None = None,
         on_urls_changed: Callable[[tuple[str, ...]], None] = lambda urls: None,
         ssl_context: ssl.SSLContext | None = None,
         observer: Observer | None = None,
@@ -71,7 +76,7 @@ class BaseClient:
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
-        self._membership = Membership(invite.urls, is_internal, on_urls_changed)
+        self._membership = Membership(invite.urls, is_internal, on_urls_changed, generation_file)
         self._genesis: Genesis | None = None
         self._parameters: dict[int, Parameters] = {}  # By revision.
         self._recipes: dict[int, RecipeRecord] = {}
@@ -80,7 +85,7 @@ class BaseClient:
         self._history = HistoryTracker(min_index, checkpoint_file)
         self._transport = Transport(
             invite.urls,
-            ConnectionPool(invite.ca_pem, ssl_context),
+            ConnectionPool(invite.ca_pem, ssl_context, self._membership.admit_server),
             self.retry_policy,
             self._history,
             observer,
@@ -111,7 +116,38 @@ class BaseClient:
         """The URLs of the invite, updated with the replacements that this client has seen."""
         return tuple(self._transport.urls)
 
-    async def get_network(self) -> NetworkDescription:
+    @property
+    def generations(self) -> Counter[int]:
+        """The newest generation of each replica that this client knows of."""
+        return self._membership.generations
+
+    async def learn_revocations(self) -> int:
+        """Ask every replica, since any one may have a revoked key. Return how many answered."""
+        reports = await self._fetch_generations()
+        # What two servers agree on comes first, so that a revoked one cannot revoke the others.
+        for first, second in itertools.combinations(reports, 2):
+            self._membership.record_generations(first & second)
+        if any(report != reports[0] for report in reports):
+            reports = await self._fetch_generations()
+        for report in reports:
+            self._membership.record_generations(report)
+        if reports:
+            self._membership.may_lack_revocations = False
+        return len(reports)
+
+    async def _fetch_generations(self) -> list[Counter[int]]:
+        call = Call("GET", "/v1/network", create_json_decoder(NetworkDescription), is_local=True)
+        reports: list[Counter[int]] = []
+
+        async def fetch_report(replica_id: int) -> None:
+            with contextlib.suppress(NetworkUnavailableError, RequestError, HistoryDivergedError):
+                description = await self._call_replica(call, replica_id)
+                reports.append(get_replica_generations(description.members))
+
+        await asyncio.gather(*map(fetch_report, range(self.replica_count)))
+        return reports
+
+    async def get_network(self, *, min_index: int = 0) -> NetworkDescription:
         """Return the verified description, and adopt the URLs of replaced replicas."""
 
         def decode(response: Response) -> NetworkDescription:
@@ -119,7 +155,13 @@ class BaseClient:
             self._genesis = verify_genesis(description.genesis_entry, self.network_id)
             return description
 
-        description = await self._execute(Call("GET", "/v1/network", decode))
+        if self._membership.may_lack_revocations:
+            await self.learn_revocations()
+        call = Call("GET", "/v1/network", decode, min_index=min_index)
+        description = await self._execute(call)
+        if not get_replica_generations(description.members) <= self.generations:
+            await self.learn_revocations()  # They may include the server of `description`.
+            description = await self._execute(call)
         self._membership.adopt_members(description.members, self._transport.urls)
         self.mirrors.update_urls(description)
         return description
@@ -184,7 +226,7 @@ class BaseClient:
         return await self._execute(call, math.inf)
 
     def _check_replacement_count(self, replacement_count: int) -> None:
-        self._membership.announced_replacement_count = replacement_count
+        self._membership.record_announcement(replacement_count)
         if self._membership.is_outdated:
             self._selector.failure_event.set()  # The replaced replica has failed, or will.
 

@@ -2,20 +2,28 @@
 
 import ssl
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 import aiohttp
 
+from mirelay.protocol.tls import NodeIdentity
+from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
 
 
 class ConnectionPool:
     """After a change of address all idle connections are dead, and each would cost a timeout."""
 
-    def __init__(self, ca_pem: str, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self,
+        ca_pem: str,
+        ssl_context: ssl.SSLContext | None,
+        is_current: Callable[[NodeIdentity], bool],
+    ) -> None:
         """A given `ssl_context` is used for all traffic."""
         self._ca_pem = ca_pem
+        self._is_current = is_current
         self._ssl_context = ssl_context
         self.get_ssl_context(TrafficClass.DEFAULT)  # An invalid `ca_pem` is refused here.
         self._session = self._create_session()
@@ -48,7 +56,7 @@ class ConnectionPool:
 
     def _create_session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
+            connector=RevocationConnector(self._is_current),
             timeout=aiohttp.ClientTimeout(),
             auto_decompress=False,
             skip_auto_headers=("Accept-Encoding",),

@@ -1,9 +1,12 @@
 """A client's view of the network's members, whose URLs and keys change with a replacement."""
 
 import logging
+from collections import Counter
 from collections.abc import Callable, Sequence
 
+from mirelay.client.generation_file import GenerationFile
 from mirelay.protocol.network import Member, Role, count_replica_replacements
+from mirelay.protocol.tls import NodeIdentity
 
 _logger = logging.getLogger(__name__)
 
@@ -14,6 +17,7 @@ class Membership:
         urls: tuple[str, ...],
         is_internal: bool,
         on_urls_changed: Callable[[tuple[str, ...]], None],
+        generation_file: GenerationFile | None,
     ) -> None:
         self.members: Sequence[Member] = ()
         self.announced_replacement_count = 0  # From the header of the last response.
@@ -21,19 +25,46 @@ class Membership:
         self._is_internal = is_internal
         self._on_urls_changed = on_urls_changed
         self._stored_urls = urls
+        self._generation_file = generation_file
+        # By replica id. The certificates of lower generations are revoked.
+        self.generations = generation_file.load_generations() if generation_file else Counter[int]()
+        # A validator exits at a final refusal, so its first request must avoid a revoked server.
+        self.may_lack_revocations = is_internal
 
     @property
     def is_outdated(self) -> bool:
         return self.announced_replacement_count > self._replacement_count
 
+    def record_announcement(self, replacement_count: int) -> None:
+        self.announced_replacement_count = replacement_count
+        self.may_lack_revocations |= replacement_count > self.generations.total()
+
+    def admit_server(self, identity: NodeIdentity) -> bool:
+        """Return whether a verified certificate is current. It revokes all earlier generations."""
+        self.record_generations(Counter({identity.index: identity.generation}))
+        return identity.generation == self.generations[identity.index]
+
+    def record_generations(self, generations: Counter[int]) -> None:
+        if generations <= self.generations:
+            return
+        self.generations |= generations
+        if self._generation_file is not None:
+            try:
+                self._generation_file.advance_generations(self.generations)
+            except OSError as error:
+                _logger.warning("Cannot store the generations of replaced replicas: %s", error)
+
     def adopt_members(self, members: Sequence[Member], urls: list[str]) -> None:
         """Write the URLs of replaced replicas into `urls`, and have them stored."""
         self.members, self._replacement_count = members, count_replica_replacements(members)
+        self.record_generations(get_replica_generations(members))
         for member in members:
             url = member.internal_url if self._is_internal else member.url
             # Original members keep the URL of the invite, which may name a proxy.
             is_replacement = member.role is Role.REPLICA and member.generation > 0
-            if is_replacement and url is not None and member.index < len(urls):
+            # A restored ledger can name the predecessor of a replica that runs.
+            is_current = member.generation == self.generations[member.index]
+            if is_replacement and is_current and url is not None and member.index < len(urls):
                 urls[member.index] = url
         if tuple(urls) != self._stored_urls:
             try:
@@ -42,3 +73,7 @@ class Membership:
                 _logger.warning("Cannot store the URLs of replaced replicas: %s", error)
             else:
                 self._stored_urls = tuple(urls)
+
+
+def get_replica_generations(members: Sequence[Member]) -> Counter[int]:
+    return Counter({item.index: item.generation for item in members if item.role is Role.REPLICA})

@@ -7,6 +7,7 @@ import msgspec
 
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import HistoryDivergedError
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.tokens import Invite
@@ -18,15 +19,26 @@ class Restore(msgspec.Struct, frozen=True):
     version: int
 
 
-async def detect_restore(invite: Invite, checkpoint_file: CheckpointFile) -> Restore | None:
-    """Return None if the ledger contains the stored checkpoint."""
+async def detect_restore(
+    invite: Invite, checkpoint_file: CheckpointFile, generation_file: GenerationFile
+) -> Restore | None:
+    """Return None if the ledger contains the stored checkpoint.
+
+    A restored network may run on keys that a lost entry revoked, so `generation_file` is reset to
+    what a majority of the replicas reports.
+    """
+    async with NetworkClient(invite) as client:
+        if 2 * await client.learn_revocations() > client.replica_count:
+            generation_file.replace_generations(client.generations)
     if (stored_checkpoint := checkpoint_file.load_checkpoint()) is None:
         return None
     with contextlib.suppress(HistoryDivergedError):
-        async with NetworkClient(invite, checkpoint_file=checkpoint_file) as client:
+        async with NetworkClient(
+            invite, checkpoint_file=checkpoint_file, generation_file=generation_file
+        ) as client:
             await client.get_network()
             return None
-    async with NetworkClient(invite) as client:
+    async with NetworkClient(invite, generation_file=generation_file) as client:
         # Not the signed head: the restored ledger may name the key of no running replica.
         await client.get_genesis()
         status = await client.get_status()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import ssl
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -16,6 +17,7 @@ from mirelay.consensus.peers import PeerDirectory
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.tls import NodeIdentity
+from mirelay.protocol.tls_connector import RevocationConnector
 
 CONSENSUS_PATH = "/internal/v1/consensus"
 _URL_HEADER = "Mirelay-Internal-Url"
@@ -41,6 +43,9 @@ class PeerTransport:
         self._ssl_context = ssl_context
         self._deliver = deliver
         self._is_stopped = False
+        self._accepting_ids: set[int] = set()  # The peers to which a connection is open.
+        self._accepted_time = 0.0  # When the last such connection closed, or `run` started.
+        self._refusing_ids: set[int] = set()
         self._outboxes: dict[int, deque[Message]] = {
             peer_id: deque(maxlen=_MAX_OUTBOX_LENGTH) for peer_id in peers.peer_ids
         }
@@ -52,7 +57,8 @@ class PeerTransport:
 
     async def run(self) -> None:
         """Keep a connection to every peer until cancelled, or until one refuses this replica."""
-        connector = aiohttp.TCPConnector(ssl=self._ssl_context)
+        connector = RevocationConnector(self._peers.is_current, self._ssl_context)
+        self._accepted_time = time.monotonic()
         try:
             async with (
                 aiohttp.ClientSession(connector=connector) as session,
@@ -121,6 +127,7 @@ class PeerTransport:
                         heartbeat=_PING_INTERVAL_S,
                         timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
                     )
+                self._refusing_ids.discard(peer_id)
                 async with socket:
                     await self._use_connection(socket, peer_id, peer)
             except (aiohttp.ClientError, OSError) as error:
@@ -129,9 +136,17 @@ class PeerTransport:
             await asyncio.sleep(_RECONNECT_DELAY_S)
 
     def _check_refusal(self, error: Exception, peer_id: int) -> None:
-        """A replaced process receives no more entries, so it must stop answering clients."""
+        """A replaced process receives no more entries, so it must stop answering clients.
+
+        One refusal proves nothing while another peer accepts this process: it can come from a key
+        whose revocation is not in this log yet.
+        """
         code = ErrorCode.MEMBER_REPLACED
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
+            self._refusing_ids.add(peer_id)
+            may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_TIMEOUT_S
+            if self._accepting_ids or (may_be_accepted and self._refusing_ids != {*self._outboxes}):
+                return
             raise RequestError(
                 code,
                 f"Replica {peer_id} reports that generation {self._peers.own_peer.generation} of "
@@ -142,11 +157,14 @@ class PeerTransport:
         self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer
     ) -> None:
         sender = asyncio.create_task(self._send_outbox(socket, peer_id, peer))
+        self._accepting_ids.add(peer_id)
         try:
             # The peer sends no data. This handles its pongs, and returns when the socket closes.
             await socket.receive()
         finally:
             sender.cancel()
+            self._accepting_ids.remove(peer_id)
+            self._accepted_time = time.monotonic()
 
     async def _send_outbox(
         self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer

@@ -7,7 +7,9 @@ from mirelay.contributor.state import StateDirectory
 async def accept_restore(directory: StateDirectory) -> Restore | None:
     """Return None, and discard nothing, if the ledger contains the directory's checkpoint."""
     with directory.lock_device():
-        restore = await detect_restore(directory.load_current_invite(), directory.checkpoint_file)
+        restore = await detect_restore(
+            directory.load_current_invite(), directory.checkpoint_file, directory.generation_file
+        )
         if restore is not None:
             # First: its turn id may be reissued with another parent, and the gate would reject it.
             directory.submission_path.unlink(missing_ok=True)

@@ -13,6 +13,7 @@ import platformdirs
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.calls import Observer
 from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.learned_urls import LearnedUrls
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.signing import SigningKey
@@ -68,6 +69,7 @@ class StateDirectory:
         self.signatures_path = path / "signatures-1.npy"  # The number is the format version.
         self.key_path = path / "key.json"
         self.checkpoint_file = CheckpointFile(path, "mirelay ledger accept-restore")
+        self.generation_file = GenerationFile(path)
 
     def initialize(self, invite: Invite) -> None:
         """Store `invite`, and create a key unless this directory has, or ever had, one."""
@@ -128,6 +130,7 @@ class StateDirectory:
             self.load_current_invite(),
             on_urls_changed=self._get_learned_urls().save_urls,
             checkpoint_file=self.checkpoint_file,
+            generation_file=self.generation_file,
             observer=observer,
             timeout_s=timeout_s,
         )

@@ -2,15 +2,17 @@
 
 import re
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Generic, Self, TypeVar
 
 import msgspec
 from msgspec.structs import asdict
 
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import Restore, detect_restore
 from mirelay.operator.health import fetch_replica_health
@@ -66,6 +68,7 @@ from mirelay.storage.files import write_file_atomically
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
+_MEMBERS_TIMEOUT_S = 2.0
 _DEPOSIT_WARNING = "A queued contributor gets no turn before agreeing to the higher deposit."
 
 _Message = TypeVar("_Message", bound=Message)
@@ -100,6 +103,7 @@ class Operator:
         self.key = key
         self.config = config
         self._checkpoint_file = CheckpointFile(directory, "mirelay network accept-restore")
+        self.generation_file = GenerationFile(directory)
 
     @classmethod
     def load(cls, directory: Path) -> Self:
@@ -127,18 +131,39 @@ class Operator:
         private_key_pem = (self.directory / CA_KEY_FILE).read_text(encoding="utf-8-sig")
         return Credentials(self.invite.ca_pem, private_key_pem)
 
+    def create_client(
+        self, *, uses_checkpoint: bool = True, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> NetworkClient:
+        """Return a client that refuses revoked replicas, and stores the addresses of new ones."""
+        return NetworkClient(
+            self.invite,
+            checkpoint_file=self._checkpoint_file if uses_checkpoint else None,
+            generation_file=self.generation_file,
+            on_urls_changed=self.save_urls,
+            timeout_s=timeout_s,
+        )
+
+    async def learn_replacements(self) -> None:
+        """Store the replacements that other copies of this directory made, if a replica serves."""
+        async with self.create_client(
+            uses_checkpoint=False, timeout_s=_MEMBERS_TIMEOUT_S
+        ) as client:
+            with suppress(NetworkUnavailableError):
+                await client.get_network()
+
     @asynccontextmanager
     async def connect(self) -> AsyncIterator[NetworkClient]:
         """Yield a client that reads nothing older than the most advanced replica's state."""
-        async with NetworkClient(self.invite, checkpoint_file=self._checkpoint_file) as client:
+        async with self.create_client() as client:
             replicas = await fetch_replica_health(client, range(client.replica_count))
             indexes = [item.status.applied_index for item in replicas if item.status]
-            await client.get_head(min_index=max(indexes, default=0))
+            # Not the signed head: a restored ledger may name the key of no running replica.
+            await client.get_network(min_index=max(indexes, default=0))
             yield client
 
     async def accept_restore(self) -> Restore | None:
         """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
-        restore = await detect_restore(self.invite, self._checkpoint_file)
+        restore = await detect_restore(self.invite, self._checkpoint_file, self.generation_file)
         # Also without `restore`, because another directory may have written the lost entries.
         await self._record_restore()
         if restore is not None:
@@ -147,7 +172,7 @@ class Operator:
 
     async def _record_restore(self) -> None:
         hold_path = self.directory / PAYOUT_HOLD_FILE
-        async with NetworkClient(self.invite) as client:
+        async with self.create_client(uses_checkpoint=False) as client:
             if (await client.get_status()).rules_version >= 3:
                 await client.submit_request(self.key, AcceptRestore())
                 hold_path.unlink(missing_ok=True)
@@ -265,9 +290,7 @@ class Operator:
 
     async def _submit_request(self, request: OperatorRequest) -> Receipt:
         _validate_message(request)
-        async with NetworkClient(
-            self.invite, checkpoint_file=self._checkpoint_file, on_urls_changed=self.save_urls
-        ) as client:
+        async with self.create_client() as client:
             # With the checkpoint of the previous command, a restored ledger would admit a replay.
             await client.get_network()
             return await client.submit_request(self.key, request)

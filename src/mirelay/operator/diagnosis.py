@@ -102,6 +102,10 @@ def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Findi
             yield Finding("replica_lagging", False, cause, LAG_REMEDY)
         if replica.status is not None:
             yield from _check_certificate(name, replica.status.certificate_expiry_s, wall_time_s)
+            if replica.status.is_replacement_lost:
+                cause = f"{name}'s replacement is not in the ledger, so its old keys are valid."
+                remedy = f"Repeat `mirelay network replace replica {replica.replica_id}`."
+                yield Finding("replacement_lost", False, cause, remedy)
             if health.network is not None:
                 yield from _check_disk(name, replica.status.free_disk_bytes, health.network)
         elif "certificate has expired" in (replica.error or ""):

@@ -1,13 +1,15 @@
 """Replaces a replica or a validator while the network runs (journal/replica-replacement.md).
 
 The new key is on disk before the ledger can name it, and the new directory appears only after the
-commit. Repeating an interrupted call therefore completes the same replacement.
+commit. Repeating an interrupted call therefore completes the same replacement. The exception is a
+ledger that cannot commit until the successor runs (journal/bug-F76-interrupted-replacement.md).
 """
 
 import asyncio
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Literal
@@ -17,12 +19,14 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
 from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter
 from mirelay.operator.specification import ReplicaSpecification, check_distinct_ports
+from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
@@ -35,6 +39,7 @@ from mirelay.storage.keys import load_key
 # Longer than an election, which is in progress if the old replica has just failed as the leader.
 MAJORITY_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.2
+_MAX_STEP_COUNT = 32  # Rules 2 need one entry for each generation that a replacement skips.
 
 
 class ReplacementError(ValueError):
@@ -48,10 +53,33 @@ class _Plan(Message, frozen=True, kw_only=True):
     member: Member
     seed: Hash
     address: ReplicaSpecification | None
+    replicas: tuple[Member, ...] = ()  # Those of the ledger, like `cold_start_index`.
+    cold_start_index: int = 0
+    is_delivered: bool = True  # Whether an output directory may have had the key.
 
     @property
     def key(self) -> SigningKey:
         return SigningKey(bytes.fromhex(self.seed))
+
+    def has_key_in(self, directory: Path) -> bool:
+        key_path = directory / names.SIGNING_KEY_FILE
+        return key_path.exists() and load_key(key_path).seed == self.key.seed
+
+
+class _PlanFile:
+    def __init__(self, operator: Operator, role: Role, index: int) -> None:
+        self.path = operator.directory / f"replacement-{role}-{index}.json"
+
+    def load_plan(self) -> _Plan | None:
+        try:
+            return msgspec.json.decode(self.path.read_bytes(), type=_Plan)
+        except FileNotFoundError:
+            return None
+        except msgspec.DecodeError as error:
+            raise ReplacementError(f"Cannot read {self.path}: {error}") from error
+
+    def save_plan(self, plan: _Plan) -> None:
+        write_file_atomically(self.path, msgspec.json.encode(plan), mode=PRIVATE_FILE_MODE)
 
 
 async def replace_replica(
@@ -63,10 +91,10 @@ async def replace_replica(
             "The only replica cannot be replaced, because no other one holds the ledger. "
             "Move its directory to the new machine, or restore a backup there."
         )
-    async with _start_replacement(operator, Role.REPLICA, index) as replacement:
+    async with _start_replacement(operator, Role.REPLICA, index, output_directory) as replacement:
         unfinished = replacement.unfinished_plan
         addresses = [_parse_address(member) for member in replacement.replicas]
-        previous = (unfinished and unfinished.address) or addresses[index]
+        previous = replacement.planned_address or addresses[index]
         address = msgspec.convert({**asdict(previous), **address_fields}, ReplicaSpecification)
         if unfinished is not None and address != previous:
             raise ReplacementError(
@@ -86,7 +114,7 @@ async def replace_replica(
 async def replace_validator(
     operator: Operator, index: int, output_directory: Path, secret_data: Path
 ) -> Member:
-    async with _start_replacement(operator, Role.VALIDATOR, index) as replacement:
+    async with _start_replacement(operator, Role.VALIDATOR, index, output_directory) as replacement:
         plan = replacement.unfinished_plan or replacement.create_plan(None)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             if await asyncio.to_thread(secret_data.is_dir):
@@ -102,14 +130,31 @@ async def replace_validator(
 
 class _Replacement:
     def __init__(
-        self, operator: Operator, client: NetworkClient, members: list[Member], current: Member
+        self,
+        operator: Operator,
+        client: NetworkClient,
+        members: list[Member],
+        current: Member,
+        status: NetworkStatus,
+        reported_generation: int,
+        output_directory: Path,
     ) -> None:
         self.replicas = [member for member in members if member.role is Role.REPLICA]
         self._operator = operator
         self._client = client
         self._current = current
-        self._plan_path = operator.directory / f"replacement-{current.role}-{current.index}.json"
-        self.unfinished_plan = self._load_plan()
+        self._status = status
+        self._plan_file = _PlanFile(operator, current.role, current.index)
+        self._issued_file = GenerationFile(operator.directory, f"issued-{current.role}s.json")
+        issued_generation = self._issued_file.load_generations()[current.index]
+        self._max_generation = max(current.generation, issued_generation, reported_generation)
+        self.unfinished_plan: _Plan | None = None
+        self.planned_address: ReplicaSpecification | None = None
+        if (plan := self._plan_file.load_plan()) is not None:
+            self._max_generation = max(self._max_generation, plan.member.generation)
+            if plan.member.generation > current.generation or plan.member == current:
+                self.planned_address = plan.address
+                self.unfinished_plan = plan if self._can_resume(plan, output_directory) else None
 
     async def pack_secret_data(self, source: Path, directory: Path) -> Path:
         # Imported here, because the other commands of `mirelay network` do not need NumPy.
@@ -123,78 +168,153 @@ class _Replacement:
 
     def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
         key, current = SigningKey.generate(), self._current
-        member = replace(current, generation=current.generation + 1, public_key=key.public_key)
+        generation = self._max_generation + 1
+        if self._status.cold_start_index and self._status.rules_version >= 3:
+            # A lost entry may have issued a generation of which no reachable machine knows.
+            generation = max(generation, int(time.time()))
+        member = replace(current, generation=generation, public_key=key.public_key)
         if address is not None:
             member = replace(member, url=address.url, internal_url=address.internal_url)
-        return _Plan(member=member, seed=key.seed.hex(), address=address)
+        return _Plan(
+            member=member,
+            seed=key.seed.hex(),
+            address=address,
+            replicas=tuple(self.replicas),
+            cold_start_index=self._status.cold_start_index,
+            is_delivered=False,
+        )
 
     async def execute_plan(
         self, plan: _Plan, output_directory: Path, write_files: Callable[[NodeWriter, Path], None]
     ) -> Member:
-        key_path = output_directory / names.SIGNING_KEY_FILE
-        is_committed = plan.member == self._current
-        if not (is_committed and key_path.exists() and load_key(key_path).seed == plan.key.seed):
+        if plan.has_key_in(output_directory):
+            await self._commit_plan(plan)
+        else:
             # The files come first, so that no local failure can follow the commit.
             with stage_directory(output_directory) as staging_directory:
-                write_files(self._create_writer(plan.member), staging_directory)
-                if not is_committed:
-                    await self._commit_plan(plan)
+                write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
+                await self._commit_plan(plan)
+                self._plan_file.save_plan(replace(plan, is_delivered=True))
         await self._client.get_network()
         self._operator.save_urls(self._client.urls)
-        self._plan_path.unlink()
-        fsync_directory(self._plan_path.parent)
+        self._plan_file.path.unlink()
+        fsync_directory(self._operator.directory)
         return plan.member
 
-    def _load_plan(self) -> _Plan | None:
-        try:
-            plan = msgspec.json.decode(self._plan_path.read_bytes(), type=_Plan)
-        except FileNotFoundError:
-            return None
-        except msgspec.DecodeError as error:
-            raise ReplacementError(f"Cannot read {self._plan_path}: {error}") from error
-        # Another copy of the operator directory may have used the plan's generation.
-        is_possible = plan.member.generation > self._current.generation
-        return plan if is_possible or plan.member == self._current else None
-
-    def _create_writer(self, member: Member) -> NodeWriter:
-        operator = self._operator
-        replicas = [member if item == self._current else item for item in self.replicas]
-        peers = tuple(Peer(item.internal_url or "", item.generation) for item in replicas)
-        return NodeWriter(
-            operator.invite.network_id,
-            operator.load_authority(),
-            peers,
-            operator.config,
-            operator.find_task_file(),
-        )
+    def _can_resume(self, plan: _Plan, output_directory: Path) -> bool:
+        """Otherwise a new key and generation must revoke those of `plan`."""
+        if plan.member.generation < self._max_generation:
+            return False
+        if plan.is_delivered:  # Its key may be the one that the operator wants to revoke.
+            return plan.has_key_in(output_directory)
+        # Another copy of the operator directory may have used the generation in a lost entry.
+        return plan.cold_start_index == self._status.cold_start_index
 
     async def _commit_plan(self, plan: _Plan) -> None:
-        if plan.member.role is Role.REPLICA:
-            await _require_remaining_majority(self._client, plan.member.index)
-        write_file_atomically(self._plan_path, msgspec.json.encode(plan), mode=PRIVATE_FILE_MODE)
-        request = ReplaceMember(plan.member, nonce=plan.member.public_key)
+        if (member := plan.member) == self._current:
+            return
+        can_skip = self._status.rules_version >= 3
+        first_generation = member.generation if can_skip else self._current.generation + 1
+        if member.generation - first_generation >= _MAX_STEP_COUNT:
+            raise ReplacementError(
+                f"Rules version {self._status.rules_version} cannot skip from generation "
+                f"{self._current.generation} to {member.generation}. Run `mirelay network "
+                "activate-rules` first."
+            )
+        if member.role is Role.REPLICA:
+            await _require_remaining_majority(self._client, member.index)
+        self._issued_file.advance_generations(Counter({member.index: member.generation}))
+        self._plan_file.save_plan(plan)
         try:
-            await self._client.submit_request(self._operator.key, request)
+            for generation in range(first_generation, member.generation + 1):
+                request = ReplaceMember(
+                    replace(member, generation=generation), nonce=member.public_key
+                )
+                await self._client.submit_request(self._operator.key, request)
         except NetworkUnavailableError as error:
             raise NetworkUnavailableError(
                 f"{error}. The replacement may have been applied. Repeat the command to complete "
-                f"it: {self._plan_path} holds the new key."
+                f"it: {self._plan_file.path} holds the new key."
             ) from error
+
+
+def _create_writer(operator: Operator, replicas: Iterable[Member], plan: _Plan) -> NodeWriter:
+    members = {(item.role, item.index): item for item in (*replicas, plan.member)}
+    peers = tuple(
+        Peer(item.internal_url or "", item.generation)
+        for item in members.values()
+        if item.role is Role.REPLICA
+    )
+    return NodeWriter(
+        operator.invite.network_id,
+        operator.load_authority(),
+        peers,
+        operator.config,
+        operator.find_task_file(),
+    )
 
 
 @asynccontextmanager
 async def _start_replacement(
-    operator: Operator, role: Role, index: int
+    operator: Operator, role: Role, index: int, output_directory: Path
 ) -> AsyncIterator[_Replacement]:
     with lock_directory(operator.directory):
+        await _deliver_awaited_successor(
+            operator, _PlanFile(operator, role, index), output_directory
+        )
         async with operator.connect() as client:
+            status = await client.get_status()
             members = list((await client.get_network()).members)
             candidates = {member.index: member for member in members if member.role is role}
             if index not in candidates:
                 raise ReplacementError(
                     f"There is no {role} {index}; the indexes are 0 to {len(candidates) - 1}."
                 )
-            yield _Replacement(operator, client, members, candidates[index])
+            generations = [
+                item.replica_generations if role is Role.REPLICA else item.validator_generations
+                for item in await _fetch_statuses(client)
+            ]
+            if role is Role.REPLICA:
+                generations.append(client.generations)
+            generation = max((item.get(index, 0) for item in generations), default=0)
+            yield _Replacement(
+                operator, client, members, candidates[index], status, generation, output_directory
+            )
+
+
+async def _deliver_awaited_successor(
+    operator: Operator, plan_file: _PlanFile, output_directory: Path
+) -> None:
+    """Write the plan's directory and raise, if its entry has fenced a voter and nobody leads."""
+    plan = plan_file.load_plan()
+    if plan is None or plan.address is None or not plan.replicas:
+        return
+    deadline = time.monotonic() + MAJORITY_TIMEOUT_S
+    async with operator.create_client() as client:
+        while True:
+            statuses = await _fetch_statuses(client)
+            is_logged = any(plan.member.public_key in item.logged_keys for item in statuses)
+            if not is_logged or any(item.is_leader for item in statuses):
+                return
+            if time.monotonic() > deadline:
+                break
+            await asyncio.sleep(_POLL_INTERVAL_S)
+    if not plan.has_key_in(output_directory):
+        with stage_directory(output_directory) as staging_directory:
+            writer = _create_writer(operator, plan.replicas, plan)
+            writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
+            plan_file.save_plan(replace(plan, is_delivered=True))
+    raise ReplacementError(
+        f"The replacement of replica {plan.member.index} is not confirmed: the ledger has no "
+        f"leader, and may need the successor to elect one. {output_directory} holds it. Stop the "
+        "old process for good, start a copy of that directory and all other replicas, and then "
+        "repeat this command."
+    )
+
+
+async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:
+    replicas = await fetch_replica_health(client, range(client.replica_count))
+    return [item.status for item in replicas if item.status]
 
 
 async def _require_remaining_majority(client: NetworkClient, replaced_id: int) -> None:

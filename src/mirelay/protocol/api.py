@@ -3,7 +3,7 @@
 from enum import StrEnum
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from mirelay.protocol.entries import HeadStatement, StoredEntry
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Member, Parameters
@@ -135,6 +135,11 @@ class ReplicaStatus(Message, frozen=True):
     max_rules_version: int = 1
     lagging_peer_ids: tuple[int, ...] = ()  # A leader's followers that do not acknowledge its log.
     has_lost_entries: bool = False  # Its log lost its end, unaccepted and not yet recovered.
+    # By index: the highest generation in this replica's log, or in a certificate that it has seen.
+    replica_generations: dict[int, int] = field(default_factory=dict)
+    validator_generations: dict[int, int] = field(default_factory=dict)  # Of certificates only.
+    logged_keys: tuple[str, ...] = ()  # Of the newest replaced replicas, even before the commit.
+    is_replacement_lost: bool = False  # Whether its ledger lacks its own generation.
 
 
 class ValidatorStatus(Message, frozen=True):

@@ -270,6 +270,7 @@ class ReplicaCore:
         write = self.node.take_write()
         if write is not None and write.entries:
             self.inventory.truncate_names(write.entries[0].index)
+            self.peers.truncate_peers(write.entries[0].index)
             self._record_entries(write.entries)
         self.health.record_step(write is not None, now_ms)
         reports = self.health.take_reports(now_ms) if self._can_hand_over else []
@@ -319,9 +320,10 @@ class ReplicaCore:
     def _update_acknowledgment_limit(self) -> None:
         self.node.set_acknowledgment_limit(self.inventory.acknowledgment_limit)
 
-    def _update_peer(self, member: Member) -> None:
+    def _update_peer(self, member: Member, log_index: int = 0) -> None:
         if member.role is Role.REPLICA:
-            self.peers.update_peer(member.index, Peer(member.internal_url or "", member.generation))
+            peer = Peer(member.internal_url or "", member.generation)
+            self.peers.update_peer(member.index, peer, log_index, member.public_key)
 
     def _record_entries(self, entries: Iterable[Entry]) -> None:
         """Record the blobs and peers of entries that are in the log, committed or not."""
@@ -331,7 +333,7 @@ class ReplicaCore:
                 if member := operation.new_member:
                     # Before the commit: whoever acknowledges a replacement must already refuse
                     # the old process, or the old and the new one could each join a quorum.
-                    self._update_peer(member)
+                    self._update_peer(member, entry.index)
         self._update_acknowledgment_limit()
 
     def _apply_committed_entries(self) -> list[LedgerEntry]:

@@ -16,6 +16,7 @@ from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.protocol import tls_contexts
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.rebuilder import VersionRebuilder
@@ -89,7 +90,7 @@ async def run_replica(
             is_trust_overridden=is_disk_trusted,
         )
         runtime = ReplicaRuntime(core, state_snapshots, counter, client_context)
-        connector = aiohttp.TCPConnector(ssl=client_context, limit=0)  # The quotas bound it.
+        connector = RevocationConnector(core.peers.is_current, client_context)  # Quotas bound it.
         session = aiohttp.ClientSession(connector=connector)
         repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session))
         snapshots = SnapshotCache(directory.snapshot_directory, _SNAPSHOT_COUNT)

@@ -147,7 +147,9 @@ def print_status(directory: Path, as_json: bool) -> None:
 
     Exits with 1 unless all replicas are current and have a leader that commits.
     """
-    health = run_command(fetch_conclusive_health(Operator.load(directory).invite))
+    operator = Operator.load(directory)
+    run_command(operator.learn_replacements())
+    health = run_command(fetch_conclusive_health(operator.invite))
     stall, findings = find_stall(health), list_findings(health, time.time())
     result = {"stall": stall, "findings": findings, **asdict(health)}
     print_result(result, as_json, "\n".join(format_health(health, findings)))

@@ -1,6 +1,7 @@
 """The `network` commands that change the certificates, data and keys of replicas and validators."""
 
 import shlex
+from collections.abc import Awaitable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from mirelay.cli.network.options import (
     directory_option,
 )
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import CONFIG_FILE
+from mirelay.operator.layout import CONFIG_FILE, SIGNING_KEY_FILE
 from mirelay.operator.replacement import replace_replica, replace_validator
 from mirelay.operator.specification import MAX_CERTIFICATE_DAYS
 from mirelay.protocol.network import Member
@@ -81,8 +82,8 @@ async def replace_replica_machine(
 ) -> Output:
     """Replace replica INDEX by one with new keys, which copies the data from its peers."""
     fields = {name: value for name, value in address.items() if value is not None}
-    member = await replace_replica(operator, index, output_directory, fields)
-    return _describe_replacement(member, output_directory)
+    replacement = replace_replica(operator, index, output_directory, fields)
+    return await _describe_replacement(replacement, output_directory)
 
 
 @create_operator_command("validator")
@@ -98,8 +99,8 @@ async def replace_validator_machine(
     operator: Operator, index: int, output_directory: Path, secret_data: Path
 ) -> Output:
     """Replace validator INDEX by one with new keys."""
-    member = await replace_validator(operator, index, output_directory, secret_data)
-    return _describe_replacement(member, output_directory)
+    replacement = replace_validator(operator, index, output_directory, secret_data)
+    return await _describe_replacement(replacement, output_directory)
 
 
 @click.group("replace", commands=[replace_replica_machine, replace_validator_machine])
@@ -107,12 +108,20 @@ def replace_member() -> None:
     """Replace a machine, and revoke its keys. After an interruption, repeat the command."""
 
 
-def _describe_replacement(member: Member, output_directory: Path) -> Output:
+async def _describe_replacement(replacement: Awaitable[Member], output_directory: Path) -> Output:
+    had_key = (output_directory / SIGNING_KEY_FILE).exists()
+    member = await replacement
     command = ["mirelay", member.role.value, str(output_directory / CONFIG_FILE)]
     text = (
         f"Replaced {member.role} {member.index} by generation {member.generation}. Start it:\n"
         f"  {shlex.join(command)}"
     )
+    if had_key:
+        text = (
+            f"Completed the interrupted replacement of {member.role} {member.index}. The keys in "
+            f"{output_directory} are generation {member.generation}, and stay valid. To revoke "
+            "them, repeat the command with another --output."
+        )
     return {"member": member, "command": command}, [text]
 
 

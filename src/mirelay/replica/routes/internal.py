@@ -44,7 +44,10 @@ class InternalApi:
     async def refuse_replaced_nodes(
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
-        identity = get_caller_identity(request)
+        self._refuse_replaced_node(get_caller_identity(request))
+        return await handler(request)
+
+    def _refuse_replaced_node(self, identity: NodeIdentity) -> None:
         generation = self._get_current_generation(identity)
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
@@ -54,7 +57,16 @@ class InternalApi:
                 f"Generation {identity.generation} of {identity.role} {identity.index} was "
                 f"replaced by generation {generation}. Do not start it again.",
             )
-        return await handler(request)
+
+    def _require_ledger_generation(self, identity: NodeIdentity) -> None:
+        """Only a leader can refuse a higher generation, since a follower may lack its entry."""
+        self._refuse_replaced_node(identity)
+        if identity.generation != self._get_current_generation(identity):
+            raise RequestError(
+                ErrorCode.UNAUTHORIZED,
+                f"The ledger lacks generation {identity.generation} of validator {identity.index}, "
+                f"as after a restore. Repeat `mirelay network replace validator {identity.index}`.",
+            )
 
     async def accept_peer(self, request: web.Request) -> web.StreamResponse:
         return await self._runtime.transport.accept_connection(
@@ -66,6 +78,7 @@ class InternalApi:
         poll = decode_json(await read_body(request, MAX_REQUEST_BYTES), _JOB_POLL_DECODER)
         proposer = self._core.get_proposer()
         proposer.rules_support.admit_validator(identity.index, poll.max_rules_version)
+        self._require_ledger_generation(identity)
         scheduler = proposer.scheduler
         # A job that began before a rotation may end on the old dataset.
         if poll.job_id is None:
@@ -77,6 +90,7 @@ class InternalApi:
         def take_job() -> bool:
             nonlocal job
             scheduler = self._core.get_proposer().scheduler
+            self._require_ledger_generation(identity)
             scheduler.jobs.require_current_secret(identity.index, poll.secret_data_hash)
             job = scheduler.jobs.take_job(identity.index, scheduler.clock.time_ms, poll.kinds)
             return job is not None

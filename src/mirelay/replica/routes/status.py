@@ -2,6 +2,7 @@
 
 import shutil
 import ssl
+from collections import Counter
 
 import msgspec
 from aiohttp import web
@@ -42,6 +43,7 @@ class StatusApi:
         # By validator index.
         self._validator_problems: dict[int, str] = {}
         self._validator_expiries_s: dict[int, int] = {}
+        self._validator_generations: Counter[int] = Counter()
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -72,6 +74,8 @@ class StatusApi:
         self, request: web.Request, handler: Handler
     ) -> web.StreamResponse:
         identity = get_caller_identity(request)
+        if identity.role == "validator":
+            self._validator_generations |= Counter({identity.index: identity.generation})
         if identity.role == "validator" and request.path in (JOBS_PATH, _REPLICA_PATH):
             self._core.health.record_validator(identity.index, get_monotonic_ms())
         if request.path in (JOBS_PATH, PROBLEMS_PATH):
@@ -102,6 +106,13 @@ class StatusApi:
             free_disk_bytes=self._measure_free_disk(),
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
+            replica_generations={
+                index: core.peers.get_peer(index).generation
+                for index in range(core.peers.replica_count)
+            },
+            validator_generations=dict(self._validator_generations),
+            logged_keys=core.peers.list_logged_keys(),
+            is_replacement_lost=core.is_serving and self._is_replacement_lost(),
             has_recent_leader=self._leadership.has_recent_leader,
             has_lost_entries=(loss := core.node.log_loss) is not None and not loss.is_accepted,
             lagging_peer_ids=self._lag_monitor.lagging_peer_ids,
@@ -145,6 +156,10 @@ class StatusApi:
         if self._core.is_serving:
             members = self._core.get_ledger().state.members.values()
             response.headers[REPLACEMENTS_HEADER] = str(count_replica_replacements(members))
+
+    def _is_replacement_lost(self) -> bool:
+        peers, members = self._core.peers, self._core.get_ledger().state.members
+        return members[Role.REPLICA, peers.replica_id].generation < peers.own_peer.generation
 
     def _measure_free_disk(self) -> int | None:
         """A local file system answers from memory, so this does not block on the disk."""

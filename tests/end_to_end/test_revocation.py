@@ -1,0 +1,289 @@
+"""A replacement revokes the running keys, also after a restore or an interruption."""
+
+import asyncio
+import shutil
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from msgspec.structs import asdict, replace
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.account import join_network
+from mirelay.contributor.restores import accept_restore
+from mirelay.contributor.state import StateDirectory
+from mirelay.operator.administration import Operator
+from mirelay.operator.diagnosis import list_findings
+from mirelay.operator.health import fetch_network_health
+from mirelay.operator.payouts import export_payouts
+from mirelay.operator.replacement import ReplacementError, replace_replica, replace_validator
+from mirelay.protocol import rules_versions
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
+from mirelay.protocol.tls_contexts import create_public_server_context
+from mirelay.protocol.types import encode_canonical_json
+from mirelay.simulation.cluster.local import reserve_replicas
+from mirelay.validator.connection import create_validator_client
+from tests.end_to_end.test_replacement import start_successor
+from tests.support.commands import run_mirelay_process
+from tests.support.networks import WRITE_COUNTER_FILE
+from tests.support.restores import back_up_network, restore_network
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+def copy_operator(network):
+    return Operator.load(shutil.copytree(network.operator.directory, network.directory / "copy"))
+
+
+def load_replica_config(network, index):
+    return load_config(network.cluster.layout.get_config_path(Role.REPLICA, index), ReplicaConfig)
+
+
+async def replace_running_replica(network, index, name, address=None):
+    """Require the old process to exit by itself, and start its successor."""
+    directory = network.directory / name
+    member = await replace_replica(
+        network.operator, index, directory, asdict(address) if address else {}
+    )
+    old_process = network.cluster.processes.pop((Role.REPLICA, index))
+    assert await asyncio.to_thread(old_process.wait, TIMEOUT_S) == 1
+    await start_successor(network, index, directory)
+    return member
+
+
+async def poll_as_validator(directory):
+    async with create_validator_client(
+        load_config(directory / "config.toml", ValidatorConfig)
+    ) as client:
+        return await client.poll_job()
+
+
+@asynccontextmanager
+async def serve_revoked_certificate(config, port, description):
+    """Yield the paths requested. It claims that every other member was replaced."""
+    members = tuple(
+        replace(item, generation=0 if item.index == config.index else 9)
+        for item in description.members
+    )
+    paths = []
+
+    async def answer_request(request):
+        paths.append(request.path)
+        if request.path == "/v1/network":
+            return web.Response(body=encode_canonical_json(replace(description, members=members)))
+        body, headers = (
+            {"code": "member_replaced", "message": "False."},
+            {"Mirelay-Replacements": "18"},
+        )
+        return web.json_response(body, status=410, headers=headers)
+
+    server = RawTestServer(answer_request, host="127.0.0.1", port=port)
+    await server.start_server(
+        ssl=create_public_server_context(config.certificate_file, config.tls_key_file)
+    )
+    try:
+        yield paths
+    finally:
+        await server.close()
+
+
+@pytest.fixture(params=[2, 3], ids=["rules 2", "rules 3"])
+def start_with_rules(request, start_network, monkeypatch):
+    async def start_replicas(replica_count):
+        with monkeypatch.context() as patch:
+            patch.setattr(rules_versions, "MAX_RULES_VERSION", request.param)
+            return await start_network(replica_count)
+
+    return start_replicas
+
+
+async def test_repeated_replica_replacement_revokes_the_lost_generations(start_with_rules):
+    network = await start_with_rules(3)
+    await back_up_network(network)
+    for name in ("first", "second"):
+        lost_member = await replace_running_replica(network, 2, name)
+    await restore_network(network)
+    (network.operator.directory / "issued-replicas.json").unlink(missing_ok=True)
+    await network.operator.accept_restore()
+    member = await replace_running_replica(network, 2, "third")
+    assert member.generation > lost_member.generation
+
+
+async def test_repeated_validator_replacement_revokes_the_lost_generation(
+    start_with_rules, tmp_path
+):
+    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+    await back_up_network(network)
+    operator = copy_operator(network)
+    await replace_validator(network.operator, 0, tmp_path / "first", secret_path)
+    await restore_network(network)
+    with pytest.raises(RequestError, match="lacks generation 1 of validator 0"):
+        await poll_as_validator(tmp_path / "first")
+    await replace_validator(operator, 0, tmp_path / "second", secret_path)
+    with pytest.raises(RequestError, match="validator 0 was replaced"):
+        await poll_as_validator(tmp_path / "first")
+    assert await poll_as_validator(tmp_path / "second") is None
+
+
+async def test_generation_that_nobody_remembers_is_revoked(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
+    await back_up_network(network)
+    operator = copy_operator(network)
+    await replace_validator(network.operator, 0, tmp_path / "first", secret_path)
+    await restore_network(network)
+    await replace_validator(operator, 0, tmp_path / "second", secret_path)
+    with pytest.raises(RequestError, match="validator 0 was replaced"):
+        await poll_as_validator(tmp_path / "first")
+
+
+@pytest.mark.parametrize("next_step", ["other output", "moved output", "repetition"])
+async def test_delivered_key_is_not_issued_again(start_network, tmp_path, monkeypatch, next_step):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
+    await network.validator.stop_polling()
+    operator, output_directory = network.operator, tmp_path / "first"
+
+    def interrupt_command(urls):
+        raise InterruptedError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(operator, "save_urls", interrupt_command)
+        with pytest.raises(InterruptedError):
+            await replace_validator(operator, 0, output_directory, secret_path)
+    first_key = (output_directory / "signing-key.json").read_text()
+    if next_step == "moved output":
+        output_directory.rename(tmp_path / "deployed")
+    elif next_step == "other output":
+        output_directory = tmp_path / "second"
+    member = await replace_validator(operator, 0, output_directory, secret_path)
+    is_same_key = (output_directory / "signing-key.json").read_text() == first_key
+    assert (member.generation, is_same_key) == (
+        (1, True) if next_step == "repetition" else (2, False)
+    )
+    assert not list(operator.directory.glob("replacement-*"))
+
+
+async def test_reboot_during_a_replacement_yields_the_successor(
+    start_network, tmp_path, monkeypatch
+):
+    network = await start_network(3)
+    await network.validator.stop_polling()
+    cluster, operator, directory = network.cluster, network.operator, tmp_path / "new"
+    leader_id = await cluster.wait_until_serving()
+    index, follower_id = (leader_id + 1) % 3, (leader_id + 2) % 3
+    submit_request = NetworkClient.submit_request
+
+    async def reboot_before_the_reply(client, key, request):
+        await submit_request(client, key, request)
+        for replica_id in (index, follower_id):
+            cluster.kill_node(Role.REPLICA, replica_id)
+        raise NetworkUnavailableError("No reply")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(NetworkClient, "submit_request", reboot_before_the_reply)
+        with pytest.raises(NetworkUnavailableError, match="Repeat the command"):
+            await replace_replica(operator, index, directory, {})
+    await wait_until(
+        lambda: network.client.get_replica_status(leader_id), lambda item: not item.is_leader
+    )
+    (cluster.layout.get_node_directory(Role.REPLICA, follower_id) / WRITE_COUNTER_FILE).unlink()
+    cluster.start_node(Role.REPLICA, follower_id)
+
+    with pytest.raises(ReplacementError, match="not confirmed"):
+        await replace_replica(operator, index, directory, {})
+    await start_successor(network, index, directory)
+    member = await replace_replica(operator, index, directory, {})
+    async with operator.connect() as client:
+        assert member in (await client.get_network()).members
+    assert member.generation == 1
+
+
+async def test_backup_from_before_the_replacement_of_all_replicas_is_usable(start_network):
+    network = await start_network(3)
+    with reserve_replicas(2) as addresses:
+        await replace_running_replica(network, 0, "in-backup", addresses[0])
+        await back_up_network(network)
+        for index in range(3):
+            await replace_running_replica(
+                network, index, f"lost-{index}", None if index else addresses[1]
+            )
+        await restore_network(network)
+
+        assert await network.operator.accept_restore() is not None
+        assert (await export_payouts(network.operator, 1)).payments == []
+        assert network.operator.invite.urls[0] == addresses[1].url
+        findings = list_findings(await fetch_network_health(network.invite), 0)
+        assert [item.code for item in findings].count("replacement_lost") == 3
+        await replace_running_replica(network, 1, "repeated")
+
+
+async def test_status_in_another_operator_directory_learns_a_new_address(start_network):
+    network = await start_network(3)
+    arguments = ("network", "status", "--directory", copy_operator(network).directory)
+    with reserve_replicas(1) as (address,):
+        await replace_running_replica(network, 2, "new", address)
+        await wait_until(lambda: run_mirelay_process(*arguments), lambda result: result[0] == 0)
+
+
+async def test_clients_refuse_a_revoked_certificate(start_network, tmp_path):
+    network, state = await start_network(3), StateDirectory(tmp_path / "account")
+    uninformed_operator, old_config = copy_operator(network), load_replica_config(network, 2)
+    await replace_replica(network.operator, 2, tmp_path / "new", {})
+    network.cluster.kill_node(Role.REPLICA, 2)
+    await network.synchronize()
+    for index in (0, 1):
+        await network.fetch_raw(index, "/v1/network")  # It waits for the replacement's entry.
+    await join_network(state, network.invite, None)
+
+    async with serve_revoked_certificate(
+        old_config, old_config.port, await network.client.get_network()
+    ):
+        for connect in (state.create_client, network.operator.connect, uninformed_operator.connect):
+            async with connect() as client:
+                with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
+                    await client.get_replica_status(2)
+                assert (await client.get_replica_status(1)).is_serving
+
+
+async def test_uninformed_members_ignore_a_revoked_certificate(start_network, tmp_path):
+    network = await start_network(5)
+    await network.validator.stop_polling()
+    cluster, old_config = network.cluster, load_replica_config(network, 2)
+    cluster.kill_node(Role.REPLICA, 4)  # It misses the replacement.
+    await replace_replica(network.operator, 2, tmp_path / "new", {})
+    cluster.kill_node(Role.REPLICA, 2)
+    config = load_config(cluster.layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
+
+    description = await network.client.get_network()
+    async with serve_revoked_certificate(
+        old_config, old_config.internal_port, description
+    ) as paths:
+        cluster.start_node(Role.REPLICA, 4)
+        await cluster.wait_until_serving()
+        async with create_validator_client(config) as client:
+            assert await client.poll_job() is None
+            with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
+                await client.get_replica_status(2)
+        assert "/v1/network" in paths
+        cluster.check_processes()
+
+
+async def test_accepted_restore_admits_the_keys_that_the_network_runs_on(start_network, tmp_path):
+    network, state = await start_network(3), StateDirectory(tmp_path / "account")
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, 2)
+    old_config_text = config_path.read_text()
+    await back_up_network(network)
+    await replace_running_replica(network, 2, "lost")
+    await join_network(state, network.invite, None)
+    config_path.write_text(old_config_text)
+    await restore_network(network)
+
+    async with state.create_client() as client:
+        with pytest.raises(NetworkUnavailableError, match="run accept-restore"):
+            await client.get_replica_status(2)
+    await accept_restore(state)
+    async with state.create_client() as client:
+        assert (await client.get_replica_status(2)).is_serving
