@@ -6,6 +6,7 @@ python -m tests.releases.create_archive tests/releases/archives/NAME.tar.xz
 import asyncio
 import random
 import re
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -16,19 +17,24 @@ from unittest import mock
 import msgspec
 import pytest
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.exports import export_ledger, export_model
+from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import fetch_statement, withdraw_credits
 from mirelay.contributor.key_backup import encode_backup
 from mirelay.ledger.verification import LedgerVerificationError, verify_ledger
 from mirelay.operator.backup import create_backup
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.payouts import export_payouts
+from mirelay.operator.replacement import replace_replica, replace_validator
 from mirelay.protocol.commands import ArchiveVersions, FundPool, OpenChallenge
 from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
-from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.protocol.records import Archive
 from mirelay.protocol.tokens import encode_voucher
+from mirelay.replica.disk.data_directory import DataDirectory
 from tests.contributor.network import run_network
 from tests.contributor.scripted import create_harmful_weights
 from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver
@@ -37,6 +43,10 @@ from tests.support.findings import FULL_SCORE
 REPLICA_COUNT = 3
 ACCOUNT_NAMES = ("account-0", "account-1")
 VOUCHER_AMOUNT = 700
+UNANSWERED_AMOUNT = 30
+UNANSWERED_REFERENCE = "unanswered"
+# The ledger names these, so a test cannot change them. They are below the ephemeral range.
+_SUCCESSOR_PORTS = {"port": 19871, "internal_port": 19872}
 _FUNDING_COUNT = 130  # Enough entries for a state snapshot.
 _NETWORK_WINDOW_MS = 3000
 _LONG_HISTORY_TURN_COUNT = 200  # Enough versions for an archive.
@@ -102,9 +112,56 @@ async def _store_network(directory):
     (directory / "key-backup.txt").write_text(key_backup)
     expected = {"statements": statements, "open_turn_id": open_turn.turn_id}
     (directory / "expected.json").write_bytes(msgspec.json.encode(expected))
-    # A reboot clears the write counters, and the service units have this machine's paths.
-    for path in [*directory.glob("counter-*"), *directory.rglob("*.service")]:
-        path.unlink()
+
+
+async def _store_single_replica(directory):
+    """It has a write counter, and its account has a withdrawal whose reply was lost."""
+    directory.mkdir()
+    submit_signed = NetworkClient.submit_signed
+
+    async def lose_reply(client, message, **options):
+        await submit_signed(client, message, **options)
+        raise NetworkUnavailableError("The reply was lost.")
+
+    async with run_network(directory) as network:
+        account = await network.create_account()
+        (turn,) = await _contribute(network, account)
+        await network.wait_for_turn(turn.turn_id)
+        with (
+            mock.patch.object(NetworkClient, "submit_signed", lose_reply),
+            pytest.raises(NetworkUnavailableError),
+        ):
+            await withdraw_credits(account, UNANSWERED_AMOUNT, UNANSWERED_REFERENCE)
+        await export_ledger(network.client, directory / "ledger.jsonl")
+    data_directory = NetworkLayout(directory / "network").get_data_directory(Role.REPLICA, 0)
+    (directory / "counter-0").rename(DataDirectory(data_directory).write_counter_path)
+
+
+async def _store_replaced_members(directory):
+    """Replica 2 and validator 0 are of generation 1."""
+    directory.mkdir()
+    layout, new_directory = NetworkLayout(directory / "network"), directory / "successor"
+
+    def install_successor(role, index):
+        shutil.rmtree(layout.get_node_directory(role, index))
+        new_directory.rename(layout.get_node_directory(role, index))
+
+    async with run_network(
+        directory, replica_count=REPLICA_COUNT, validator_count=1, has_validator=False
+    ) as network:
+        await replace_validator(network.operator, 0, new_directory, directory / "secret.json")
+        install_successor(Role.VALIDATOR, 0)
+        await replace_replica(network.operator, 2, new_directory, _SUCCESSOR_PORTS)
+        with suppress(RequestError):  # It exits when it learns of its replacement.
+            await network.stop_replica(2)
+        install_successor(Role.REPLICA, 2)
+        await network.start_replica(2)
+        config_path = layout.get_config_path(Role.VALIDATOR, 0)
+        network.validator_config = load_config(config_path, ValidatorConfig)
+        async with network.run_validator():
+            (turn,) = await _contribute(network, await network.create_account())
+            await network.wait_for_turn(turn.turn_id)
+        await export_ledger(network.client, directory / "ledger.jsonl")
 
 
 def _write_lines(path, lines):
@@ -166,6 +223,11 @@ def create_archive(path):
         directory = Path(name)
         _store_ledgers(directory / "ledgers")
         asyncio.run(_store_network(directory))
+        asyncio.run(_store_single_replica(directory / "single"))
+        asyncio.run(_store_replaced_members(directory / "replaced"))
+        # A reboot clears these write counters, and the service units have this machine's paths.
+        for local_path in [*directory.rglob("counter-*"), *directory.rglob("*.service")]:
+            local_path.unlink()
         with tarfile.open(path, "x:xz", preset=9) as archive:
             archive.add(directory, arcname=".")
 
