@@ -16,6 +16,7 @@ from mirelay.contributor.account import (
     withdraw_credits,
 )
 from mirelay.contributor.state import StateDirectory
+from mirelay.protocol.records import Withdrawal
 from mirelay.protocol.tokens import decode_invite, decode_voucher
 from mirelay.protocol.types import MAX_INTEGER
 
@@ -116,11 +117,14 @@ def withdraw(
 
     This cannot be undone. After a timeout, repeat the command: it is applied once.
     """
+
+    def print_withdrawal(result: Withdrawal) -> None:
+        text = (
+            f"Withdrew {result.amount} credits in ledger entry {result.ledger_index}. "
+            f"The operator pays them out to {payout_reference!r}."
+        )
+        print_result(result, as_json, text)
+
     if should_leave_queue:
         run_command(leave_queue(directory))
-    result = run_command(withdraw_credits(directory, amount, payout_reference))
-    text = (
-        f"Withdrew {result.amount} credits in ledger entry {result.ledger_index}. "
-        f"The operator pays them out to {payout_reference!r}."
-    )
-    print_result(result, as_json, text)
+    run_command(withdraw_credits(directory, amount, payout_reference, print_withdrawal))

@@ -6,7 +6,8 @@ import click
 
 from mirelay.cli.client_options import directory_option
 from mirelay.cli.common import json_option, print_result, run_command
-from mirelay.contributor.challenges import ChallengeResult, challenge_turn
+from mirelay.contributor.challenges import PendingChallenge, challenge_turn
+from mirelay.contributor.pending_requests import PendingRequest
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import MAX_EVIDENCE_LENGTH, OpenChallenge
 from mirelay.protocol.types import MAX_INTEGER
@@ -39,21 +40,30 @@ def challenge(
     """Challenge the accepted turn TURN_ID, and wait for the verdict.
 
     An upheld challenge earns half of the turn's deposit. A dismissed one loses its bond.
+    After an interruption, repeat the command: it resumes the same challenge.
     """
     evidence = "" if evidence_path is None else _read_evidence(evidence_path)
 
-    async def open_challenge() -> ChallengeResult:
+    def is_match(item: PendingChallenge) -> bool:
+        arguments = (item.request.turn_id, item.request.evidence, item.requested_bond)
+        return arguments == (turn_id, evidence, max_bond)
+
+    async def open_challenge() -> None:
         async with directory.create_client() as client:
+            pending = PendingRequest(directory, "challenge", PendingChallenge, is_match)
             bond = max_bond or (await client.get_parameters()).challenge_bond
             request = OpenChallenge(turn_id, bond, evidence)
-            return await challenge_turn(client, directory.load_key(), request)
+            content = pending.content or PendingChallenge(request, max_bond)
+            with pending.retain_content(content):
+                result = await challenge_turn(client, directory.load_key(), content.request)
+                text = (
+                    f"Challenge {result.challenge_id} of turn {turn_id} was "
+                    f"{_VERDICTS[result.is_upheld]}: {result.net_credits:+} credits. "
+                    f"{result.explanation}"
+                )
+                print_result(result, as_json, text)
 
-    result = run_command(open_challenge())
-    text = (
-        f"Challenge {result.challenge_id} of turn {turn_id} was {_VERDICTS[result.is_upheld]}: "
-        f"{result.net_credits:+} credits. {result.explanation}"
-    )
-    print_result(result, as_json, text)
+    run_command(open_challenge())
 
 
 def _read_evidence(path: Path) -> str:

@@ -1,8 +1,11 @@
 """Operations on the account, which need neither torch nor the device lock."""
 
+from collections.abc import Callable
+
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
+from mirelay.contributor.pending_requests import PendingRequest
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
 from mirelay.protocol.api import Account
@@ -16,8 +19,6 @@ from mirelay.protocol.stalls import Stall
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import Message
 from mirelay.protocol.vouchers import VoucherToken
-
-_WITHDRAWAL_FILE_NAME = "withdrawal.json"
 
 
 class AccountStatus(Message, frozen=True):
@@ -120,31 +121,32 @@ async def leave_queue(directory: StateDirectory) -> None:
 
 
 async def withdraw_credits(
-    directory: StateDirectory, amount: int | None, payout_reference: str
+    directory: StateDirectory,
+    amount: int | None,
+    payout_reference: str,
+    report_result: Callable[[Withdrawal], None] = lambda withdrawal: None,
 ) -> Withdrawal:
     """Withdraw `amount` credits or, with None, all that are withdrawable.
 
-    Repeating a call whose outcome is unknown does not withdraw twice.
+    Until `report_result` has returned, repeating the call does not withdraw twice.
     """
+
+    def is_match(item: _PendingWithdrawal) -> bool:
+        return (item.requested_amount, item.request.payout_reference) == (amount, payout_reference)
+
     async with directory.create_client() as client:
         key = directory.load_key()
-        pending = directory.read_file(_WITHDRAWAL_FILE_NAME, _PendingWithdrawal)
-        if pending is not None and (amount, payout_reference) == (
-            pending.requested_amount,
-            pending.request.payout_reference,
-        ):
-            request = pending.request
+        pending = PendingRequest(directory, "withdrawal", _PendingWithdrawal, is_match)
+        if pending.content is not None:
+            request = pending.content.request
         else:
             resolved_amount = amount or await _fetch_withdrawable_amount(directory)
             request = WithdrawCredits(resolved_amount, payout_reference)
-        directory.write_file(_WITHDRAWAL_FILE_NAME, _PendingWithdrawal(request, amount))
-        try:
-            receipt = await client.submit_request(key, request)
-        except RequestError:
-            directory.remove_file(_WITHDRAWAL_FILE_NAME)
-            raise
-        directory.remove_file(_WITHDRAWAL_FILE_NAME)
-        return Withdrawal(key.public_key, request.amount, payout_reference, receipt.ledger_index)
+        with pending.retain_content(_PendingWithdrawal(request, amount)):
+            index = (await client.submit_request(key, request)).ledger_index
+            withdrawal = Withdrawal(key.public_key, request.amount, payout_reference, index)
+            report_result(withdrawal)
+        return withdrawal
 
 
 async def _fetch_withdrawable_amount(directory: StateDirectory) -> int:

@@ -4,6 +4,7 @@ import contextlib
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.state import StateFile
 from mirelay.protocol import events
 from mirelay.protocol.commands import OpenChallenge
 from mirelay.protocol.entries import LedgerEntry
@@ -18,6 +19,11 @@ class ChallengeResult(Message, frozen=True):
     explanation: str
     bond: int
     net_credits: int
+
+
+class PendingChallenge(StateFile, frozen=True):
+    request: OpenChallenge
+    requested_bond: int | None  # None for the network's base bond.
 
 
 async def challenge_turn(
