@@ -333,6 +333,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Invites; vouchers | 1; 2 | The prefix, such as `mirelay-invite-1:` |
 | A process's identity, in its certificate | 1 | The URI, which starts with `urn:mirelay:node:1:` |
 | `config.toml`, network specifications and replacement plans | 1 | `format_version` |
+| Known and issued generations, `generations.json` and `issued-*.json` | 1 | `format_version` |
 | Backups | 1 | `format_version` in `backup.json` |
 | Payout batches | 1 | The first column |
 | The [write counter](../docs/consensus.md#recovery) | 1 | The first array item |

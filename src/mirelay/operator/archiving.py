@@ -48,7 +48,10 @@ async def archive_versions(
     async with (
         operator.connect() as current,
         NetworkClient(
-            operator.invite, min_index=current.index, timeout_s=_CLIENT_TIMEOUT_S
+            operator.invite,
+            min_index=current.index,
+            generation_file=operator.generation_file,
+            timeout_s=_CLIENT_TIMEOUT_S,
         ) as client,
     ):
         status, previous = await client.get_status(), (await client.get_network()).archive

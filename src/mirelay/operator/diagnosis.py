@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.estimates import compute_daily_turn_count
 from mirelay.operator.health import LAG_REMEDY, NetworkHealth, fetch_network_health
@@ -47,8 +48,12 @@ class Finding(msgspec.Struct, frozen=True):
     remedy: str
 
 
-async def fetch_conclusive_health(invite: Invite) -> NetworkHealth:
-    return await fetch_conclusive_result(lambda: fetch_network_health(invite), find_stall)
+async def fetch_conclusive_health(
+    invite: Invite, generation_file: GenerationFile | None = None
+) -> NetworkHealth:
+    return await fetch_conclusive_result(
+        lambda: fetch_network_health(invite, generation_file), find_stall
+    )
 
 
 def find_stall(health: NetworkHealth) -> Stall | None:

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import msgspec
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.entries import compute_entry_hash
@@ -83,8 +84,12 @@ def get_majority_count(replica_count: int) -> int:
     return replica_count // 2 + 1
 
 
-async def fetch_network_health(invite: Invite) -> NetworkHealth:
-    async with NetworkClient(invite, timeout_s=_LEDGER_TIMEOUT_S) as client:
+async def fetch_network_health(
+    invite: Invite, generation_file: GenerationFile | None = None
+) -> NetworkHealth:
+    async with NetworkClient(
+        invite, generation_file=generation_file, timeout_s=_LEDGER_TIMEOUT_S
+    ) as client:
         replicas = add_lags(await fetch_replica_health(client, range(client.replica_count)))
         statuses = [item.status for item in replicas if item.status and item.status.is_serving]
         divergence = await find_divergence(client, statuses)

@@ -4,7 +4,6 @@ import asyncio
 import tempfile
 from pathlib import Path
 
-from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import download_blob
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import CONFIG_FILE, SECRET_DATA_NAME
@@ -30,7 +29,7 @@ class Rotation(Message, frozen=True):
 async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
     """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable."""
     operator = Operator.load(directory)
-    async with NetworkClient(operator.invite) as client:
+    async with operator.connect() as client:
         specification = (await client.get_genesis()).task
         task = await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:

@@ -1,0 +1,38 @@
+# F02: a replacement after a restore revoked nothing
+
+**Found by** two independent, model-run tests of backups and machines, with the reproductions
+`replacement_after_restore_revokes_nothing` and `validator_replacement_after_restore_keeps_certificate`.
+
+**How it showed.** A restore lost a replacement, and the operator repeated it. The command issued generation 1 a second time.
+The replaced replica kept voting beside its successor, two majorities formed, and an acknowledged withdrawal was lost. A replaced
+validator could still download unaccepted deltas.
+
+**Cause.** Fencing compares generations, and the next generation came from the ledger alone, which a restore rolls back.
+
+**Fix.** A generation is never issued twice. The new one exceeds all of these:
+
+| Source | Covers |
+|---|---|
+| The ledger | The normal case |
+| `issued-replicas.json` and `issued-validators.json` in the operator's directory | Lost entries of this directory |
+| The generations that the replicas have seen in their logs and in certificates | Lost entries of any directory, if the process has connected |
+| The Unix time, once the ledger has had a cold start or an accepted restore | A stolen machine that stays silent, with an operator directory from a backup |
+
+Rules version 3 lets an entry skip generations. Under version 2 the command commits each generation in turn, all with the new
+key, and cannot use the time. A generation of which neither the directory nor a replica knows can therefore repeat there, so
+`accept-restore` says to activate the rules first. Refusing under version 2 was rejected: the activation needs every member to
+run, so a dead machine could never be replaced.
+
+Three related sites changed too.
+- A validator whose generation the restored ledger lacks took jobs that it could not decide. The leader refuses its polls.
+- A truncated entry left its fence and its address in memory. The peer directory forgets both with the entry.
+- A client of a restored ledger went back to the address of a predecessor. It keeps that of the newest generation.
+
+**Rejected.** Binding certificates to signing keys: existing certificates name no key and must stay valid, and two keys have no
+order, so a replica with an old log could not tell which one is newer.
+
+**Cost.** After a cold start, generations are ten-digit numbers. The replica's status has further fields.
+
+**Tests.** In `tests/end_to_end/test_revocation.py`: `test_repeated_replica_replacement_revokes_the_lost_generations`,
+`test_repeated_validator_replacement_revokes_the_lost_generation` and `test_generation_that_nobody_remembers_is_revoked`. Also
+`tests/replica/test_core.py::test_truncated_replacement_leaves_neither_its_fence_nor_its_address`.

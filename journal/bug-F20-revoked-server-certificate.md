@@ -1,0 +1,38 @@
+# F20: a revoked certificate was still a valid server certificate
+
+**Found by** an independent, model-run test of restores and machines, with the reproductions
+`revoked_certificate_alters_payouts` and `revoked_certificate_stops_replicas`.
+
+**How it showed.** A server at a replaced replica's address presented the revoked certificate. On the public port it changed the
+payee of a payout batch. On the internal port, one `member_replaced` made both other replicas and the validator exit.
+
+**Cause.** Only servers checked the generation of their peer. Clients checked the authority and the host name.
+
+**Fix.** Every connection to a replica goes through one connector, which compares the certificate's generation with the newest
+known one before each request, so reused connections end too. Replicas know it from their logs. Other clients learn it from
+`/v1/network` and from certificates, and operator and contributor directories keep it in `generations.json`.
+
+That alone fails the second reproduction, whose validator starts after the replacement and hears the revoked server first.
+- A client asks all replicas when it meets a generation or a replacement count that it does not know. A validator also does so
+  before its first request, and `network payouts` has always read every replica's status first.
+- A replica exits after a refusal only if all peers refuse it, or none has accepted it for 2 s. One that was down during the
+  replacement thus gets the entry before it believes the revoked server.
+
+**What failed.** The first version asked only the replicas that had announced a higher count. In the test, the revoked server
+answered first, claimed that the two others were replaced, and the client stored that and refused everybody. The client therefore
+asks all of them, adopts what two agree on, and asks again before it believes a single one.
+
+**Restores.** A restored network may run on keys that a lost entry revoked. Both `accept-restore` commands reset the file to what a
+majority reports. A validator has no such command, so it stores nothing.
+
+**Rejected.** Generations in the invite would protect newcomers, but the previous release refuses an invite with another field.
+
+**What remains.** A client that has reached no current replica since the replacement can get false reads from the revoked server.
+If it reaches that server and only one current replica, the server can make it refuse both, until `accept-restore`.
+
+**Cost.** One request to each replica for each replacement that a client learns, which takes up to 4 s if an address is silent. A
+command with `--invite` stores nothing, and pays that at every run. A replaced replica with an unreachable peer exits 2 s later.
+Clients import the certificate module, which took 58 ms in one measurement on a shared machine.
+
+**Tests.** In `tests/end_to_end/test_revocation.py`: `test_clients_refuse_a_revoked_certificate`,
+`test_uninformed_members_ignore_a_revoked_certificate` and `test_accepted_restore_admits_the_keys_that_the_network_runs_on`.
