@@ -22,7 +22,6 @@ from mirelay.protocol.tls_connector import RevocationConnector
 CONSENSUS_PATH = "/internal/v1/consensus"
 _URL_HEADER = "Mirelay-Internal-Url"
 _PING_INTERVAL_S = 2.0
-_RECEIVE_TIMEOUT_S = 5 * _PING_INTERVAL_S
 _CONNECT_TIMEOUT_S = 2.0
 _RECONNECT_DELAY_S = 0.1
 _MAX_OUTBOX_LENGTH = 64  # Raft tolerates loss, so a slow peer loses the oldest messages.
@@ -79,16 +78,22 @@ class PeerTransport:
         # A replica with an empty disk and an old configuration learns of a replacement this way.
         if url := request.headers.get(_URL_HEADER):
             self._peers.update_peer(identity.index, Peer(url, identity.generation))
-        # Only the sender pings. Any data resets aiohttp's heartbeat, so pings from this side would
-        # keep a connection alive whose frames nobody reads. A pong comes only from the read loop.
+        # Any received byte resets aiohttp's heartbeat, so a frame may take arbitrarily long.
         socket = web.WebSocketResponse(
-            receive_timeout=_RECEIVE_TIMEOUT_S, max_msg_size=MAX_MESSAGE_BYTES + 1, compress=False
+            timeout=_RECONNECT_DELAY_S,  # For the peer's answer to `close`.
+            heartbeat=_PING_INTERVAL_S,
+            max_msg_size=MAX_MESSAGE_BYTES + 1,
+            compress=False,
         )
         try:
             await socket.prepare(request)
-            await self._receive_frames(socket, identity)
-        except TimeoutError:
-            await socket.close()
+            pongs = asyncio.create_task(_send_pongs(socket))
+            try:
+                await self._receive_frames(socket, identity)
+            finally:
+                pongs.cancel()
+                # Otherwise the heartbeat would keep a connection alive whose frames nobody reads.
+                await socket.close()
         except ConnectionError:
             # The handshake's reply and each pong are writes, which fail once the peer has left.
             return web.Response()
@@ -178,3 +183,11 @@ class PeerTransport:
                     wakeup.clear()
                     await wakeup.wait()
         await socket.close()
+
+
+async def _send_pongs(socket: web.WebSocketResponse) -> None:
+    """Reset the sender's heartbeat. On a slow link, its pings wait behind batches of entries."""
+    with contextlib.suppress(ConnectionError):
+        while True:
+            await asyncio.sleep(_PING_INTERVAL_S / 2)
+            await socket.pong()
