@@ -135,6 +135,9 @@ class ReplicaRuntime:
         self.schedule_advance()
         return self._outcomes.setdefault(message.compute_id(), asyncio.Future())
 
+    def is_request_pending(self, message: SignedMessage) -> bool:
+        return message.compute_id() in self._outcomes
+
     def read_entries(self, start_index: int, count: int) -> bytes:
         """Damage that a request finds in the log ends the process at the next step."""
         try:

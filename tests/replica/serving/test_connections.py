@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import resource
 import socket
 import ssl
@@ -15,6 +16,7 @@ from aiohttp import web
 
 from mirelay.protocol import tls, tls_contexts
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import MAX_PIPELINE_DEPTH
 from mirelay.replica.serving import (
     admission,
     connections,
@@ -28,6 +30,7 @@ from mirelay.replica.serving import (
 from mirelay.replica.serving.listeners import serve_public_port
 from mirelay.simulation.cluster.processes import reserve_ports
 from tests.replica.raw_http import Endpoint, format_request
+from tests.support.waiting import wait_until
 
 CAPACITY = 8
 FILE_BYTES = 64 << 20
@@ -94,6 +97,10 @@ async def server(tmp_path, monkeypatch, caplog):
             await asyncio.wait([sweeper])
     assert server.table.connection_count == 0
     assert not [record for record in caplog.get_records("call") if record.exc_info]
+
+
+async def list_connections(server):
+    return server.table._list_connections(math.inf)
 
 
 async def test_unfinished_handshake_is_closed(server, monkeypatch):
@@ -240,3 +247,57 @@ async def test_socket_that_is_accepted_without_an_address_is_closed():
         listener = Mock(**{"accept.side_effect": [(client, None), BlockingIOError]})
         admission.Admission(Mock(), None)._accept_sockets(listener)
         assert client.fileno() == -1
+
+
+async def test_abort_after_a_drained_close_is_harmless(server):
+    """The sweep and a download can abort a connection that has closed since they listed it."""
+    with await server.endpoint.connect(is_encrypted=False) as client:
+        (connection,) = await wait_until(lambda: list_connections(server), bool)
+        connection._socket_transport.write(bytes(FILE_BYTES))
+        connection._socket_transport.close()
+        assert await client.wait_until_closed() == FILE_BYTES
+    connection.abort()
+
+
+async def test_at_most_two_pipelined_requests_are_queued(server):
+    with await server.connect(PING) as client:
+        (connection,) = await list_connections(server)
+        connection.delay_next_request(3600)
+        client.writer.write(PING * 32)
+        queue = connection._app_protocol._messages
+        await wait_until(lambda: asyncio.sleep(0, connection.deadline), math.isinf)
+        assert 1 <= len(queue) <= 2
+
+
+async def test_every_pipelined_request_is_answered(server):
+    bodies = [str(index).encode() for index in range(200)]
+    padding = {"Padding": "a" * 4000}
+    with await server.endpoint.connect() as client:
+        client.writer.writelines(format_request("POST", "/body", item, padding) for item in bodies)
+        assert [(await client.read_reply()).body for _ in bodies] == bodies
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+async def test_total_size_of_the_headers_is_limited(server, is_finished):
+    def format_headers(count):
+        headers = {f"Header-{index}": "a" * 4000 for index in range(count)}
+        return format_request("POST", "/body", headers=headers)
+
+    with await server.connect(format_headers(4)) as client:
+        request = format_headers(5) if is_finished else format_headers(16)[:-2]
+        reply = await asyncio.wait_for(client.exchange(request), 30)
+    assert reply.outcome == "malformed_request"
+    assert "16384 bytes in total" in reply.error.message
+
+
+async def test_target_with_an_invalid_host_is_refused(server):
+    exchange = server.endpoint.exchange(format_request("GET", "http://xn--a/file"))
+    assert (await asyncio.wait_for(exchange, 30)).outcome == "malformed_request"
+
+
+async def test_holder_keeps_priority_beside_all_successors_and_calls(server):
+    with await server.connect(format_request("POST", "/priority")):
+        (connection,) = await list_connections(server)
+        for index in range(3 * MAX_PIPELINE_DEPTH):
+            server.table.grant_priority(Mock(), f"account-{index}")
+        assert connection.has_priority

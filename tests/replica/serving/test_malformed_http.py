@@ -18,7 +18,7 @@ from mirelay.protocol.records import Challenge
 from mirelay.protocol.signing import PROTOCOL_VERSION, SignedMessage
 from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.protocol.types import BlobReference
-from mirelay.replica.serving.listeners import MAX_HEADER_BYTES, MAX_HEADER_COUNT
+from mirelay.replica.serving.request_parser import MAX_HEADER_BYTES, MAX_HEADER_COUNT
 from tests.fuzz.mutation import iterate_generators, mutate_bytes
 from tests.replica.raw_http import add_header, format_request, format_signed, format_upload
 from tests.support.networks import list_events

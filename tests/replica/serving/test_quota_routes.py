@@ -1,20 +1,24 @@
 """Each route consults its quota. The replica runs in this process, so a test can shrink one."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 
 import pytest
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import describe_blob
 from mirelay.protocol import api, commands
 from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica import server
+from mirelay.replica.proposer import Proposer
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
-from tests.replica.raw_http import Endpoint, format_request, format_signed
+from tests.replica.raw_http import Endpoint, format_request, format_signed, format_upload
 from tests.support.waiting import wait_until
 
 
@@ -118,3 +122,50 @@ async def test_registrations_and_tickets_are_limited_but_other_requests_are_not(
     ]
     replies = [await endpoint.exchange(format_signed(network, key, item)) for item in requests]
     assert [reply.outcome for reply in replies] == ["overloaded", "overloaded", "ok"]
+
+
+async def test_exhausted_upload_chunks_spare_the_holder(network):
+    await network.operator.change_parameters({"pipeline_depth": "2"}, "Overlap")
+    holder, successor = [await network.add_contributor() for _ in range(2)]
+    turns = [await holder.start_turn(), await successor.start_turn()]
+    network.quotas.upload_chunks = ConcurrencyLimit("upload chunks", per_key=1, total=0)
+    outcomes = []
+    for contributor, turn in zip((holder, successor), turns, strict=True):
+        request = format_upload(network, contributor.key, turn.turn_id, describe_blob(b"ab"), b"a")
+        outcomes.append((await network.endpoints[0].exchange(request)).outcome)
+    assert outcomes == ["ok", "overloaded"]
+
+
+async def test_total_of_upload_probes_gives_overloaded(network):
+    await network.client.get_head()
+    network.quotas.total_probe_bytes.charge_quota("This replica", 10**6)
+    reply = await network.endpoints[0].exchange(format_request("PUT", "/v1/probe", b"a"))
+    assert reply.outcome == "overloaded"
+
+
+async def test_both_keys_of_an_address_stay_below_a_total(network):
+    await network.client.get_head()
+    limit = network.quotas.long_polls = ConcurrencyLimit("long polls", per_key=4, total=8)
+    keys = ["Address 127.0.0.1", "Address 127.0.0.1 (turn traffic)"] * 4
+    with contextlib.ExitStack() as stack:
+        for key in keys:
+            with contextlib.suppress(RequestError):
+                stack.enter_context(limit.acquire(key))
+        claimant = Endpoint(network.invite.urls[0], network.invite.ca_pem, TrafficClass.TURN)
+        request = format_request("GET", "/v1/head", headers={api.MIN_INDEX_HEADER: 10**9})
+        for endpoint in (network.endpoints[0], claimant):
+            assert (await endpoint.exchange(request)).outcome == "rate_limited"
+        assert limit.count_operations() < 8
+
+
+@pytest.mark.parametrize("is_redemption", [False, True])
+async def test_resending_a_pending_request_needs_no_quota(network, monkeypatch, is_redemption):
+    key = (await network.add_contributor()).key
+    network.quotas.ledger_writes = RateLimit("KiB", burst=0.5, rate_per_s=1e-9)
+    redemption = network.operator.issue_voucher(1).create_request(key.public_key)
+    message = redemption if is_redemption else commands.WithdrawCredits(1, "")
+    request = format_signed(network, key, message)
+    monkeypatch.setattr(api, "MAX_WAIT_MS", 1)
+    monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It never commits.
+    outcomes = [(await network.endpoints[0].exchange(request)).outcome for _ in range(3)]
+    assert outcomes == ["outcome_unknown"] * 3

@@ -143,3 +143,13 @@ async def test_worker_exits_before_a_handler_sees_the_closed_channel(monkeypatch
     monkeypatch.setattr(worker_process, "os", SimpleNamespace(_exit=exit_codes.append))
     channel.connection_lost(None)
     assert (exit_codes, channel.closed.is_set()) == ([0], False)
+
+
+async def test_paused_worker_is_replaced(start_network):
+    network = await start_network(worker_count=1)
+    (worker,) = await wait_for_workers(network.cluster, 0, 1)
+    worker.suspend()
+    (successor,) = await wait_for_workers(network.cluster, 0, 2)
+    with await network.endpoints[0].connect() as connection:
+        assert (await connection.exchange(HEAD_REQUEST)).outcome == "ok"
+        assert has_connection(successor, connection)

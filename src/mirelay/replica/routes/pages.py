@@ -1,5 +1,6 @@
 """The data of the dashboard's pages."""
 
+import asyncio
 import itertools
 
 from aiohttp import web
@@ -13,12 +14,17 @@ from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.serving.http import create_json_response, parse_integer
 from mirelay.scheduling.waiting import estimate_wait
 
+# Each concurrent lookup needs a mutual TLS handshake, which delays consensus on both replicas.
+_MAX_LOOKUP_COUNT = 4
+_LOOKUP_QUEUE_TIMEOUT_S = 0.5
+
 
 class PageApi:
     def __init__(self, core: ReplicaCore, dashboard: DashboardApi, ca_pem: str) -> None:
         self._core = core
         self._dashboard = dashboard
         self._ca_pem = ca_pem
+        self._lookup_semaphore = asyncio.Semaphore(_MAX_LOOKUP_COUNT)
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -99,8 +105,13 @@ class PageApi:
             return None
         if leader_id == core.peers.replica_id:
             return self._find_position(account_id) if core.proposer else None
-        path = f"/v1/queue/{account_id}"
-        return await self._dashboard.fetch_from_peer(leader_id, path, QueuePosition)
+        try:
+            async with asyncio.timeout(_LOOKUP_QUEUE_TIMEOUT_S) as timeout, self._lookup_semaphore:
+                timeout.reschedule(None)  # A cancelled lookup would close its connection.
+                path = f"/v1/queue/{account_id}"
+                return await self._dashboard.fetch_from_peer(leader_id, path, QueuePosition)
+        except TimeoutError:
+            return None
 
 
 def _parse_cursor(request: web.Request) -> int:

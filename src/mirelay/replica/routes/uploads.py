@@ -62,7 +62,10 @@ class UploadApi:
         else:
             get_own_training_turn(self._core.get_ledger().state, account_id, declaration.turn_id)
         grant_priority(request, account_id)
-        with self._quotas.upload_chunks.acquire(f"Account {account_id}"):
+        # Others choose how long their chunks take. Only the holder cannot wait for them.
+        holder_turn = self._core.get_ledger().state.pending_turns[0]
+        is_holder = holder_turn.turn_id == declaration.turn_id
+        with self._quotas.upload_chunks.acquire(f"Account {account_id}", has_priority=is_holder):
             max_bytes = min(api.MAX_UPLOAD_CHUNK_BYTES, segment.size_bytes - offset)
             chunk = await read_body(request, max_bytes)
             if leader_id is not None:

@@ -141,6 +141,7 @@ class WriteApi:
         is_exempt = (
             # Anyone can copy an applied request from the ledger, so a replay costs nothing.
             message.compute_id() in state.receipts
+            or self._runtime.is_request_pending(message)
             or state.is_operator_or_validator(signer)
             or isinstance(request, commands.SubmitTurn | commands.WithdrawTurn)
         )

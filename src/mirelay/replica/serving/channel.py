@@ -10,6 +10,7 @@ import msgspec
 from mirelay.protocol.errors import ErrorBody
 from mirelay.protocol.tls_contexts import TrafficClass
 
+HEARTBEAT_INTERVAL_S = 0.5
 _LENGTH_BYTES = 4
 
 
@@ -18,7 +19,7 @@ class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 
 class WorkerReady(_Message):
-    pass
+    """Repeated every `HEARTBEAT_INTERVAL_S`."""
 
 
 class RequestBody(_Message):

@@ -13,8 +13,10 @@ from contextlib import contextmanager
 from functools import partial
 from typing import cast
 
+from mirelay.protocol.network import MAX_PIPELINE_DEPTH
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica.serving.fair_queue import FairQueue
+from mirelay.replica.serving.quotas import TURN_KEY_SUFFIX
 from mirelay.replica.serving.traffic import TrafficQueues, find_claimed_class
 
 FIRST_REQUEST_TIMEOUT_S = 10.0  # For the TLS handshake and the headers of the first request.
@@ -23,7 +25,7 @@ IDLE_TIMEOUT_S = 30.0
 _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
-_MAX_PRIORITY_ACCOUNTS = 16
+_MAX_PRIORITY_ACCOUNTS = 3 * MAX_PIPELINE_DEPTH + 1  # Every turn and every call.
 _PRIORITY_READ_BYTES = 256 * 1024
 _SWEEP_INTERVAL_S = 1.0
 _SWEEP_BATCH_LENGTH = 16
@@ -52,6 +54,7 @@ class Connection(SSLProtocol):
         self.deadline = time.monotonic() + FIRST_REQUEST_TIMEOUT_S
         self.claimed_class = TrafficClass.DEFAULT
         self._has_request = False
+        self._is_socket_closed = False
         self._priority_end_time = 0.0
         self._queued_data = b""
         self._next_request_time = 0.0
@@ -66,7 +69,7 @@ class Connection(SSLProtocol):
         """With priority, a flood from the same address does not use up this connection's quotas."""
         if self.has_priority:
             return f"Account {self.account_id}"
-        suffix = " (turn traffic)" if self.claimed_class is TrafficClass.TURN else ""
+        suffix = TURN_KEY_SUFFIX if self.claimed_class is TrafficClass.TURN else ""
         return f"Address {self.source}{suffix}"
 
     @property
@@ -107,7 +110,9 @@ class Connection(SSLProtocol):
     def abort(self) -> None:
         """Close without the TLS shutdown, which would wait for the peer."""
         self._table.remove(self)
-        self._socket_transport.abort()
+        # asyncio raises AttributeError for a transport that closed after draining its buffer.
+        if not self._is_socket_closed:
+            self._socket_transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket_transport = cast(asyncio.Transport, transport)
@@ -118,6 +123,7 @@ class Connection(SSLProtocol):
 
     def connection_lost(self, exc: BaseException | None) -> None:
         """Thousands of sockets can close at once, so the cleanup is queued too."""
+        self._is_socket_closed = True
         self._table.remove(self)
         self._select_queue().enqueue(self.quota_key, partial(super().connection_lost, exc))
 

@@ -11,6 +11,7 @@ from aiohttp import hdrs, web
 
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.channel import FileRange
+from mirelay.replica.serving.connections import Connection
 from mirelay.replica.serving.http import CONNECTION
 from mirelay.replica.serving.pacing import BulkPacer
 
@@ -45,7 +46,8 @@ class Download(web.StreamResponse):
                         await self.write(block[:size_bytes])
                     block = block[size_bytes:] or await anext(blocks, b"")
             except (OSError, RequestError):
-                transport.abort()
+                connection = request.get(CONNECTION)
+                (connection if isinstance(connection, Connection) else transport).abort()
         finally:
             await blocks.aclose()
 

@@ -8,6 +8,7 @@ import sys
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from typing import Any
 
 from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
@@ -16,17 +17,20 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.admission import Admission, SocketHandover
 from mirelay.replica.serving.connections import Connection, ConnectionTable
 from mirelay.replica.serving.http import CONNECTION, create_error_response
+from mirelay.replica.serving.request_parser import (
+    MAX_QUEUED_REQUEST_COUNT,
+    READ_BUFFER_BYTES,
+    RequestParser,
+)
 from mirelay.replica.serving.traffic import MAX_READ_DELAY_S
 
 # With twice as many, a full garbage collection or a reset of all connections takes as long as an
 # election timeout (journal/input-limits.md).
 MAX_CONNECTIONS = 8192
-MAX_HEADER_COUNT = 32
-MAX_HEADER_BYTES = 4096
 # For peers, validators, the log, blobs, downloads and sockets that await admission or eviction.
 _RESERVED_FILE_DESCRIPTORS = 3072
 _MACOS_OPEN_MAX = 10_240
-_READ_BUFFER_BYTES = 16 * 1024
+_TLS_BUFFER_BYTES = 64 * 1024  # asyncio buffers 256 KiB of input and 512 KiB of output by default.
 # How long the rest of a refused body is discarded, so that the client can read the refusal.
 _LINGERING_TIME_S = 2.0
 
@@ -54,16 +58,22 @@ class _HttpProtocol(web.RequestHandler):
             server,
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]
-            auto_decompress=False,  # A compressed body is then just a malformed one.
-            max_line_size=MAX_HEADER_BYTES,
-            max_field_size=MAX_HEADER_BYTES,
-            max_headers=MAX_HEADER_COUNT,
-            read_bufsize=_READ_BUFFER_BYTES,
+            read_bufsize=READ_BUFFER_BYTES,
             lingering_time=_LINGERING_TIME_S,
         )
+        # aiohttp has no option for the length of its queue of pipelined requests.
+        self._parser = RequestParser(self)
+        self._max_msg_queue_size = MAX_QUEUED_REQUEST_COUNT
+        self._msg_queue_resume_size = MAX_QUEUED_REQUEST_COUNT // 2
         # Weak, because this object is in a cycle with its parser. Otherwise the TLS buffers of
         # closed connections would accumulate until one long garbage collection.
         self.get_connection: Callable[[], Connection | None] = lambda: None
+
+    def connection_made(self, transport: Any) -> None:
+        if self.get_connection() is not None:
+            transport.set_read_buffer_limits(_TLS_BUFFER_BYTES)
+            transport.set_write_buffer_limits(_TLS_BUFFER_BYTES)
+        super().connection_made(transport)
 
     async def shutdown(self, timeout: float | None = None) -> None:
         """Cancel the handler at once. Its client retries at another replica.

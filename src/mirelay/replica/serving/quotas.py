@@ -9,24 +9,29 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 
 # Beyond this, the least recently charged key gets a full bucket.
 MAX_KEY_COUNT = 65_536
+# An address has a second key for connections that claim to be turn traffic, which is unverified.
+TURN_KEY_SUFFIX = " (turn traffic)"
 
 
 class RateLimit:
     """One token bucket for each key."""
 
-    def __init__(self, unit: str, burst: float, rate_per_s: float) -> None:
+    def __init__(
+        self, unit: str, burst: float, rate_per_s: float, code: ErrorCode = ErrorCode.RATE_LIMITED
+    ) -> None:
         self._unit = unit
+        self._code = code
         self._burst = burst
         self._rate_per_s = rate_per_s
         self._full_times: OrderedDict[str, float] = OrderedDict()  # When each bucket is full again.
 
     def check_quota(self, key: str) -> None:
-        """Raise `rate_limited` if the bucket of `key` is empty."""
+        """Raise `code` if the bucket of `key` is empty."""
         now = time.monotonic()
         delay_s = self._full_times.get(key, now) - now - self._burst / self._rate_per_s
         if delay_s >= 0:
             raise RequestError(
-                ErrorCode.RATE_LIMITED,
+                self._code,
                 f"{key} exceeded the limit of {self._burst:g} {self._unit} plus "
                 f"{60 * self._rate_per_s:g} a minute. Retry in {delay_s:.1f} s.",
             )
@@ -62,7 +67,8 @@ class ConcurrencyLimit:
         `has_priority` waives the total, but not the key's limit.
         """
         count = self._counts.get(key, 0)
-        if count >= self._max_key_count:
+        # Half, so that both keys of one address stay below the total.
+        if count >= self._max_key_count / (2 if key.endswith(TURN_KEY_SUFFIX) else 1):
             raise RequestError(
                 ErrorCode.RATE_LIMITED, f"{key} has {count} {self._unit} in progress."
             )
@@ -89,7 +95,9 @@ class Quotas:
         self.ledger_writes = RateLimit("KiB of ledger writes", burst=64, rate_per_s=1 / 60)
         self.rebuild_time = RateLimit("seconds of rebuilds", burst=60, rate_per_s=0.25)
         self.probe_bytes = RateLimit("MiB of upload probes", burst=32, rate_per_s=0.1)
-        self.total_probe_bytes = RateLimit("MiB of upload probes", burst=128, rate_per_s=4)
+        self.total_probe_bytes = RateLimit(
+            "MiB of upload probes", burst=128, rate_per_s=4, code=ErrorCode.OVERLOADED
+        )
         self.probes = ConcurrencyLimit("upload probes", per_key=4, total=16)
         self.rebuilds = ConcurrencyLimit("rebuilds", per_key=32, total=64)
         self.long_polls = ConcurrencyLimit("long polls", per_key=512, total=1024)

@@ -12,7 +12,12 @@ import msgspec
 
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.runtime import ReplicaRuntime
-from mirelay.replica.serving.channel import Channel, ChannelMessage, WorkerReady
+from mirelay.replica.serving.channel import (
+    HEARTBEAT_INTERVAL_S,
+    Channel,
+    ChannelMessage,
+    WorkerReady,
+)
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.listeners import RequestHandler
 from mirelay.replica.workers.dispatcher import Dispatcher
@@ -23,6 +28,8 @@ from mirelay.replica.workers.shared_state import map_shared_state
 MIN_CONNECTION_COUNT = 32
 _MAX_WORKER_COUNT = 8  # More would only wait for the main process (journal/serving-workers.md).
 _RESTART_DELAY_S = 1.0
+# Intervals are counted instead of time, because a pause of this process is no fault of a worker.
+_MAX_MISSED_HEARTBEAT_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -89,12 +96,26 @@ class WorkerPool:
             await asyncio.sleep(_RESTART_DELAY_S)
 
     async def _run_worker(self, index: int, dispatcher: Dispatcher) -> int:
+        missed_count = 0
+
         def start_exchange(channel: Channel, exchange_id: int, message: ChannelMessage) -> None:
-            if isinstance(message, WorkerReady):
+            nonlocal missed_count
+            missed_count = 0
+            if not isinstance(message, WorkerReady):
+                dispatcher.start_exchange(channel, exchange_id, message)
+            elif handover not in self._handovers:
                 self._handovers.append(handover)
                 _logger.info("Worker %d is ready as process %d", index, process.pid)
-            else:
-                dispatcher.start_exchange(channel, exchange_id, message)
+
+        async def wait_for_failure(channel: Channel) -> None:
+            nonlocal missed_count
+            while missed_count < _MAX_MISSED_HEARTBEAT_COUNT:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(HEARTBEAT_INTERVAL_S):
+                        await channel.closed.wait()
+                    return
+                missed_count += handover in self._handovers
+            _logger.warning("Worker %d missed %d heartbeats", index, missed_count)
 
         with contextlib.ExitStack() as stack:
             channel_socket, worker_channel = map(stack.enter_context, socket.socketpair())
@@ -109,7 +130,7 @@ class WorkerPool:
                     lambda: Channel(start_exchange), channel_socket
                 )
                 with contextlib.closing(channel):
-                    await channel.closed.wait()
+                    await wait_for_failure(channel)
             finally:
                 if handover in self._handovers:
                     self._handovers.remove(handover)

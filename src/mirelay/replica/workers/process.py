@@ -68,8 +68,13 @@ async def _run_worker(arguments: WorkerArguments) -> None:
     handover = socket.socket(fileno=arguments.handover_descriptor)
     handover.setblocking(False)
     loop.add_reader(handover, _receive_sockets, handover, admission)
-    channel.send_message(next(channel.exchange_ids), messages.WorkerReady())
+    _send_heartbeats(channel)
     await table.close_expired_connections()
+
+
+def _send_heartbeats(channel: Channel) -> None:
+    channel.send_message(next(channel.exchange_ids), messages.WorkerReady())
+    asyncio.get_running_loop().call_later(messages.HEARTBEAT_INTERVAL_S, _send_heartbeats, channel)
 
 
 def _receive_sockets(handover: socket.socket, admission: Admission) -> None:
