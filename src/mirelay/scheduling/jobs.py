@@ -27,6 +27,7 @@ _ALL_KINDS = tuple(JobKind)
 @dataclass(slots=True)
 class _JobState:
     job: Job
+    created_ms: int
     changed_ms: int  # When the job was created, taken or released.
     validator_index: int | None = None
     earlier_indexes: set[int] = field(default_factory=set)  # Validators that have taken it.
@@ -85,7 +86,10 @@ class JobTable:
     ) -> Job | None:
         """Return the highest-priority free job of `kinds` that is not left to another validator."""
         self._update_job_states(time_ms)
-        for job_state in self._job_states.values():
+        for job_state in sorted(
+            self._job_states.values(),
+            key=lambda item: _compute_queue_time_ms(item, validator_index, time_ms),
+        ):
             is_free = job_state.validator_index is None and job_state.job.kind in kinds
             if is_free and self._can_take_job(job_state, validator_index, time_ms):
                 _claim_job(job_state, validator_index, time_ms)
@@ -126,7 +130,7 @@ class JobTable:
 
     def _update_job_states(self, time_ms: int) -> None:
         self._job_states = {
-            job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms)
+            job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms, time_ms)
             for job in _list_jobs(self._state)
         }
         online_indexes = self.list_online_validators(time_ms)
@@ -157,8 +161,26 @@ def _get_suspicion(job: Job) -> Suspicion | None:
     return job.turn.refusal if job.challenge is None else job.challenge.support
 
 
+def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: int) -> float:
+    """A validator takes the job with the lowest result, so that no kind of review starves another.
+
+    Each version after a challenged turn is lost if the challenge is upheld. So a challenge waits
+    only for earlier audits, and for none after the turn's window.
+    """
+    job = job_state.job
+    if job.kind is JobKind.GATE:
+        return -math.inf
+    if job.kind is JobKind.EVALUATION:
+        return math.inf
+    if validator_index in job_state.earlier_indexes:  # It may fail on this validator every time.
+        return job_state.changed_ms
+    if job.kind is JobKind.AUDIT or time_ms < (job.turn.window_end_ms or 0):
+        return job_state.created_ms
+    return -math.inf
+
+
 def _list_jobs(state: LedgerState) -> list[Job]:
-    """Return the open jobs, in order of priority."""
+    """Return the open jobs, in the order that breaks ties of `_compute_queue_time_ms`."""
     turns_by_kind = {
         JobKind.GATE: [turn for turn in state.pending_turns[:1] if turn.submission],
         JobKind.CONFIRMATION: [turn for turn in state.open_turns if turn.refusal],
