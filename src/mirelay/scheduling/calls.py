@@ -17,7 +17,7 @@ from mirelay.protocol.records import Outcome, Turn
 from mirelay.scheduling.presence import PresenceTable
 
 _DRAW_INTERVAL_MS = 100
-_MAX_CALL_COUNT = 128
+_MAX_CALL_COUNT = 128  # Beyond it, a skipped call is replaced by one other call instead of two.
 _MAX_VOIDED_COUNT = 2
 # Otherwise a group could collect priority tickets offline, and use them for consecutive turns.
 _PRIORITY_TURN_COUNT = 16
@@ -36,6 +36,7 @@ class _Call:
     called_ms: int
     skipped_ms: int | None = None  # When it first missed a slot.
     is_preferred: bool = False
+    is_assigned: bool = False
 
 
 class CallList:
@@ -60,8 +61,9 @@ class CallList:
         return tuple(self._calls)
 
     def count_missing_calls(self) -> int:
-        target_count = self._state.parameters.call_count + 2 * self._skipped_count
-        return max(min(target_count, _MAX_CALL_COUNT) + self._preferred_count - len(self._calls), 0)
+        min_count = self._state.parameters.call_count + self._skipped_count
+        target_count = max(min(min_count + self._skipped_count, _MAX_CALL_COUNT), min_count)
+        return max(target_count + self._preferred_count - len(self._calls), 0)
 
     def record_poll(self, account_id: str, time_ms: int) -> None:
         """With a priority ticket or a short queue, the reply to this poll already has the call."""
@@ -92,6 +94,8 @@ class CallList:
             device = self._presence.find_online_device(account_id, time_ms)
             if account_id not in state.tickets:
                 del self._calls[account_id]
+                if not call.is_assigned:
+                    self._presence.record_failures(account_id, 1)
             elif device is None or device.presence.latency_ms > self._max_latency_ms:
                 del self._calls[account_id]
                 self._presence.record_failures(account_id, 1)
@@ -121,6 +125,7 @@ class CallList:
         command, earlier_calls = None, []
         for account_id in sorted(account_ids, key=self._compute_precedence):
             if (command := self._create_assignment(account_id, time_ms)) is not None:
+                self._calls[account_id].is_assigned = True
                 break
             if self._is_catching_up(account_id, time_ms):
                 return None
@@ -224,9 +229,13 @@ class CallList:
         """Deferred accounts are drawn only if the chain would otherwise be idle."""
         if not (missing_count := self.count_missing_calls()):
             return
-        senior_ids = self._presence.list_senior_accounts(DRAW_SIZE, time_ms)
-        uncalled_ids = [item for item in senior_ids if item not in self._calls]
-        candidates = [item for item in uncalled_ids if not self._presence.is_deferred(item)]
+        # Skipped calls may have all of the senior tickets.
+        for count in sorted({DRAW_SIZE, DRAW_SIZE + self._skipped_count}):
+            senior_ids = self._presence.list_senior_accounts(count, time_ms)
+            uncalled_ids = [item for item in senior_ids if item not in self._calls]
+            candidates = [item for item in uncalled_ids if not self._presence.is_deferred(item)]
+            if candidates:
+                break
         self._has_uncalled_tickets = len(candidates) > missing_count
         if not (candidates or self._state.pending_turns or len(self._calls) > self._skipped_count):
             candidates = uncalled_ids

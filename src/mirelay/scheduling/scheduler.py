@@ -114,8 +114,10 @@ class Scheduler:
             *self.leases.find_expired_turns(),
             *self.calls.update_calls(time_ms),
         ]
-        if commands or not self._has_free_slot():
+        if not self._has_free_slot():
             self._free_slot_start_ms = None
+            return commands
+        if commands:  # They do not restart the time after which calls are skipped.
             return commands
         if self._free_slot_start_ms is None:
             self._free_slot_start_ms = time_ms

@@ -1,0 +1,25 @@
+# F26: idle devices filled the call list
+
+**Found by** an independent, model-run test of the ledger's rules, scheduler and validators.
+
+**How it showed.** 200 accounts polled without the head, and left and joined the queue just before their calls timed out. A ready
+contributor got 4 turns in 120 s, and the group was never deferred.
+
+**Cause.** Nobody was drawn once 128 calls existed, even if all were skipped. A cancelled ticket ended its call without a failure.
+
+**Fix.**
+- Beyond 128 calls, each skipped call is still replaced by one other. So 2K + 1 calls are always available to other devices.
+- Any call that ends without an assignment counts as one failure. Counting only skipped calls would let a group leave after
+  less than an interval.
+- If the 256 senior tickets have no candidate, the draw grows by the number of skipped calls. Otherwise 256 idle devices had the same effect.
+- A requeued ticket does not restart the time for which a slot has been free. Calls that time out one after another would have
+  kept the others from being skipped.
+
+**Rejected.** Replacing the oldest skipped call. When a network starts, all 128 calls may be honest, slow downloads, and the
+oldest is the nearest to completion.
+
+**Cost.** While no called device is ready, the number of downloads grows beyond 128 by 2K + 1 in each interval, until the calls
+time out. Running `mirelay leave` while called counts like going offline. A group can still waste two calls for each ticket.
+
+**Tests.** `tests/scheduling/test_idle_calls.py`; five of six fail without the fix. In the reproduction `idle_calls_fill_call_list`
+the contributor got 45 turns, with a longest gap of 5.6 s. Beside 100 idle devices it got 50.
