@@ -60,6 +60,7 @@ def test_similarity_to_the_newest_delta_refuses_at_most_three_turns_in_a_row(cha
     walk, refusals = RandomWalk(chain), []
     for cosine in (0.3, 0.3, 0.3, 0.3, 0.99):
         child = walk.create_child(cosine, source_index=-1)
-        refusals.append(bool(walk.detector.find_copy(chain.calibration, walk.head, child)))
-        walk.detector.record_cosine(child)
+        if finding := walk.detector.find_copy(chain.calibration, walk.head, child):
+            walk.detector.record_refusal(finding.value, finding.has_recent_source)
+        refusals.append(bool(finding))
     assert refusals == [True, True, True, False, True]

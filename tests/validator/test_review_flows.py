@@ -29,7 +29,7 @@ from tests.contributor.network import (
     run_network,
     write_dataset,
 )
-from tests.contributor.scripted import HeldTraining, wait_for_condition
+from tests.contributor.scripted import HeldTraining
 from tests.support.commands import run_mirelay_process
 
 
@@ -154,7 +154,6 @@ async def test_restarted_validator_rebuilds_its_stack_and_detects_copies(
         monkeypatch.setattr(Worker, "set_copy_detector", rebuilt)
         monkeypatch.setattr(jobs, "score_turn", Mock(wraps=jobs.score_turn))
         async with network.run_validator():
-            await wait_for_condition(lambda: rebuilt.called)
             await network.contribute(state)
             await network.wait_for_turn(3)
             options = network.create_options(create_weights=repeat_first_delta)

@@ -1,10 +1,12 @@
 """Compares a delta with the differences of earlier versions, on secret coordinates."""
 
+import copy
 import math
 import statistics
 from collections import deque
 from collections.abc import Iterable
 from itertools import pairwise
+from typing import Self
 
 import numpy as np
 
@@ -20,7 +22,7 @@ _ROLLBACK_ORIGIN_LAG, _MIN_ROLLBACK_LAG = 12, 24
 _ROLLBACK_LIMIT_SHARE = 0.6
 
 # The limit is a linear function of the recent submissions' median (journal/reused-data.md).
-_MIN_HISTORY_LENGTH, _MAX_HISTORY_LENGTH = 6, 32
+_MIN_HISTORY_LENGTH, MAX_HISTORY_LENGTH = 6, 32
 _LIMIT_OFFSET, _LIMIT_FACTOR = 0.03, 2.5
 # After an accepted harmful turn, all honest deltas repair the same damage and resemble each other.
 # So consecutive refusals for a similarity to the newest versions raise the limit at once.
@@ -35,62 +37,75 @@ class CopyDetector:
         count = min(parameter_count, _COORDINATE_COUNT)
         self._coordinates = np.sort(random_generator.choice(parameter_count, count, replace=False))
         self._samples: dict[str, FloatArray] = {}
-        self._recent_cosines: deque[float] = deque(maxlen=_MAX_HISTORY_LENGTH)
+        self._recent_cosines: deque[float] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._consecutive_refusal_count = 0
+
+    def sample_weights(self, weights: Weights) -> FloatArray:
+        return weights.parameters[self._coordinates]
+
+    def with_samples(self, samples: dict[str, FloatArray]) -> Self:
+        """Return a detector with these coordinates, the versions of `samples` and no cosines."""
+        result = copy.copy(self)
+        result._samples, result._consecutive_refusal_count = samples, 0
+        result._recent_cosines = deque(maxlen=MAX_HISTORY_LENGTH)
+        return result
 
     def record_version(self, weights_hash: str, weights: Weights) -> None:
         if weights_hash not in self._samples:
-            self._consecutive_refusal_count = 0
-            self._append_cosine(weights, 1)
-            self._samples[weights_hash] = weights.parameters[self._coordinates]
+            self._samples[weights_hash] = self.sample_weights(weights)
+            if len(self._samples) > 2:
+                self.record_acceptance(self.compute_last_cosine())
         if len(self._samples) > VERSION_COUNT:
             del self._samples[next(iter(self._samples))]
 
-    def record_cosine(self, child: Weights) -> None:
+    def record_acceptance(self, cosine: float) -> None:
+        self._consecutive_refusal_count = 0
+        self._recent_cosines.append(cosine)
+
+    def record_refusal(self, cosine: float, has_recent_source: bool) -> None:
         """Record a refused copy. The limit rises if most turns or consecutive ones exceed it."""
-        newest_cosine = self.compute_max_cosine(child, version_count=_NEWEST_VERSION_COUNT)
-        self._consecutive_refusal_count += newest_cosine == self.compute_max_cosine(child)
+        self._consecutive_refusal_count += has_recent_source
         is_burst = self._consecutive_refusal_count >= _MAX_CONSECUTIVE_REFUSAL_COUNT
-        self._append_cosine(child, _MAX_HISTORY_LENGTH // 2 if is_burst else 1)
-
-    def _append_cosine(self, child: Weights, count: int) -> None:
-        if len(self._samples) >= 2:
-            self._recent_cosines.extend([self.compute_max_cosine(child)] * count)
-
-    def discard_versions_after(self, weights_hash: str) -> None:
-        """Forget undone versions, whose authors may train on the same examples again."""
-        while self._samples and next(reversed(self._samples)) != weights_hash:
-            self._samples.popitem()
+        self._recent_cosines.extend([cosine] * (MAX_HISTORY_LENGTH // 2 if is_burst else 1))
 
     def compute_max_cosine(
-        self, child: Weights, parent: Weights | None = None, version_count: int = VERSION_COUNT
+        self, child: Weights, parent: Weights, version_count: int = VERSION_COUNT
     ) -> float:
-        """Return the largest absolute cosine with an earlier delta or a version minus `parent`.
-
-        The default for `parent` is the last recorded version.
-        """
+        """Return the largest absolute cosine with an earlier delta or a version minus `parent`."""
         samples = list(self._samples.values())[-version_count:]
-        origin = samples[-1] if parent is None else parent.parameters[self._coordinates]
-        pairs = [*pairwise(samples), *((origin, item) for item in samples)]
-        cosines = _compute_cosines(pairs, child.parameters[self._coordinates] - origin)
-        return max(map(abs, cosines), default=0.0)
+        return _compute_max_cosine(samples, self.sample_weights(parent), self.sample_weights(child))
+
+    def compute_last_cosine(self) -> float:
+        """Return the result of `compute_max_cosine` for the last version, at its own gate."""
+        *samples, last = self._samples.values()
+        return _compute_max_cosine(samples, samples[-1], last)
+
+    def compute_limit(self, calibration: Calibration, parent: Weights, child: Weights) -> float:
+        if len(self._recent_cosines) < _MIN_HISTORY_LENGTH:
+            return calibration.max_cosine
+        norm = compute_delta_norm(parent, child)
+        factor = max(1.0, _SMALL_NORM_SHARE * calibration.typical_norm / (norm or 1))
+        median = statistics.median(self._recent_cosines)
+        return min(calibration.max_cosine, factor * (_LIMIT_OFFSET + _LIMIT_FACTOR * median))
 
     def find_copy(
         self, calibration: Calibration, parent: Weights, child: Weights, limit_share: float = 1.0
     ) -> Finding | None:
         """Return a finding if the delta repeats or undoes turns, or trains on their examples."""
-        limit = calibration.max_cosine
-        if len(self._recent_cosines) >= _MIN_HISTORY_LENGTH:
-            norm = compute_delta_norm(parent, child)
-            factor = max(1.0, _SMALL_NORM_SHARE * calibration.typical_norm / (norm or 1))
-            median = statistics.median(self._recent_cosines)
-            limit = min(limit, factor * (_LIMIT_OFFSET + _LIMIT_FACTOR * median))
+        limit = self.compute_limit(calibration, parent, child)
+        max_cosine = self.compute_max_cosine(child, parent)
         for cosine, share in (
-            (self.compute_max_cosine(child, parent), 1.0),
+            (max_cosine, 1.0),
             (self._compute_rollback_cosine(parent, child), _ROLLBACK_LIMIT_SHARE),
         ):
             if cosine > limit_share * share * limit:
-                return Finding(ReasonCode.COPIED_DELTA, cosine, share * limit)
+                newest_cosine = self.compute_max_cosine(child, parent, _NEWEST_VERSION_COUNT)
+                return Finding(
+                    ReasonCode.COPIED_DELTA,
+                    cosine,
+                    share * limit,
+                    has_recent_source=newest_cosine == max_cosine,
+                )
         return None
 
     def _compute_rollback_cosine(self, parent: Weights, child: Weights) -> float:
@@ -99,6 +114,11 @@ class CopyDetector:
         pairs = ((samples[-_ROLLBACK_ORIGIN_LAG], item) for item in samples[:-_MIN_ROLLBACK_LAG])
         delta = child.parameters[self._coordinates] - parent.parameters[self._coordinates]
         return max(_compute_cosines(pairs, delta), default=0.0)
+
+
+def _compute_max_cosine(samples: list[FloatArray], origin: FloatArray, child: FloatArray) -> float:
+    pairs = [*pairwise(samples), *((origin, item) for item in samples)]
+    return max(map(abs, _compute_cosines(pairs, child - origin)), default=0.0)
 
 
 def _compute_cosines(

@@ -44,6 +44,7 @@ class Finding:
     limit: float = 0.0
     tensor_name: str | None = None
     group: int | None = None
+    has_recent_source: bool = False  # A copy is most similar to one of the newest versions.
 
     def __post_init__(self) -> None:
         digit_count = 4 if self.is_exact else 2

@@ -33,7 +33,7 @@ def check_submission(
         return finding
     cache.record_version(parent)
     if finding := cache.copy_detector.find_copy(calibration, parent.weights, child.weights):
-        cache.copy_detector.record_cosine(child.weights)
+        cache.copy_detector.record_refusal(finding.value, finding.has_recent_source)
         return finding
     counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
     delta_norm = compute_delta_norm(parent.weights, child.weights)

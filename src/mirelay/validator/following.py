@@ -1,42 +1,148 @@
-"""Replays each version once, for the head's weights and for the copy detector."""
+"""Replays each version once, for the head's weights and for the tests for copies."""
 
 import asyncio
+from collections import OrderedDict
+from itertools import pairwise
+from typing import NamedTuple
 
-import numpy as np
-
-from mirelay.validation import copies
+from mirelay.protocol.records import Turn, Version
+from mirelay.validation import copies, undone
+from mirelay.validation.calibration import Calibration
+from mirelay.validation.findings import Finding
+from mirelay.validator.findings import decode_refused_cosine
+from mirelay.validator.history import Ancestry, HistoryReader
 from mirelay.validator.versions import VersionReader
-from mirelay.validator.worker import Worker
+from mirelay.weights.model_weights import FloatArray, Weights
+
+_SPARE_VERSION_COUNT = 64  # Audits lag behind the head, and a revert moves it back.
+
+
+class _SampledAncestry(NamedTuple):
+    ancestry: Ancestry
+    samples: dict[str, FloatArray]  # By weights hash.
+
+    def select_samples(self, last_version: int) -> dict[str, FloatArray]:
+        lineage = [item for item in self.ancestry.lineage if item.version <= last_version]
+        hashes = [item.weights_hash for item in lineage[-copies.VERSION_COUNT :]]
+        return {item: self.samples[item] for item in hashes}
+
+    def compute_ancestor_deltas(self) -> list[FloatArray]:
+        lineage = self.ancestry.lineage[-undone.ANCESTOR_COUNT :]
+        return [self._compute_delta(*pair) for pair in pairwise(lineage)]
+
+    def compute_undone_deltas(self) -> dict[int, FloatArray]:
+        return {
+            turn_id: self._compute_delta(parent, child)
+            for turn_id, parent, child in self.ancestry.undone
+        }
+
+    def _compute_delta(self, parent: Version, child: Version) -> FloatArray:
+        return self.samples[child.weights_hash] - self.samples[parent.weights_hash]
 
 
 class ChainFollower:
-    """`detector` has the surviving versions from `first_version` on. Only `worker` may use it."""
+    """Compares a turn with the ancestry of its parent, and first replays what that lacks.
 
-    def __init__(self, reader: VersionReader, worker: Worker, first_version: int) -> None:
-        parameter_count = worker.runner.manifest.parameter_count
-        self.detector = copies.CopyDetector(parameter_count, np.random.default_rng())
-        self.reader = reader
-        self.version = first_version - 1
-        self._recorded_version = first_version - 1  # Below `version` after a revert.
-        self._worker = worker
+    It keeps only caches, so no start, revert or obsolete job changes a later result.
+    """
+
+    def __init__(
+        self,
+        history: HistoryReader,
+        head_reader: VersionReader,
+        history_reader: VersionReader,
+        empty_detector: copies.CopyDetector,
+    ) -> None:
+        self._history = history
+        self._head_reader, self._history_reader = head_reader, history_reader
+        self._empty_detector = empty_detector
+        self._version = self._max_sampled_version = -1
+        self._samples: OrderedDict[str, FloatArray] = OrderedDict()  # The last used comes last.
+        self._cosines: dict[int, float] = {}  # Of each version with its ancestors.
         self._lock = asyncio.Lock()
 
     async def advance_to(self, version: int) -> None:
-        async with self._lock:
-            if version > self.version:
-                await self._record_lineage(version)
-                self.version = version
+        """Load what the gate of a child of `version` needs, and discard older data."""
+        if version <= self._version:
+            return
+        ancestry, samples = await self._load_samples(await self._history.fetch_ancestry(version))
+        for item in ancestry.undone:
+            await self._history.get_judged_turn(item.turn_id)
+        if version > self._version:
+            self._version = version
+            self._history.discard_records_before(ancestry.lineage[0].version - _SPARE_VERSION_COUNT)
+            for key in [key for key in self._samples if key not in samples][:-_SPARE_VERSION_COUNT]:
+                del self._samples[key]
 
-    async def _record_lineage(self, version: int) -> None:
-        count = min(version - self._recorded_version, copies.VERSION_COUNT)
-        lineage = await self.reader.list_lineage(version, count + 1)
-        known = [record for record in lineage if record.version <= self._recorded_version]
-        if known and known[-1].version < self._recorded_version:
-            await self._worker.run_function(
-                self.detector.discard_versions_after, known[-1].weights_hash
+    async def create_detector(self, turn: Turn) -> copies.CopyDetector:
+        """Return a detector for one gate, with the limit that the ledger's verdicts imply."""
+        sampled = await self._load_samples(await self._history.fetch_ancestry(turn.parent_version))
+        detector = self._empty_detector.with_samples(sampled.select_samples(turn.parent_version))
+        cosines: dict[int, float] = {}
+        for item in await self._history.list_submissions(turn, sampled.ancestry.lineage):
+            if item.refusal is not None:
+                detector.record_refusal(*decode_refused_cosine(item.refusal.finding))
+            elif item.version and item.parent_hash != sampled.ancestry.lineage[0].weights_hash:
+                cosines[item.version] = await self._get_cosine(sampled, item.version)
+                detector.record_acceptance(cosines[item.version])
+        self._cosines = cosines
+        return detector
+
+    async def find_undone_copy(
+        self, turn: Turn, calibration: Calibration, child: Weights
+    ) -> Finding | None:
+        """Return a finding if `child` repeats undone turns that its author may not repeat."""
+        ancestry = await self._history.fetch_ancestry(turn.parent_version)
+        if not ancestry.undone:
+            return None
+        sampled = await self._load_samples(ancestry)
+        permitted, forbidden = sampled.compute_ancestor_deltas(), list[FloatArray]()
+        for turn_id, item in sampled.compute_undone_deltas().items():
+            may_repeat = await self._history.may_repeat_turn(turn.account_id, turn_id)
+            (permitted if may_repeat else forbidden).append(item)
+        delta = self._empty_detector.sample_weights(child) - sampled.samples[turn.parent_hash]
+        return await asyncio.to_thread(
+            undone.find_undone_copy, calibration, delta, forbidden, permitted
+        )
+
+    async def repeats_undone_turns(
+        self, turn: Turn, calibration: Calibration, version: Version, reader: VersionReader
+    ) -> bool:
+        """Return whether `version`, that of `turn`, repeats undone turns of any account."""
+        ancestry = await self._history.fetch_ancestry(turn.parent_version)
+        if not ancestry.undone:
+            return False
+        sampled, detector = await self._load_samples(ancestry), await self.create_detector(turn)
+        _, parent = await reader.get_weights(turn.parent_version, turn.parent_hash)
+        _, child = await reader.get_weights(version.version, version.weights_hash)
+        return await asyncio.to_thread(
+            lambda: undone.repeats_undone_deltas(
+                detector.sample_weights(child) - sampled.samples[turn.parent_hash],
+                list(sampled.compute_undone_deltas().values()),
+                sampled.compute_ancestor_deltas(),
+                detector.compute_limit(calibration, parent, child),
             )
-            self._recorded_version = known[-1].version
-        for record in lineage[len(known) :]:
-            weights = await self.reader.get_weights(record.version, record.weights_hash)
-            await self._worker.run_function(self.detector.record_version, *weights)
-            self._recorded_version = record.version
+        )
+
+    async def _get_cosine(self, sampled: _SampledAncestry, version: int) -> float:
+        if version in self._cosines:
+            return self._cosines[version]
+        detector = self._empty_detector.with_samples(sampled.select_samples(version))
+        return await asyncio.to_thread(detector.compute_last_cosine)
+
+    async def _load_samples(self, ancestry: Ancestry) -> _SampledAncestry:
+        records = ancestry.list_versions()
+        samples = {item.weights_hash: await self._get_sample(item) for item in records}
+        return _SampledAncestry(ancestry, samples)
+
+    async def _get_sample(self, record: Version) -> FloatArray:
+        if (key := record.weights_hash) not in self._samples:
+            async with self._lock:
+                if key not in self._samples:
+                    is_new = record.version > self._max_sampled_version
+                    reader = self._head_reader if is_new else self._history_reader
+                    _, weights = await reader.get_weights(record.version, key)
+                    self._samples[key] = self._empty_detector.sample_weights(weights)
+                    self._max_sampled_version = max(record.version, self._max_sampled_version)
+        self._samples.move_to_end(key)
+        return self._samples[key]

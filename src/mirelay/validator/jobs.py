@@ -29,6 +29,7 @@ from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
+from mirelay.validator.following import ChainFollower
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
@@ -48,12 +49,14 @@ class JobRunner:
         gate_worker: Worker,
         reader: VersionReader,
         segments: SegmentPrefetcher,
+        follower: ChainFollower,
     ) -> None:
         self.worker = worker
         self._gate_worker = gate_worker
         self._client = client
         self._reader = reader
         self._segments = segments
+        self._follower = follower
 
     async def prepare_worker(self, version: int, head: HashedWeights) -> None:
         """Select the backend and run the slow first batch, so that no gate waits for them."""
@@ -99,13 +102,14 @@ class JobRunner:
         return recipe, adapt_calibration(calibration, recipe, parent_version)
 
     async def _run_gate(self, turn: Turn, calibration: Calibration) -> Reason | None:
-        worker = self.worker
+        worker, follower = self.worker, self._follower
+        await worker.run_function(worker.set_copy_detector, await follower.create_detector(turn))
         parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
         if isinstance(child := await self._get_child(turn, parent), Reason):
             return child
         finding = await worker.run_function(
             check_submission, worker.cache, calibration, parent, child
-        )
+        ) or await follower.find_undone_copy(turn, calibration, child.weights)
         if finding is None:
             self._reader.recent.add_weights(child)
         return convert_finding(worker.runner.task, finding)
@@ -118,6 +122,8 @@ class JobRunner:
         worker, may_run = self._gate_worker, self.worker.may_run
         version = _require_field(turn.version, "version")
         lineage = await self._reader.list_lineage(version, STACK_LENGTH + 1)
+        if await self._follower.repeats_undone_turns(turn, calibration, lineage[-1], self._reader):
+            return 0.0
         versions = {record.weights_hash: record.version for record in lineage}
         while True:
             cache = worker.cache  # A gate may replace it.

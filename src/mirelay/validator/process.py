@@ -8,8 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, nullcontext
 from typing import NoReturn
 
+import numpy as np
+from blake3 import blake3
+
 from mirelay.client.calls import Observer
-from mirelay.client.concurrency import run_concurrently, run_until_first_exit
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Job, JobKind
@@ -22,9 +25,11 @@ from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
+from mirelay.validation.copies import CopyDetector
 from mirelay.validator.connection import create_validator_client
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.following import ChainFollower
+from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.usage import UsageRecorder
@@ -60,7 +65,7 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
 
 
 class _Validator:
-    _follower: ChainFollower  # `_prepare_gates` sets it.
+    _follower: ChainFollower  # `serve_network` sets it.
 
     def __init__(
         self,
@@ -87,16 +92,17 @@ class _Validator:
         await self._wait_for_secret(review_worker)
         client, segments = self._client, self._segments
         review_reader = self._create_reader("review-weights")
-        gates = JobRunner(client, gate_worker, gate_worker, self._head_reader, segments)
-        reviews = JobRunner(client, review_worker, gate_worker, review_reader, segments)
-        # The leader assigns turns once a validator polls, so the first poll waits for the head.
+        follower = self._follower = self._create_follower()
+        gates = JobRunner(client, gate_worker, gate_worker, self._head_reader, segments, follower)
+        reviews = JobRunner(client, review_worker, gate_worker, review_reader, segments, follower)
+        # The leader assigns turns once a validator polls, so the first poll waits for the replay.
         await self._prepare_gates(gates)
         review_worker.copy_backend(gate_worker)
         _logger.info("Ready for jobs.")
         usage = UsageRecorder(self._directory)
         try:
             await run_until_first_exit(
-                run_concurrently([self._follow_head(), self._replay_history()]),
+                self._follow_head(),
                 self._prefetch_segments(),
                 self._serve_jobs(gates, _GATE_KINDS, usage),
                 self._serve_jobs(reviews, _REVIEW_KINDS, usage),
@@ -125,18 +131,23 @@ class _Validator:
                         _logger.error("Taking no jobs: %s", error)
                 await asyncio.sleep(_RETRY_DELAY_S)
 
-    async def _prepare_gates(self, runner: JobRunner) -> None:
-        while True:
-            async with _suppress_transient_error("Downloading the head"):
-                head = await self._client.get_head()
-                weights = await self._head_reader.get_weights(head.version, head.weights_hash)
-                await runner.prepare_worker(head.version, weights)
-                follower = ChainFollower(self._head_reader, self._gate_worker, head.version)
-                return await self._use_follower(follower)
+    def _create_follower(self) -> ChainFollower:
+        """The secret coordinates follow from the key, so a restart changes no cosine."""
+        seed = blake3(self._key.seed, derive_key_context="mirelay copy detector").digest()
+        parameter_count = self._gate_worker.runner.manifest.parameter_count
+        detector = CopyDetector(parameter_count, np.random.default_rng(int.from_bytes(seed)))
+        reader = self._create_reader("history-weights")
+        return ChainFollower(HistoryReader(self._client), self._head_reader, reader, detector)
 
-    async def _use_follower(self, follower: ChainFollower) -> None:
-        self._follower, follower.reader = follower, self._head_reader
-        await self._gate_worker.run_function(self._gate_worker.set_copy_detector, follower.detector)
+    async def _prepare_gates(self, runner: JobRunner) -> None:
+        _logger.info("Replaying the recent versions.")
+        while True:
+            async with _suppress_transient_error("Replaying the recent versions"):
+                await self._follower.advance_to((await self._client.get_head()).version)
+                head = await self._client.get_head()  # Other validators have advanced it meanwhile.
+                await self._follower.advance_to(head.version)
+                weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+                return await runner.prepare_worker(head.version, weights)
 
     async def _follow_head(self) -> NoReturn:
         """Stay near the head, so that this validator can take over the gates at once."""
@@ -147,14 +158,6 @@ class _Validator:
                 if version > self._gated_version:
                     self._is_gating.clear()
                 await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
-
-    async def _replay_history(self) -> None:
-        """Give the copy detector the versions before the start. Gates do not wait for that."""
-        follower = ChainFollower(self._create_reader("history-weights"), self._gate_worker, 0)
-        while follower.version < self._follower.version:
-            async with _suppress_transient_error("Replaying earlier versions"):
-                await follower.advance_to(self._follower.version)
-        await self._use_follower(follower)
 
     async def _prefetch_segments(self) -> NoReturn:
         while True:
@@ -200,9 +203,6 @@ class _Validator:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
         with self._review_worker.pause_evaluation() if is_gate else nullcontext():
-            # `_replay_history` may replace the follower meanwhile.
-            while is_gate and self._follower.version < job.turn.parent_version:
-                await self._follower.advance_to(job.turn.parent_version)
             verdict = await runner.run_job(job)
         _logger.info(
             "Job %s took %.3f s and %.3f CPU s: %s",

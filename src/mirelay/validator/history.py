@@ -1,0 +1,107 @@
+"""The ledger's records of the versions and turns that a submission is compared with."""
+
+from typing import NamedTuple
+
+from mirelay.client.errors import InvalidResponseError
+from mirelay.client.network_client import NetworkClient
+from mirelay.ledger.lineage import get_base_version
+from mirelay.protocol.records import Outcome, Turn, Version
+from mirelay.validation.copies import MAX_HISTORY_LENGTH, VERSION_COUNT
+from mirelay.validation.findings import ReasonCode
+from mirelay.validation.undone import MAX_UNDONE_COUNT
+
+# The limit on cosines compares each of the newest versions with its own ancestors.
+_LINEAGE_LENGTH = VERSION_COUNT + MAX_HISTORY_LENGTH
+_SEARCHED_TURN_COUNT = 256  # For refusals.
+_PAGE_SIZE = 64
+
+
+class UndoneVersion(NamedTuple):
+    turn_id: int
+    parent: Version
+    child: Version
+
+
+class Ancestry(NamedTuple):
+    lineage: list[Version]  # Oldest first.
+    undone: list[UndoneVersion]  # Descendants of `lineage`, the nearest first.
+
+    def list_versions(self) -> list[Version]:
+        records = [*self.lineage, *(item.child for item in self.undone)]
+        return sorted(records, key=lambda record: record.version)
+
+
+class HistoryReader:
+    """A result depends on the ledger alone, and not on earlier calls."""
+
+    def __init__(self, client: NetworkClient) -> None:
+        self._client = client
+        self._versions: dict[int, Version] = {}
+        self._turns: dict[int, Turn] = {}
+
+    async def fetch_ancestry(self, version: int) -> Ancestry:
+        """Return the versions as they were while `version` was the head."""
+        lineage: list[Version] = []
+        undone: list[UndoneVersion] = []
+        next_version: int | None = version
+        while next_version is not None and len(lineage) < _LINEAGE_LENGTH:
+            record = await self._get_version(version)
+            if version == next_version:
+                lineage += [record] if record.restored_version is None else []
+                next_version = get_base_version(record)
+            elif record.turn_id is not None:
+                parent = await self._get_version(version - 1)
+                undone.append(UndoneVersion(record.turn_id, parent, record))
+            version -= 1
+        distances: dict[int, int] = {}
+        for _, parent, child in reversed(undone):
+            distances[child.version] = distances.get(parent.source_version, 0) + 1
+        undone.sort(key=lambda item: distances[item.child.version])
+        return Ancestry(lineage[::-1], undone[:MAX_UNDONE_COUNT])
+
+    async def list_submissions(self, turn: Turn, lineage: list[Version]) -> list[Turn]:
+        """Return the latest turns before `turn` that extend `lineage` or were refused as copies.
+
+        They are oldest first. All have its recipe, on which the cosines of honest turns depend.
+        """
+        hashes = {record.weights_hash for record in lineage}
+        accepted_ids = {record.turn_id for record in lineage if record.turn_id is not None}
+        recent_ids = range(max(turn.turn_id - _SEARCHED_TURN_COUNT, 1), turn.turn_id)
+        result: list[Turn] = []
+        for turn_id in sorted(accepted_ids.union(recent_ids), reverse=True):
+            item = await self.get_judged_turn(turn_id)
+            if item.recipe_revision != turn.recipe_revision or len(result) == MAX_HISTORY_LENGTH:
+                break
+            is_copy = item.refusal and item.refusal.finding.code == ReasonCode.COPIED_DELTA
+            if turn_id in accepted_ids or (is_copy and item.parent_hash in hashes):
+                result.append(item)
+        return result[::-1]
+
+    async def get_judged_turn(self, turn_id: int) -> Turn:
+        """The turn must have left the pipeline. Its audit and settlement may be outdated."""
+        if turn_id not in self._turns:
+            self._turns[turn_id] = await self._client.get_turn(turn_id)
+        return self._turns[turn_id]
+
+    async def may_repeat_turn(self, account_id: str, turn_id: int) -> bool:
+        """The author of an undone turn trains on its examples again, unless it was overturned."""
+        if (turn := await self.get_judged_turn(turn_id)).account_id != account_id:
+            return False
+        if turn.settlement is None:
+            turn = self._turns[turn_id] = await self._client.get_turn(turn_id)
+        return turn.settlement is None or turn.settlement.outcome is not Outcome.OVERTURNED
+
+    def discard_records_before(self, version: int) -> None:
+        self._versions = {key: item for key, item in self._versions.items() if key >= version}
+        self._turns = {
+            key: item for key, item in self._turns.items() if item.parent_version >= version
+        }
+
+    async def _get_version(self, version: int) -> Version:
+        if version not in self._versions:
+            start = version if version - 1 in self._versions else max(version - _PAGE_SIZE + 1, 0)
+            page = await self._client.get_versions(start, version - start + 1)
+            self._versions.update((record.version, record) for record in page)
+        if version not in self._versions:
+            raise InvalidResponseError(f"The replica has no record of version {version}.")
+        return self._versions[version]

@@ -1,0 +1,108 @@
+"""Copies after a revert or a restart, with a real replica, validator and contributors."""
+
+import asyncio
+
+import pytest
+
+from mirelay.client.synchronizer import WeightsSynchronizer
+from mirelay.validator.following import ChainFollower
+from mirelay.validator.jobs import JobRunner
+from mirelay.validator.versions import VersionReader
+from tests.contributor.network import BALANCE, run_in_background, run_network
+from tests.contributor.scripted import HeldTraining, wait_for_condition
+
+
+@pytest.fixture
+async def network(tmp_path):
+    async with run_network(tmp_path, has_validator=False, gate_timeout_ms=120_000) as network:
+        yield network
+
+
+async def fetch_delta(network, start_version, end_version):
+    synchronizer = WeightsSynchronizer(network.client, network.directory / "weights")
+    await network.wait_for_turn(end_version, lambda turn: turn.version)
+    start, end = [await synchronizer.get_weights(item) for item in (start_version, end_version)]
+    return end.parameters - start.parameters
+
+
+async def submit_delta(network, account, delta, before_step=None):
+    def add_delta(trainer):
+        weights = trainer.base.weights.copy()
+        weights.parameters += delta
+        return weights
+
+    options = network.create_options(
+        turn_count=32, create_weights=add_delta, before_step=before_step
+    )
+    *_, turn = await network.contribute(account, options)
+    return await network.wait_for_turn(turn.turn_id)
+
+
+async def test_undone_delta_is_paid_once(network):
+    author, copier, other = [await network.create_account(name, 4 * BALANCE) for name in "abc"]
+    async with network.run_validator():
+        await network.contribute(author, network.create_options(turn_count=32), turn_count=4)
+        assert (await network.wait_for_turn(2)).settlement.reward > 0
+        await network.operator.revert_version(2, "Test.")
+        scaled = await submit_delta(network, copier, 0.5 * await fetch_delta(network, 1, 2))
+    async with network.run_validator():
+        summed = await submit_delta(network, copier, 0.5 * await fetch_delta(network, 1, 4))
+        own = await submit_delta(network, author, await fetch_delta(network, 1, 2))
+        (honest,) = await network.contribute(other, network.create_options(seed=1))
+        honest = await network.wait_for_turn(honest.turn_id)
+    assert [turn.settlement.reward for turn in (scaled, summed, own)] == [0, 0, 0]
+    assert [turn.refusal.finding.code for turn in (scaled, summed)] == ["copied_delta"] * 2
+    assert (own.version, own.settlement.forfeited) == (6, 0)
+    assert honest.settlement.reward > 0
+
+
+async def test_first_gate_after_a_start_waits_for_the_earlier_versions(network, monkeypatch):
+    account, training = await network.create_account(balance=4 * BALANCE), HeldTraining()
+    get_weights, errors = VersionReader.get_weights, [OSError("The download failed.")] * 3
+
+    async def get_weights_after_errors(reader, version, weights_hash):
+        if version == 0 and errors:
+            raise errors.pop()
+        return await get_weights(reader, version, weights_hash)
+
+    async with network.run_validator() as validator:
+        await network.contribute(account, turn_count=2)
+        delta = 0.5 * await fetch_delta(network, 0, 1)
+        async with run_in_background(submit_delta(network, account, delta, training)) as copy:
+            await training.is_started.wait()
+            validator.cancel()
+            await asyncio.wait([validator])
+            training.is_released.set()
+            await network.wait_for_turn(3, lambda turn: turn.submission)
+            monkeypatch.setattr(VersionReader, "get_weights", get_weights_after_errors)
+            async with network.run_validator():
+                turn = await copy
+    assert turn.version is None
+    assert turn.refusal.finding.code == "copied_delta"
+
+
+async def test_gate_during_a_revert_does_not_refuse_the_retraining(network, monkeypatch):
+    author, other = [await network.create_account(name, 4 * BALANCE) for name in "ab"]
+    get_child, advance_to = JobRunner._get_child, ChainFollower.advance_to
+    gated_ids, followed_versions = [], []
+
+    async def get_child_after_the_revert(runner, turn, parent):
+        child = await get_child(runner, turn, parent)
+        gated_ids.append(turn.turn_id)
+        await wait_for_condition(lambda: turn.turn_id != 2 or 2 in followed_versions)
+        return child
+
+    async def record_followed_version(follower, version):
+        await advance_to(follower, version)
+        followed_versions.append(version)
+
+    monkeypatch.setattr(JobRunner, "_get_child", get_child_after_the_revert)
+    monkeypatch.setattr(ChainFollower, "advance_to", record_followed_version)
+    async with network.run_validator():
+        await network.contribute(author)
+        async with run_in_background(network.contribute(other, network.create_options(seed=1))):
+            await wait_for_condition(lambda: 2 in gated_ids)
+            await network.operator.set_excluded(other.load_key().public_key, True, "Test.")
+            await network.operator.revert_version(1, "Test.")
+        turn = await submit_delta(network, author, 0.9 * await fetch_delta(network, 0, 1))
+    assert (turn.refusal, turn.version) == (None, 3)
