@@ -19,7 +19,7 @@ contributor got 4 turns in 120 s, and the group was never deferred.
 oldest is the nearest to completion.
 
 **Cost.** While no called device is ready, the number of downloads grows beyond 128 by 2K + 1 in each interval, until the calls
-time out. Running `mirelay leave` while called counts like going offline. A group can still waste two calls for each ticket.
+time out. Running `mirelay withdraw --leave-queue` while called counts like going offline. A group can still waste two calls for each ticket.
 
 **Tests.** `tests/scheduling/test_idle_calls.py`; five of six fail without the fix. In the reproduction `idle_calls_fill_call_list`
 the contributor got 45 turns, with a longest gap of 5.6 s. Beside 100 idle devices it got 50.

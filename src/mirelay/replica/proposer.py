@@ -8,7 +8,7 @@ from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, Entry
 from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
-from mirelay.ledger.rules.settlement import pay_due_turns
+from mirelay.ledger.rules.deadlines import has_expired_deadline
 from mirelay.protocol import events
 from mirelay.protocol.commands import LeaderCommand, VoidTurn
 from mirelay.protocol.entries import LedgerEntry, Proposal
@@ -279,4 +279,4 @@ class Proposer:
     def _is_tick_due(self) -> bool:
         state, time_ms = (self._fork or self._ledger).state, self._clock.time_ms
         is_stale = time_ms - state.time_ms > state.parameters.window_ms // _TICKS_PER_WINDOW
-        return bool(state.open_turns) and (is_stale or bool(pay_due_turns(state, time_ms)))
+        return bool(state.open_turns) and (is_stale or has_expired_deadline(state, time_ms))
