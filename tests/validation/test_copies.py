@@ -4,7 +4,9 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from mirelay.validation.calibration import adapt_calibration
 from mirelay.validation.copies import CopyDetector
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.gate import check_submission
@@ -64,3 +66,14 @@ def test_similarity_to_the_newest_delta_refuses_at_most_three_turns_in_a_row(cha
             walk.detector.record_refusal(finding.value, finding.has_recent_source)
         refusals.append(bool(finding))
     assert refusals == [True, True, True, False, True]
+
+
+def test_lower_learning_rate_raises_the_limit_but_not_above_a_copy(chain):
+    recipe = replace(chain.recipe, learning_rate=0.00003)
+    calibration = replace(chain.initial_calibration, learning_rate=0.003)
+    calibration, walk = adapt_calibration(calibration, recipe, 0), RandomWalk(chain)
+    detector = walk.detector.with_samples(walk.detector._samples)
+    children = [walk.create_child(cosine) for cosine in (0.85, 0.96)]
+    findings = [detector.find_copy(calibration, walk.head, child) for child in children]
+    assert chain.calibration.max_cosine < 0.85
+    assert list(map(bool, findings)) == [False, True]

@@ -9,6 +9,7 @@ from mirelay.tasks.recipe import RecipeSettings
 
 # The confirmation reads as many other examples.
 MAX_GATE_EXAMPLE_COUNT = 512
+MAX_COSINE_LIMIT = 0.95  # An encoded replay exceeds it.
 
 _Count = Annotated[int, msgspec.Meta(gt=0)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
@@ -102,9 +103,11 @@ def adapt_calibration(
     They depend on no other turn, so no group of accounts can move them.
     """
     rate_factor = compute_peak_rate_factor(recipe, parent_version)
-    ratio = rate_factor / calibration.rate_factor
+    ratio, max_cosine = rate_factor / calibration.rate_factor, calibration.max_cosine
     if recipe.learning_rate and calibration.learning_rate:
-        ratio *= recipe.learning_rate / calibration.learning_rate
+        ratio *= (recipe_ratio := recipe.learning_rate / calibration.learning_rate)
+        # At a lower rate, consecutive honest turns follow more of the same gradient.
+        max_cosine += (MAX_COSINE_LIMIT - max_cosine) * max(1 - math.sqrt(recipe_ratio), 0)
     # Honest deltas shrink more slowly than the rate does (journal/validation-rule.md).
     factor = max(ratio, math.sqrt(ratio))
     # Running statistics follow a skewed collection at any learning rate.
@@ -114,6 +117,7 @@ def adapt_calibration(
         calibration,
         learning_rate=recipe.learning_rate,
         rate_factor=rate_factor,
+        max_cosine=max_cosine,
         typical_norm=ratio * calibration.typical_norm,
         norm_range=Interval(ratio * norms.low, factor * norms.high),
         max_tensor_norms=_scale_values(calibration.max_tensor_norms, factor),

@@ -6,14 +6,14 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from mirelay.validation.calibration import HarmLimits, Interval
+from mirelay.validation.calibration import MAX_COSINE_LIMIT, HarmLimits, Interval
 from mirelay.validation.comparison import Comparison
 from mirelay.validation.harm import MIN_GROUP_EXAMPLE_COUNT
 from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
 _NORM_EXPONENT = 0.75  # The norm of a delta grows at most with this power of the step count.
-_COSINE_LIMIT_RANGE = Interval(0.5, 0.95)  # An encoded replay exceeds the upper end.
+_COSINE_LIMIT_RANGE = Interval(0.5, MAX_COSINE_LIMIT)
 
 
 @dataclass(frozen=True)
