@@ -91,15 +91,18 @@ class ChainFollower:
     async def find_undone_copy(
         self, turn: Turn, calibration: Calibration, child: Weights
     ) -> Finding | None:
-        """Return a finding if `child` repeats undone turns that its author may not repeat."""
+        """Return a finding if `child` repeats undone turns of other accounts.
+
+        Their own authors train on the same examples again, with nearly the same result.
+        """
         ancestry = await self._history.fetch_ancestry(turn.parent_version)
         if not ancestry.undone:
             return None
         sampled = await self._load_samples(ancestry)
         permitted, forbidden = sampled.compute_ancestor_deltas(), list[FloatArray]()
         for turn_id, item in sampled.compute_undone_deltas().items():
-            may_repeat = await self._history.may_repeat_turn(turn.account_id, turn_id)
-            (permitted if may_repeat else forbidden).append(item)
+            author_id = (await self._history.get_judged_turn(turn_id)).account_id
+            (permitted if author_id == turn.account_id else forbidden).append(item)
         delta = self._empty_detector.sample_weights(child) - sampled.samples[turn.parent_hash]
         return await asyncio.to_thread(
             undone.find_undone_copy, calibration, delta, forbidden, permitted

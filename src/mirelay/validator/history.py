@@ -5,7 +5,7 @@ from typing import NamedTuple
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import get_base_version
-from mirelay.protocol.records import Outcome, Turn, Version
+from mirelay.protocol.records import Turn, Version
 from mirelay.validation.copies import MAX_HISTORY_LENGTH, VERSION_COUNT
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.undone import MAX_UNDONE_COUNT
@@ -82,14 +82,6 @@ class HistoryReader:
         if turn_id not in self._turns:
             self._turns[turn_id] = await self._client.get_turn(turn_id)
         return self._turns[turn_id]
-
-    async def may_repeat_turn(self, account_id: str, turn_id: int) -> bool:
-        """The author of an undone turn trains on its examples again, unless it was overturned."""
-        if (turn := await self.get_judged_turn(turn_id)).account_id != account_id:
-            return False
-        if turn.settlement is None:
-            turn = self._turns[turn_id] = await self._client.get_turn(turn_id)
-        return turn.settlement is None or turn.settlement.outcome is not Outcome.OVERTURNED
 
     def discard_records_before(self, version: int) -> None:
         self._versions = {key: item for key, item in self._versions.items() if key >= version}

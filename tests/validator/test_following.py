@@ -1,0 +1,169 @@
+"""The tests for copies depend on the ledger alone. The versions are a random walk."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.validation.copies import CopyDetector
+from mirelay.validation.output_cache import HashedWeights
+from mirelay.validator import history
+from mirelay.validator.findings import convert_finding
+from mirelay.validator.following import ChainFollower
+from tests.ledger.driver import OPERATOR, VALIDATORS, WINDOW_MS, LedgerDriver
+
+PARAMETER_COUNT = 8192
+CALIBRATION = SimpleNamespace(max_cosine=0.5, typical_norm=PARAMETER_COUNT**0.5)
+
+
+class RandomChain:
+    """Serves as the follower's client and readers."""
+
+    def __init__(self):
+        self.driver, self._generator = LedgerDriver.create_funded(), np.random.default_rng(0)
+        self.state = self.driver.state
+        self.author, self.other = (self.driver.add_account(100_000) for _ in range(2))
+        self._parameters = {self.state.head.weights_hash: np.zeros(PARAMETER_COUNT, np.float32)}
+        self.read_versions = []
+
+    async def get_versions(self, start, count):
+        return self.state.versions[start : start + count]
+
+    async def get_turn(self, turn_id):
+        return self.state.turns[turn_id]
+
+    async def get_weights(self, version, weights_hash):
+        self.read_versions.append(version)
+        parameters = self._parameters[self.state.versions[version].weights_hash]
+        return HashedWeights(weights_hash, SimpleNamespace(parameters=parameters))
+
+    async def start_follower(self):
+        detector = CopyDetector(PARAMETER_COUNT, np.random.default_rng(0))
+        follower = ChainFollower(history.HistoryReader(self), self, self, detector)
+        await follower.advance_to(self.state.head.version)
+        return follower
+
+    def draw_delta(self):
+        return self._generator.standard_normal(PARAMETER_COUNT, np.float32)
+
+    def submit_delta(self, key, delta):
+        self.driver.submit_turn(key, turn_id := self.driver.start_turn(key))
+        turn = self.state.turns[turn_id]
+        self._parameters[turn.submission.weights_hash] = self._parameters[turn.parent_hash] + delta
+        return turn
+
+    def accept_turn(self, turn):
+        self.driver.report_gate(turn.turn_id)
+        self.driver.report_audit(turn.turn_id, 0)
+        self.driver.advance_time(WINDOW_MS)
+
+    def append_versions(self, count):
+        deltas = [self.draw_delta() for _ in range(count)]
+        for delta in deltas:
+            self.accept_turn(self.submit_delta(self.author, delta))
+        return deltas
+
+    def revert_version(self, version):
+        self.driver.send(OPERATOR, commands.RevertVersion(version, ""))
+
+    async def judge_delta(self, follower, key, delta):
+        turn = self.submit_delta(key, delta)
+        hashes = turn.parent_hash, turn.submission.weights_hash
+        parent, child = (SimpleNamespace(parameters=self._parameters[item]) for item in hashes)
+        finding = (await follower.create_detector(turn)).find_copy(CALIBRATION, parent, child)
+        if finding := finding or await follower.find_undone_copy(turn, CALIBRATION, child):
+            subject_hash = self.driver.hash_turn(turn.turn_id)
+            report = commands.ReportGate(turn.turn_id, subject_hash, convert_finding(None, finding))
+            self.driver.send(VALIDATORS[0], report)
+            return "refused"
+        self.accept_turn(turn)
+        is_repeated = await follower.repeats_undone_turns(turn, CALIBRATION, self.state.head, self)
+        return "unpaid" if is_repeated else "paid"
+
+
+@pytest.fixture
+def chain(monkeypatch):
+    monkeypatch.setattr(
+        "mirelay.validation.copies.compute_delta_norm",  # These weights have no manifest.
+        lambda parent, child: np.linalg.norm(child.parameters - parent.parameters),
+    )
+    return RandomChain()
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_no_combination_of_undone_deltas_is_paid(chain, is_restarted):
+    deltas = chain.append_versions(40)[8:]
+    follower = await chain.start_follower()
+    chain.revert_version(9)
+    follower = await chain.start_follower() if is_restarted else follower
+    for key, delta, expected in [
+        (chain.other, 0.1 * deltas[0], "refused"),
+        (chain.other, sum(deltas), "refused"),
+        (chain.other, deltas[1] + 4 * chain.draw_delta(), "unpaid"),
+        (chain.other, sum(deltas[7:]) / 5 + chain.draw_delta(), "unpaid"),
+        (chain.author, deltas[0], "unpaid"),
+        (chain.author, sum(deltas[2:7]), "unpaid"),
+        (chain.author, chain.draw_delta(), "paid"),
+        (chain.other, chain.draw_delta(), "paid"),
+    ]:
+        assert await chain.judge_delta(follower, key, delta) == expected
+
+
+async def test_deltas_that_were_undone_twice_are_not_paid(chain):
+    deltas, follower = chain.append_versions(4), await chain.start_follower()
+    for version in (1, 6):
+        chain.revert_version(version)
+        results = {await chain.judge_delta(follower, chain.author, delta) for delta in deltas}
+        assert results == {"unpaid"}
+    chain.revert_version(11)
+    delta = sum(deltas) + chain.draw_delta()
+    assert await chain.judge_delta(follower, chain.other, delta) != "paid"
+
+
+async def test_deep_revert_keeps_surviving_and_undone_versions(chain):
+    deltas, follower = chain.append_versions(400), await chain.start_follower()
+    chain.revert_version(21)
+    await follower.advance_to(chain.state.head.version)
+    for index in (0, 19, 20, 399):
+        assert await chain.judge_delta(follower, chain.other, deltas[index]) == "refused"
+    assert await chain.judge_delta(follower, chain.other, chain.draw_delta()) == "paid"
+
+
+async def test_nearest_undone_versions_of_every_revert_are_kept(chain, monkeypatch):
+    monkeypatch.setattr(history, "MAX_UNDONE_COUNT", 4)
+    for version in (1, 12):
+        chain.append_versions(10)
+        chain.revert_version(version)
+    ancestry = await history.HistoryReader(chain).fetch_ancestry(22)
+    assert [record.version for record in ancestry.list_versions()] == [0, 1, 2, 12, 13]
+
+
+async def test_refusals_raise_the_limit_of_a_validator_that_starts_after_them(chain):
+    *_, newest = chain.append_versions(16)
+    results = [
+        await chain.judge_delta(
+            await chain.start_follower(), chain.other, 0.3 * newest + chain.draw_delta()
+        )
+        for _ in range(4)
+    ]
+    assert results == ["refused", "refused", "refused", "paid"]
+
+
+async def test_limit_does_not_use_the_cosines_of_another_recipe(chain):
+    chain.append_versions(40)
+    follower, gradient = await chain.start_follower(), chain.draw_delta()
+    chain.driver.change_recipe()
+    deltas = [0.6 * gradient + chain.draw_delta() for _ in range(8)]
+    assert {await chain.judge_delta(follower, chain.other, item) for item in deltas} == {"paid"}
+    assert await chain.judge_delta(follower, chain.other, deltas[0]) == "refused"
+
+
+async def test_follower_reads_each_version_once(chain):
+    follower = await chain.start_follower()
+    for _ in range(40):
+        chain.append_versions(10)
+        await follower.advance_to(chain.state.head.version)
+    chain.revert_version(390)
+    await follower.advance_to(401)
+    assert chain.read_versions == [*range(401)]
