@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import os
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ import torch
 from transformers import AutoTokenizer, GPT2Config, GPT2LMHeadModel
 
 from mirelay.tasks.task import TaskError, TrainingRecipe
+from mirelay.tasks.text.files import scan_text_files
 
 MODEL_NAME = "distilbert/distilgpt2"
 
@@ -33,10 +35,11 @@ class TextTask:
         return model
 
     def load_dataset(self, path: Path):
-        """Read one text file, or every .txt file in a directory tree."""
+        """Read one text file, or the .txt files of a tree, without trash and keys."""
         paths = [path]
         if path.is_dir():
-            paths = [item for item in path.rglob("[!.]*.[tT][xX][tT]") if item.is_file()]
+            paths = [path / os.fsdecode(file.path) for file in scan_text_files(path).files]
+            paths = [item for item in paths if item.suffix.lower() == ".txt"]
         sequences = [self._split_file(item) for item in paths]
         if not any(map(len, sequences)):
             raise TaskError(f"{path} has no .txt file of {self._sequence_length} tokens or more")

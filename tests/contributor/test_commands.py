@@ -6,17 +6,14 @@ import re
 import sys
 
 import pytest
-from click import ClickException
 from click.testing import CliRunner
 
 from mirelay.cli.main import main
-from mirelay.cli.sessions import ReceiptPrinter
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import withdraw_credits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import JoinQueue
-from mirelay.protocol.records import Outcome, Settlement, Turn
 from mirelay.protocol.tokens import encode_invite, encode_voucher
 from mirelay.weights.snapshot import load_weights
 from tests.contributor.network import BALANCE
@@ -123,16 +120,3 @@ async def test_withdrawal_repeated_after_a_lost_reply_is_applied_once(
     for expected_balance in balances:
         assert (await withdraw_credits(state, amount, "payee")).amount == (amount or BALANCE)
         assert (await network.get_account(state)).balance == expected_balance
-
-
-def test_run_stops_after_three_losses_without_a_paid_turn():
-    def create_turn(outcome, forfeited):
-        settlement = Settlement(outcome, "code", "", 0, 400 - forfeited, forfeited, 0, 1)
-        return Turn(1, "account", 0, "hash", 400, 0, 1, False, 0, 0, settlement=settlement)
-
-    print_receipt, loss = ReceiptPrinter(as_json=False), create_turn(Outcome.ABANDONED, 10)
-    paid, voided = create_turn(Outcome.PAID, 0), create_turn(Outcome.VOIDED, 0)
-    for turn in (loss, loss, paid, loss, voided, loss):
-        print_receipt(turn)
-    with pytest.raises(ClickException, match="3 consecutive turns"):
-        print_receipt(loss)

@@ -67,6 +67,7 @@ def contribute(
         # An outage is an error only here, at the start.
         specification = run_command(session.verify_contribution(max_deposit))
         session.prepare_data(specification, MIN_EXAMPLE_COUNT)
+        session.verify_data(specification)
         run_command(
             session.take_turns(
                 1 if once else None, max_deposit, allow_battery=allow_battery, as_json=as_json

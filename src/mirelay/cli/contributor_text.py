@@ -14,7 +14,7 @@ from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
-from mirelay.protocol.records import Turn
+from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.stalls import Stall
 
 _MIN_WIDTH = 40
@@ -51,6 +51,11 @@ def _format_amounts(receipt: TurnReceipt) -> str:
         return (
             f"reward {receipt.reward}, refunded {receipt.refunded}, forfeited {receipt.forfeited}"
         )
+    if receipt.status == TurnState.REFUSED:
+        return (
+            f"no reward; the deposit of {receipt.deposit} less a fee, "
+            "unless the second test forfeits it"
+        )
     reward = (
         "a reward that the audit sets" if receipt.reward is None else f"reward {receipt.reward}"
     )
@@ -58,6 +63,8 @@ def _format_amounts(receipt: TurnReceipt) -> str:
 
 
 def _format_release(receipt: TurnReceipt, time_ms: int | None) -> str:
+    if receipt.status == TurnState.REFUSED:
+        return "after the second test, also while you are offline"
     if receipt.release_ms is None:
         return "one challenge window after acceptance"
     release = f"ledger time {receipt.release_ms / 1000:.1f} s"

@@ -7,12 +7,14 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
+import platformdirs
 from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.backbones.extras import require_extras
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.task import TaskError, parse_options
 
 if TYPE_CHECKING:
@@ -23,9 +25,16 @@ _FILES_PER_LOG_LINE = 5000
 
 
 def index_with_progress(
-    task_name: str, options: Mapping[str, Any], path: Path, min_photo_count: int = 0
+    task_name: str,
+    options: Mapping[str, Any],
+    path: Path,
+    min_photo_count: int = 0,
+    *,
+    is_contributed: bool = False,
 ) -> None:
     """Report on standard error. Other tasks, and packed datasets, need no index."""
+    if task_name == TEXT_TASK_NAME and path.is_dir():
+        _report_skipped_text(path)
     if task_name not in PHOTO_OPTION_TYPES or not path.is_dir():
         return
     # Imported here, because the other tasks need neither Pillow nor SQLite.
@@ -44,20 +53,34 @@ def index_with_progress(
             if is_plain and finished_count % _FILES_PER_LOG_LINE == 0:
                 click.echo(f"Indexing photos: {finished_count:,} of {file_count:,}", err=True)
 
-        index = update_index(path, photo_options, report_progress)
+        index = update_index(path, photo_options, report_progress, is_contributed=is_contributed)
     lines = [f"{_format_path(path)} has {len(index.photo_hashes):,} usable photos."]
     if class_names := photo_options.get_class_names():
         counts = Counter(index.labels)
         items = (f"{name} {counts[label]:,}" for label, name in enumerate(class_names))
         lines.append(f"By class: {', '.join(items)}.")
-    lines += _summarize_skipped_paths(index.skipped_paths)
-    report = "".join(f"{_format_path(item.path)}: {item.reason}\n" for item in index.skipped_paths)
-    write_file_atomically(index.cache.report_path, report.encode(), mode=0o600)
-    if len(index.skipped_paths) > _MAX_LISTED_PATH_COUNT:
-        lines.append(f"All skipped paths are listed in {_format_path(index.cache.report_path)}")
+    lines += _write_report(index.skipped_paths, index.cache.report_path)
     click.echo("\n".join(lines), err=True)
     if len(index.photo_hashes) < min_photo_count:
         raise TaskError(f"{lines[0]} A turn needs at least {min_photo_count}.")
+
+
+def _report_skipped_text(directory: Path) -> None:
+    from mirelay.tasks.text.files import scan_text_files  # It imports NumPy.
+
+    report_path = platformdirs.user_cache_path("mirelay", ensure_exists=True) / "skipped-text.log"
+    for line in _write_report(scan_text_files(directory).skipped_paths, report_path):
+        click.echo(line, err=True)
+
+
+def _write_report(skipped_paths: Sequence["SkippedPath"], report_path: Path) -> list[str]:
+    """Return the lines of its summary."""
+    lines = list(_summarize_skipped_paths(skipped_paths))
+    report = "".join(f"{_format_path(item.path)}: {item.reason}\n" for item in skipped_paths)
+    write_file_atomically(report_path, report.encode(), mode=0o600)
+    if len(skipped_paths) > _MAX_LISTED_PATH_COUNT:
+        lines.append(f"All skipped paths are listed in {_format_path(report_path)}")
+    return lines
 
 
 def _summarize_skipped_paths(skipped_paths: Sequence["SkippedPath"]) -> Iterator[str]:

@@ -1,5 +1,6 @@
 """Connects the work of `check` and `contribute` to the contributor's limits and terminal."""
 
+import itertools
 import math
 from collections.abc import Callable
 from pathlib import Path
@@ -19,6 +20,8 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
 from mirelay.contributor.check.resources import measure_available_disk_bytes, require_resources
+from mirelay.contributor.data_check import require_unused_examples
+from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor
 from mirelay.contributor.requirements import BYTES_PER_UNIT, Limits, Requirements
 from mirelay.contributor.sleep_inhibition import inhibit_sleep
@@ -33,7 +36,7 @@ from mirelay.contributor.terms import (
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
-from mirelay.protocol.records import Outcome, Turn
+from mirelay.protocol.records import Turn, TurnState
 from mirelay.tasks.heap import use_single_arena
 
 # Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
@@ -62,6 +65,8 @@ class Session:
         self._task = task
         self._limits = limits
         self._display = ActivityDisplay()
+        self._agreed_deposit: int | None = None
+        self._has_pending_turn = False
 
     async def verify_check(self) -> TaskSpecification:
         async with self._create_client() as client:
@@ -78,6 +83,12 @@ class Session:
             if not account.turn_ids and account.total_balance < deposit:
                 raise click.ClickException(describe_missing_deposit(deposit))
             await require_resources(client, self._device.directory)
+            self._agreed_deposit = account.max_deposit or deposit
+            if account.turn_ids:
+                state = (await client.get_turn(account.turn_ids[-1])).state
+                self._has_pending_turn = state in (TurnState.TRAINING, TurnState.SUBMITTED)
+            if not self._has_pending_turn:
+                await UsedExamples(self._device.directory).update_from_lineage(client)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
             if not account.turn_ids:
                 click.echo("Before your first turn (Ctrl-C stops):", err=True)
@@ -88,7 +99,11 @@ class Session:
     def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""
         options = msgspec.json.decode(task.options_json)
-        index_with_progress(task.name, options, self._data, min_photo_count)
+        index_with_progress(task.name, options, self._data, min_photo_count, is_contributed=True)
+
+    def verify_data(self, task: TaskSpecification) -> None:
+        if not self._has_pending_turn:  # Otherwise its lease is running.
+            require_unused_examples(task, self._device.directory, self._data, self._task)
 
     async def run_check(self) -> ReadinessReport:
         async with self._create_client() as client:
@@ -101,6 +116,7 @@ class Session:
     async def take_turns(
         self, turn_count: int | None, max_deposit: int | None, *, allow_battery: bool, as_json: bool
     ) -> None:
+        max_deposit = max_deposit or self._agreed_deposit
         async with self._create_client(math.inf) as client:
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
@@ -158,7 +174,7 @@ class ReceiptPrinter:
     def __init__(self, as_json: bool, print_text: Callable[[str], None] = click.echo) -> None:
         self._as_json = as_json
         self._print_text = print_text
-        self._loss_count = 0
+        self._losses: dict[int, bool] = {}  # By turn id. A voided turn has no entry.
 
     def __call__(self, turn: Turn) -> None:
         self._print_text(
@@ -166,13 +182,15 @@ class ReceiptPrinter:
             if self._as_json
             else format_turn(turn, turn.accepted_ms)
         )
-        if turn.settlement is None:
-            return
-        if turn.settlement.outcome is Outcome.PAID:
-            self._loss_count = 0
-        self._loss_count += turn.settlement.forfeited > 0
-        if self._loss_count >= MAX_CONSECUTIVE_LOSS_COUNT:
+        # A refusal always costs a fee, which is charged only after its confirmation.
+        if turn.refusal is not None or (turn.settlement and turn.settlement.forfeited):
+            self._losses[turn.turn_id] = True
+        elif turn.version is not None:
+            self._losses[turn.turn_id] = False
+        runs = itertools.groupby(self._losses[turn_id] for turn_id in sorted(self._losses))
+        loss_count = max((sum(run) for _, run in runs), default=0)
+        if loss_count >= MAX_CONSECUTIVE_LOSS_COUNT:
             raise click.ClickException(
-                f"Stopping after {self._loss_count} consecutive turns that lost credits. "
+                f"Stopping after {loss_count} consecutive turns that lost credits. "
                 "Run `mirelay check DATA` to find the cause."
             )

@@ -6,6 +6,7 @@ and `turn_id` fences every request, so no restart or second process can cause a 
 """
 
 import logging
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from mirelay.contributor import effects
@@ -52,6 +53,7 @@ class ContributorCore:
         self._is_usage_current = False
         self._is_prepared = False
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
+        self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
         self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
         self._idle_reply: PresenceReply | None = None  # It has caused a `RequestTicket`.
 
@@ -110,6 +112,18 @@ class ContributorCore:
         self.stop_mode = mode
         if mode is StopMode.IMMEDIATE:
             self._running.cancel_effects(Effect)
+
+    def record_turn_ids(self, turn_ids: Iterable[int]) -> list[int]:
+        """Return those that no reply showed. A turn can start and end between two replies."""
+        if self._known_turn_ids is None:
+            self._known_turn_ids = set(turn_ids)
+            return []
+        unseen_ids = sorted(set(turn_ids) - self._known_turn_ids)
+        self._known_turn_ids.update(unseen_ids)
+        return unseen_ids
+
+    def add_unreported_turns(self, turn_ids: Iterable[int]) -> None:
+        self._unreported_ids += turn_ids
 
     def handle_result(self, now_ms: float, effect: Effect, result: Any) -> None:
         if not self._running.finish_effect(effect):
@@ -176,6 +190,8 @@ class ContributorCore:
         self._is_stop_announced = self._announcement.is_stopping
         if reply.revision is None:  # Otherwise the leader holds the next poll.
             self._poll_ms += reply.poll_interval_ms
+        if turn is not None and self._known_turn_ids is not None:
+            self._known_turn_ids.add(turn.turn_id)
         has_ended = previous is not None and (turn is None or turn.turn_id != previous.turn_id)
         if previous is not None and has_ended:
             self._unreported_ids.append(previous.turn_id)
@@ -193,7 +209,7 @@ class ContributorCore:
         if error.code is ErrorCode.ACCOUNT_IN_USE:
             if not self._is_account_in_use:
                 _logger.warning("%s This device waits until that one stops.", error.body.message)
-            self._is_account_in_use = True
+            self._is_account_in_use, self._known_turn_ids = True, None
             return
         self._stale_count += 1
         if self._stale_count >= _MAX_STALE_COUNT:

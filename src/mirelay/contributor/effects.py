@@ -26,7 +26,7 @@ class UpdateUsedExamples(Effect):
 
 
 class RequestTicket(Effect):
-    """Result: False if the credits for a deposit are still locked in an earlier turn."""
+    """Result: False if an earlier turn is unreported, or still locks the credits for a deposit."""
 
 
 class PrepareTraining(Effect):

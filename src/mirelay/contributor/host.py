@@ -4,12 +4,14 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from msgspec.structs import replace
 
+from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
@@ -34,6 +36,7 @@ from mirelay.weights.model_weights import Weights
 _SIGN_OFF_TIMEOUT_S = 3.0
 _STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
 _STOP_CHECK_INTERVAL_S = 0.1
+_DATA_CHECK_INTERVAL_S = 5.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
@@ -71,8 +74,10 @@ class Contributor(Worker):
         await self.check_options()
         self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
         self.core.remaining_turn_count = turn_count
+        await self._fetch_unseen_turn_ids()
         try:
-            await self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
+            turns = self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
+            await run_until_first_exit(turns, self._watch_dataset())
         finally:
             with contextlib.suppress(TimeoutError, NetworkUnavailableError, RequestError):
                 async with asyncio.timeout(_SIGN_OFF_TIMEOUT_S):
@@ -109,6 +114,8 @@ class Contributor(Worker):
         presence = self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
         if presence.weights_hash is None:
             return presence
+        if self.is_dataset_outdated:  # No deposit is locked until the new data proves sufficient.
+            return replace(presence, weights_hash=None)
         return replace(presence, latency_ms=self._estimate_latency_ms())
 
     async def exceeds_max_latency(self) -> bool:
@@ -130,6 +137,7 @@ class Contributor(Worker):
         await self.follower.obtain_version(version)
 
     async def start_session(self, turn: Turn) -> TurnBudget:
+        await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
         terms, head = await fetch_terms(self.client, turn), self.follower.head
         _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
@@ -195,7 +203,24 @@ class Contributor(Worker):
     async def _replace_device_id(self) -> None:
         self.device.replace_device_id()
 
+    async def _watch_dataset(self) -> None:
+        """A call can last long. Data that is removed meanwhile must end the run before a turn."""
+        delay_s = _DATA_CHECK_INTERVAL_S
+        while True:
+            await asyncio.sleep(delay_s)
+            start_time = time.monotonic()
+            if self.has_trainer and self.core.needs_heartbeats and self.core.turn is None:
+                await self.refresh_dataset()
+            delay_s = max(_DATA_CHECK_INTERVAL_S, 10 * (time.monotonic() - start_time))
+
+    async def _fetch_unseen_turn_ids(self, max_turn_id: float = math.inf) -> list[int]:
+        account = await self.client.get_account(self.key.public_key)
+        return self.core.record_turn_ids(item for item in account.turn_ids if item <= max_turn_id)
+
     async def _request_ticket(self) -> bool:
+        if turn_ids := await self._fetch_unseen_turn_ids():
+            self.core.add_unreported_turns(turn_ids)
+            return False
         if self.has_trainer:  # Exhausted data then ends the run before a wait in the queue.
             await self.load_trainer()
         return await join_queue(self.client, self.key, self._max_deposit)
@@ -255,6 +280,9 @@ class Contributor(Worker):
             await self.run_computation(self.trainer.discard_turn)
         self.device.directory.submission_path.unlink(missing_ok=True)
         self.upload_progress = None
+        # The ledger gives a voided turn its next ticket, so `_request_ticket` does not find it.
+        for unseen_id in await self._fetch_unseen_turn_ids(turn_id):
+            self._on_receipt(await self.client.get_turn(unseen_id))
         self._on_receipt(turn := await self.client.get_turn(turn_id))
         return turn
 

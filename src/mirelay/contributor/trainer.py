@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.contributor.copies import find_used_copies
+from mirelay.contributor.data_stamps import read_data_stamps
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
@@ -23,7 +24,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import ExampleIds, Indices
+from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -50,11 +51,22 @@ class Trainer:
         retain_freed_memory()
         list_devices()
         self.runner = ModelRunner(load_pinned_task(task, task_file))
-        self.dataset = self.runner.task.load_dataset(data_path)
+        self._task = task
         self._data_path = data_path
+        self._bits_per_parameter = 0.0
+        self.load_dataset()
+
+    def read_data_stamps(self) -> frozenset[int]:
+        return read_data_stamps(self._task, self._data_path)
+
+    def load_dataset(self) -> None:
+        self.data_stamps = self.read_data_stamps()  # First, so that no change is missed.
+        task = self.runner.task
+        self.dataset: Dataset = getattr(task, "load_contributed_dataset", task.load_dataset)(
+            self._data_path
+        )
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
-        self._bits_per_parameter = 0.0
 
     def pack_copied_ids(self, used_ids: ExampleIds, signatures_path: Path) -> bytes:
         """Return the ids of the examples that `used_ids` contains only as an alias or a copy."""

@@ -43,6 +43,8 @@ class Worker:
         # One thread, so that a cancelled computation ends before the next one starts.
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
+        self.is_dataset_outdated = False
+        self._dataset_lock = asyncio.Lock()
 
     async def check_options(self) -> Path | None:
         """Refuse what can be detected without torch. Return the file of a custom task."""
@@ -54,17 +56,34 @@ class Worker:
     async def load_trainer(self) -> None:
         """Also select the unused examples, or raise `InsufficientDataError`."""
         if self.has_trainer:
+            await self.refresh_dataset()
             await self._select_examples()
             return
         task, task_file = (await self.client.get_genesis()).task, await self.check_options()
         self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
+        await self._mark_copies_used()
+        await self._select_examples()
+        await self.measure_practice_budget()
+        self.has_trainer = True
+
+    async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
+        """Load the dataset again if its files have changed. No session may be running."""
+        async with self._dataset_lock:
+            stamps = await self.run_computation(self.trainer.read_data_stamps)
+            if ignores_new_files:
+                stamps &= self.trainer.data_stamps
+            self.is_dataset_outdated |= stamps != self.trainer.data_stamps
+            if self.is_dataset_outdated:
+                await self.run_computation(self.trainer.load_dataset)
+                await self._mark_copies_used()
+                await self._select_examples()
+                self.is_dataset_outdated = False
+
+    async def _mark_copies_used(self) -> None:
         # An alias can change with a library's version, so the example's own id is stored too.
         used_ids, path = self.used_examples.ids, self.device.directory.signatures_path
         if ids := await asyncio.to_thread(self.trainer.pack_copied_ids, used_ids, path):
             self.used_examples.add_ids(ids)
-        await self._select_examples()
-        await self.measure_practice_budget()
-        self.has_trainer = True
 
     async def measure_practice_budget(self) -> None:
         terms = await fetch_terms(self.client)
@@ -76,7 +95,7 @@ class Worker:
     async def _select_examples(self) -> None:
         """Its time grows with the dataset, so it runs only after the used examples changed."""
         revision, read_id_arrays = self.used_examples.revision, self.used_examples.read_id_arrays
-        if not self.has_trainer or revision != self._selected_revision:
+        if not self.has_trainer or self.is_dataset_outdated or revision != self._selected_revision:
             await self.run_computation(lambda: self.trainer.select_examples(*read_id_arrays()))
             self._selected_revision = revision
 

@@ -2,10 +2,17 @@
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.credits import compute_free_amount
+from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.receipts import Statement, create_turn_receipt
+from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
+from mirelay.protocol.records import Turn, TurnState
 
 RECENT_RECEIPT_COUNT = 10
+
+
+def create_receipt(state: LedgerState, turn: Turn) -> TurnReceipt:
+    is_refused = turn.state is TurnState.REFUSED
+    return create_turn_receipt(turn, compute_fee(state, turn).amount if is_refused else 0)
 
 
 def create_statement(state: LedgerState, account_id: str) -> Statement:
@@ -33,5 +40,5 @@ def create_statement(state: LedgerState, account_id: str) -> Statement:
         locked=locked_deposits + locked_bonds,
         balance=balances.get_spendable_amount(account_id),
         withdrawable=compute_free_amount(state, account_id),
-        recent_receipts=tuple(map(create_turn_receipt, reversed(recent_turns))),
+        recent_receipts=tuple(create_receipt(state, turn) for turn in reversed(recent_turns)),
     )

@@ -42,7 +42,8 @@ class Statement(Message, frozen=True):
     recent_receipts: tuple[TurnReceipt, ...]  # Newest first.
 
 
-def create_turn_receipt(turn: Turn) -> TurnReceipt:
+def create_turn_receipt(turn: Turn, pending_fee: int = 0) -> TurnReceipt:
+    """`pending_fee` is that of a refused turn. Only the ledger's state determines it."""
     settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
     summary, advice = summarize_turn(turn)
     if settlement is None:
@@ -55,9 +56,9 @@ def create_turn_receipt(turn: Turn) -> TurnReceipt:
             reason=_describe_open_turn(turn),
             evidence=evidence,
             deposit=turn.deposit,
-            reward=turn.reward,
-            refunded=turn.deposit,
-            forfeited=0,
+            reward=turn.reward if turn.refusal is None else 0,
+            refunded=turn.deposit - pending_fee,
+            forfeited=pending_fee,
             release_ms=turn.window_end_ms,
         )
     return TurnReceipt(
@@ -121,4 +122,7 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
             settlement.outcome is Outcome.VOIDED
             and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
         ):
-            yield "That entry issued a ticket with priority, unless the account was excluded."
+            yield (
+                "That entry issued a ticket with priority, unless the account was excluded. "
+                "A second void in a row gives an ordinary ticket."
+            )

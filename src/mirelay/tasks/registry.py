@@ -10,12 +10,13 @@ from typing import Any
 from mirelay.tasks.source import TaskSource, read_file_source, read_module_source
 from mirelay.tasks.task import Task, TaskError, TrainingRecipe
 
+TEXT_TASK_NAME = "next-byte"
 BUILT_IN_TASKS = {
     "synthetic-images": "mirelay.tasks.synthetic.images:create_task",
     "masked-tokens": "mirelay.tasks.synthetic.tokens:create_task",
     "masked-photos": "mirelay.tasks.photos.tasks:create_masked_task",
     "photo-classes": "mirelay.tasks.photos.tasks:create_class_task",
-    "next-byte": "mirelay.tasks.text.task:create_task",
+    TEXT_TASK_NAME: "mirelay.tasks.text.task:create_task",
 }
 
 

@@ -1,5 +1,6 @@
 """Stores the thumbnails of one photo directory in SQLite, in the user's cache directory."""
 
+import contextlib
 import os
 import sqlite3
 import time
@@ -11,14 +12,16 @@ from typing import NamedTuple
 import platformdirs
 from blake3 import blake3
 
-from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.storage.files import write_file_atomically
+from mirelay.tasks.photos.decoding import SkipReason, detect_format
 
 # Part of the file name. Increment it when existing tables or the thumbnails change.
 CACHE_FORMAT_VERSION = 1
-# Increment it when an image format is added, so that an index retries its unrecognized files.
-_DECODER_REVISION = 1
+# An index with a lower one decodes its unrecognized files and its TIFF files again.
+_DECODER_REVISION = 2
 
 _REPORT_SUFFIX = "-skipped.txt"
+_SOURCE_SUFFIX = "-source"  # That file has the path of the indexed directory.
 _MAX_IDLE_S = 90 * 24 * 3600
 _BUSY_TIMEOUT_S = 60
 
@@ -56,20 +59,41 @@ def get_cache_path(directory: Path, image_size: int, class_names: Sequence[str])
 
 
 def remove_cache(path: Path) -> None:
-    for suffix in (_REPORT_SUFFIX, "-wal", "-shm", ""):
+    for suffix in (_REPORT_SUFFIX, _SOURCE_SUFFIX, "-wal", "-shm", ""):
         path.with_name(path.name + suffix).unlink(missing_ok=True)
 
 
-class ThumbnailCache:
-    """Several processes may use one cache. Opening it removes caches that have long been unused."""
+def _is_obsolete(path: Path) -> bool:
+    """No start would ever erase the deleted photos from the cache of a renamed directory."""
+    try:
+        if time.time() - path.stat().st_mtime > _MAX_IDLE_S:
+            return True
+        return not os.path.lexists(path.with_name(path.name + _SOURCE_SUFFIX).read_bytes())
+    except FileNotFoundError:
+        return False
 
-    def __init__(self, path: Path) -> None:
+
+def _is_tiff_file(path: Path) -> bool:
+    with contextlib.suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return detect_format(file.peek()) == "TIFF"
+    return False
+
+
+class ThumbnailCache:
+    """Several processes may use one cache. Opening it removes the obsolete ones."""
+
+    def __init__(self, path: Path, directory: Path) -> None:
         self.report_path = path.with_name(path.name + _REPORT_SUFFIX)
         path.parent.mkdir(parents=True, exist_ok=True)
         path.parent.chmod(0o700)
         path.touch(0o600)  # SQLite gives its auxiliary files the same mode.
+        source_path = path.with_name(path.name + _SOURCE_SUFFIX)
+        if not source_path.exists():
+            write_file_atomically(source_path, os.fsencode(directory.resolve()), mode=0o600)
         for other_path in path.parent.glob("*.sqlite3"):
-            if time.time() - other_path.stat().st_mtime > _MAX_IDLE_S:
+            if _is_obsolete(other_path):
                 remove_cache(other_path)
         # Since Python 3.12, threads can share a cached statement (CPython issue 118172).
         self._connection = sqlite3.connect(
@@ -78,6 +102,13 @@ class ThumbnailCache:
         weakref.finalize(self, self._connection.close)
         self._connection.executescript(_SCHEMA)
         if self._connection.execute("PRAGMA user_version").fetchone()[0] < _DECODER_REVISION:
+            self.remove_records(
+                [
+                    item
+                    for item in self.read_records()
+                    if _is_tiff_file(directory / os.fsdecode(item))
+                ]
+            )
             self._connection.executescript(
                 f"DELETE FROM files WHERE skip_reason = '{SkipReason.NOT_A_PHOTO.name}';"
                 f"PRAGMA user_version = {_DECODER_REVISION};"

@@ -79,10 +79,7 @@ class PhotoDataset:
 
     def find_copies(self, signatures: NDArray[np.void]) -> Indices:
         combined, count = np.concatenate([signatures, self.read_signatures()]), len(signatures)
-        originals = np.arange(len(combined))
-        for label in np.unique(signatures["label"]):
-            indices = np.flatnonzero(combined["label"] == label)
-            originals[indices] = indices[find_originals(combined["cells"][indices].tolist())]
+        originals = np.array(find_originals(combined["cells"].tolist()))
         return np.flatnonzero(originals[count:] < count)
 
     def get_sources(self, indices: Indices) -> Indices:
@@ -108,13 +105,13 @@ class LabelledPhotoDataset(PhotoDataset):
         return dataset
 
 
-def load_photos(path: Path, options: PhotoOptions) -> PhotoDataset:
+def load_photos(path: Path, options: PhotoOptions, *, is_contributed: bool = False) -> PhotoDataset:
     dataset_type = LabelledPhotoDataset if options.get_class_names() else PhotoDataset
     if path.is_file():
         images, labels = _read_pack(path, options)
         photo_hashes = [compute_photo_hash(pixels) for pixels in images]
         return dataset_type(photo_hashes, labels, images.__getitem__)
-    index = update_index(path, options)
+    index = update_index(path, options, is_contributed=is_contributed)
     return dataset_type(
         index.photo_hashes, np.array(index.labels, np.int64), index.read_pixels, index
     )

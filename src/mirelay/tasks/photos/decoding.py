@@ -20,6 +20,7 @@ Pixels = NDArray[np.uint8]
 MAX_FILE_BYTES = 256 << 20
 MAX_PIXEL_COUNT = 80_000_000
 MIN_SIDE = 16
+CLASS_PREFIX = "class-"  # Optional, in the name of a class directory.
 
 # Pillow is offered only the format that the signature names, so no other parser sees the file.
 _SIGNATURES = {
@@ -28,7 +29,8 @@ _SIGNATURES = {
     "WEBP": re.compile(rb"RIFF....WEBP", re.DOTALL),
     "HEIF": re.compile(rb"....ftyp(hei[cxms]|hev[cxms]|mif1|msf1)", re.DOTALL),
     "AVIF": re.compile(rb"....ftypavi[fs]", re.DOTALL),
-    "TIFF": re.compile(rb"(II\*\x00|MM\x00\*)(?!....CR\x02)", re.DOTALL),  # Not Canon's raw files.
+    # With BigTIFF, but without Canon's raw files.
+    "TIFF": re.compile(rb"(II[*+]\x00|MM\x00[*+])(?!....CR\x02)", re.DOTALL),
     "BMP": re.compile(rb"BM.{12}[\x0c\x28\x34\x38\x40\x6c\x7c]\x00{3}", re.DOTALL),
     "GIF": re.compile(rb"GIF8[79]a"),
 }
@@ -85,10 +87,16 @@ class SkipReason(enum.StrEnum):
     CACHE_FULL = "beyond the size limit of the index"
     DIRECTORY_LINK = "a link to a directory, which is not followed"
     UNKNOWN_CLASS = "not one of the network's class directories"
+    EXCLUDED_CLASS = (
+        "named or marked like trash, a private album or a cache; if it really holds that class, "
+        f"put `{CLASS_PREFIX}` before its name"
+    )
     AMBIGUOUS_CLASS = "the same photo is in several classes"
     DUPLICATE = "a copy of another photo"
     SIMILAR = "almost identical to another photo, such as a resized or re-encoded copy"
     NOT_A_PHOTO = "not a JPEG, PNG, WebP, HEIC, AVIF, TIFF, BMP or GIF photo"
+    NOT_TEXT = "not a .txt, .md or .rst file"
+    SECRET = "contains a private key, a key backup or a voucher"
 
 
 def detect_format(content: bytes) -> str | None:
@@ -175,7 +183,7 @@ def _resize_central_square(image: Image.Image, size: int) -> Image.Image:
     image.load()
     if image.mode.startswith("I;16"):
         # `convert` would clip 16-bit values at 255 instead of scaling them.
-        image = Image.fromarray((np.asarray(image) >> 8).astype(np.uint8))
+        image = Image.fromarray(_convert_wide_gray(image))
     mode = "RGBA" if image.has_transparency_data else "RGB"
     if image.mode != mode:
         image = image.convert(mode)
@@ -183,3 +191,11 @@ def _resize_central_square(image: Image.Image, size: int) -> Image.Image:
     left, top = (image.width - side) / 2, (image.height - side) / 2
     box = (left, top, left + side, top + side)
     return image.resize((size, size), Image.Resampling.BICUBIC, box, reducing_gap=3)
+
+
+def _convert_wide_gray(image: Image.Image) -> Pixels:
+    """Pillow neither scales a TIFF's 12-bit samples nor inverts its 16-bit WhiteIsZero ones."""
+    tags = image.getexif() if image.format == "TIFF" else Image.Exif()
+    bit_count = int(np.max(tags.get(ExifTags.Base.BitsPerSample, 16)))
+    pixels: Pixels = (np.asarray(image) >> (bit_count - 8)).astype(np.uint8)
+    return ~pixels if tags.get(ExifTags.Base.PhotometricInterpretation) == 0 else pixels

@@ -56,19 +56,23 @@ def compute_photo_hash(pixels: Pixels) -> bytes:
 
 
 def update_index(
-    directory: Path, options: PhotoOptions, on_progress: IndexProgress | None = None
+    directory: Path,
+    options: PhotoOptions,
+    on_progress: IndexProgress | None = None,
+    *,
+    is_contributed: bool = False,
 ) -> PhotoIndex:
     """Decode the files that are new or changed. `on_progress` may raise to cancel the update."""
     image_size, class_names = options.resolve_preset().image_size, options.get_class_names()
-    scan = scan_directory(directory, class_names)
+    scan = scan_directory(directory, class_names, is_contributed=is_contributed)
     cache_path = get_cache_path(directory, image_size, class_names)
 
     def update_cache() -> PhotoIndex:
-        cache = ThumbnailCache(cache_path)
+        cache = ThumbnailCache(cache_path, directory)
         new_files = _remove_outdated_records(cache, scan.files)
         _decode_files(cache, directory, new_files, image_size, on_progress)
         cache.add_missing_signatures(lambda jpeg: compute_signature(decode_thumbnail(jpeg)))
-        index = _create_index(cache, scan)
+        index = _create_index(cache, scan, is_contributed)
         if not index.photo_hashes:
             raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
         return index
@@ -154,7 +158,7 @@ def _decode_file(
     return record, thumbnail
 
 
-def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
+def _create_index(cache: ThumbnailCache, scan: Scan, is_contributed: bool) -> PhotoIndex:
     cache.begin_snapshot()
     records = cache.read_records()
     skipped_paths = list(scan.skipped_paths)
@@ -173,8 +177,10 @@ def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
             keys.setdefault(result, key)
             copies.setdefault(key, []).append(file)
     photos = {}
+    # The operator's labels are trusted, because a small detail can decide the class.
+    ambiguous_keys = _find_ambiguous_photos(cache, copies) if is_contributed else set()
     for key, files in sorted(copies.items()):
-        if len({file.label for file in files}) > 1:
+        if key in ambiguous_keys or len({file.label for file in files}) > 1:
             skipped_paths += [SkippedPath(file.path, SkipReason.AMBIGUOUS_CLASS) for file in files]
         else:
             photos[key] = files[0]
@@ -193,10 +199,25 @@ def _create_index(cache: ThumbnailCache, scan: Scan) -> PhotoIndex:
     )
 
 
+def _find_ambiguous_photos(
+    cache: ThumbnailCache, copies: Mapping[_PhotoKey, Sequence[PhotoFile]]
+) -> set[_PhotoKey]:
+    """Return the photos that have an inexact copy in another class."""
+    labels = {key: {file.label for file in files} for key, files in sorted(copies.items())}
+    if len(set[int]().union(*labels.values())) < 2:
+        return set()
+    originals = _find_similar_photos(
+        cache, {key: copies[key][0]._replace(label=0) for key in labels}
+    )
+    for key, original in originals.items():
+        labels[original] |= labels[key]
+    return {key for key in labels if len(labels[originals.get(key, key)]) > 1}
+
+
 def _find_similar_photos(
     cache: ThumbnailCache, photos: Mapping[_PhotoKey, PhotoFile]
 ) -> dict[_PhotoKey, _PhotoKey]:
-    """Map copies to originals within each class, because a small detail can decide the class."""
+    """Map copies to originals within each class."""
     signatures, originals = cache.read_signatures(), {}
     keys_by_label: dict[int, list[_PhotoKey]] = {}
     for key, file in photos.items():

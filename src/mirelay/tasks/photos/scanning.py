@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
 from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.photos.sidecars import SidecarExclusions
@@ -35,12 +35,15 @@ class Scan(NamedTuple):
     skipped_paths: list[SkippedPath]
 
 
-def scan_directory(directory: Path, class_names: Sequence[str]) -> Scan:
+def scan_directory(
+    directory: Path, class_names: Sequence[str], *, is_contributed: bool = False
+) -> Scan:
     """List the files in a fixed order. With `class_names`, only those subdirectories are entered.
 
     Links to directories are not followed, because they can form a loop, or lead to photos that the
-    user did not select. `directory` and the class directories are selected explicitly, so they are
-    entered under any name. A library is refused, because its paths do not show what was deleted.
+    user did not select. `directory` is selected explicitly, so it is entered under any name. So are
+    the class directories, unless `is_contributed`, because only the operator chose their names.
+    A library is refused, because its paths do not show what was deleted.
     """
     try:
         entries = _list_entries(os.fsencode(directory))
@@ -55,7 +58,8 @@ def scan_directory(directory: Path, class_names: Sequence[str]) -> Scan:
                 "Export the photos from that program to another directory."
             )
     labels = {normalize_class_name(name): label for label, name in enumerate(class_names)}
-    scanner = _Scanner(root, has_classes=bool(labels))
+    labels = {CLASS_PREFIX + name: label for name, label in labels.items()} | labels
+    scanner = _Scanner(root, has_classes=bool(labels), is_contributed=is_contributed)
     for entry in entries:
         label = labels.get(normalize_class_name(os.fsdecode(entry.name))) if labels else 0
         if label is None:
@@ -66,10 +70,11 @@ def scan_directory(directory: Path, class_names: Sequence[str]) -> Scan:
 
 
 class _Scanner:
-    def __init__(self, root: Path, *, has_classes: bool) -> None:
+    def __init__(self, root: Path, *, has_classes: bool, is_contributed: bool) -> None:
         self.scan = Scan([], [])
         self._root = root
         self._has_classes = has_classes
+        self._is_contributed = is_contributed
         self._load_sidecars = functools.cache(SidecarExclusions)
 
     def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int) -> None:
@@ -93,8 +98,10 @@ class _Scanner:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
 
     def _find_directory_exclusion(self, directory: Path) -> SkipReason | None:
-        is_class = self._has_classes and directory.parent == self._root
-        return None if is_class else find_exclusion(directory)
+        reason = find_exclusion(directory)
+        if reason and self._has_classes and directory.parent == self._root:
+            return SkipReason.EXCLUDED_CLASS if self._is_contributed else None
+        return reason
 
     def _find_entry_exclusion(self, entry: os.DirEntry[bytes], path: Path) -> SkipReason | None:
         mode = entry.stat().st_mode
@@ -109,7 +116,8 @@ class _Scanner:
         if any(store in str(target) for store in _CONTENT_STORES):
             return None
         # A split of a labelled dataset may consist of links to the same class in another directory.
-        class_name = link.relative_to(self._root).parts[0] if self._has_classes else None
+        is_class_exempt = self._has_classes and not self._is_contributed
+        class_name = link.relative_to(self._root).parts[0] if is_class_exempt else None
         for directory in reversed(target.parents):
             is_selected = link.is_relative_to(directory) or directory.name == class_name
             if not is_selected and (reason := find_exclusion(directory)):

@@ -83,6 +83,9 @@ class _PhotoTask:
     def load_dataset(self, path: Path) -> Dataset:
         return load_photos(path, self._options)
 
+    def load_contributed_dataset(self, path: Path) -> Dataset:
+        return load_photos(path, self._options, is_contributed=True)
+
     def pack_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_photos(source, self._options), self._options, destination)
 

@@ -11,13 +11,10 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from mirelay.tasks.packs import read_pack_tensors
-from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
+from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
-
-TEXT_SUFFIXES = (".txt", ".md", ".rst")
-MAX_TEXT_BYTES = 256 << 20
 
 _PACK_METADATA = {"mirelay_text_format_version": "1"}
 
@@ -62,14 +59,12 @@ def load_text(path: Path, sequence_length: int) -> TextDataset:
 
 def _read_directory(directory: Path, sequence_length: int) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
-    paths = [Path(os.fsdecode(file.path)) for file in scan_directory(directory, ()).files]
+    paths = [Path(os.fsdecode(file.path)) for file in scan_text_files(directory).files]
     sequences: list[Sequences] = []
     sources: list[Indices] = []
     source_indices: dict[str, int] = {}
     remaining_bytes = MAX_TEXT_BYTES
     for path in paths:
-        if path.suffix.lower() not in TEXT_SUFFIXES:
-            continue
         content = _read_text_file(directory / path, remaining_bytes)
         remaining_bytes -= len(content)
         if count := len(content) // sequence_length:

@@ -1,0 +1,75 @@
+"""A turn trains only on the files that exist when it starts."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import numpy as np
+import pytest
+
+from mirelay.contributor import host
+from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.work import InsufficientDataError, WorkOptions
+from mirelay.contributor.worker import Worker
+from mirelay.tasks.example_ids import list_example_ids
+from tests.contributor.network import EXAMPLES_PER_TURN, write_dataset
+from tests.contributor.scripted import ScriptedContributor
+from tests.tasks.photo_files import write_photos
+
+
+async def test_each_call_follows_the_photo_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr("mirelay.contributor.work.MIN_EXAMPLE_COUNT", 1)
+    monkeypatch.setattr("mirelay.contributor.trainer.Trainer.warm_up", lambda *_: None)
+    root, client = tmp_path / "photos", AsyncMock()
+    write_photos(root / "cat/kept", [0, 1])
+    write_photos(root / "cat/private", [2, 3, 4])
+    options_json = json.dumps({"preset": "micro", "class_names": ["cat", "dog", "trash"]})
+    task = SimpleNamespace(name="photo-classes", options_json=options_json)
+    client.get_genesis.return_value = SimpleNamespace(task=task)
+    device = SimpleNamespace(directory=StateDirectory(tmp_path))
+    worker = Worker(client, device, WorkOptions(data_path=root))
+
+    async def list_labels():
+        await worker.load_trainer()
+        return sorted(worker.trainer.dataset.labels[worker.trainer.indices])
+
+    assert await list_labels() == [0] * 5
+    (root / "cat/private").rename(root / "Trash")
+    assert await list_labels() == [0, 0]
+    (root / "cat").rename(root / "dog")
+    assert await list_labels() == [1, 1]
+    write_photos(root / "cat", [5])
+    assert await list_labels() == [0, 1, 1]
+
+
+async def test_file_replaced_just_before_the_turn_is_not_trained_on(network):
+    options, removed_ids = network.create_options(), []
+
+    class ReplacingContributor(ScriptedContributor):
+        async def start_session(self, turn):
+            removed_ids.extend(list_example_ids(self.trainer.dataset))
+            write_dataset(options.data_path, 99, EXAMPLES_PER_TURN)
+            return await super().start_session(turn)
+
+    state = await network.create_account()
+    await network.contribute(state, options, ReplacingContributor)
+    used_ids = UsedExamples(state).ids
+    assert len(used_ids) > 0 and not np.isin(used_ids, removed_ids).any()
+
+
+async def test_data_removed_during_a_long_call_ends_the_run_without_a_turn(network, monkeypatch):
+    monkeypatch.setattr(host, "_DATA_CHECK_INTERVAL_S", 0.01, raising=False)
+    state, options = await network.create_account(), network.create_options()
+    await network.operator.set_paused(True)
+
+    class RemovingContributor(ScriptedContributor):
+        async def obtain_version(self, version):
+            await asyncio.to_thread(write_dataset, options.data_path, 99, 5)
+            await super().obtain_version(version)
+
+    with pytest.raises(InsufficientDataError):
+        await network.contribute(state, options, RemovingContributor)
+    assert (await network.get_account(state)).turn_ids == ()

@@ -1,0 +1,60 @@
+"""What `contribute` settles before it requests a ticket."""
+
+import asyncio
+
+import pytest
+
+from mirelay.cli.sessions import Session
+from mirelay.contributor.requirements import Limits
+from mirelay.contributor.terms import TermsError
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Outcome
+from mirelay.scheduling.leases import LeaseTable
+from tests.contributor.network import run_network
+from tests.contributor.scripted import ScriptedContributor
+from tests.contributor.test_commands import run_python
+
+
+async def test_deposit_raised_after_its_announcement_needs_agreement(network):
+    state = await network.create_account()
+    with state.lock_device() as device:
+        session = Session(device, network.create_options().data_path, None, Limits())
+        await session.verify_contribution(None)
+        await network.operator.change_parameters(
+            {"deposit": "800", "window_ms": "60000"}, "A higher deposit"
+        )
+        with pytest.raises(TermsError, match="--max-deposit 800"):
+            await session.take_turns(1, None, allow_battery=True, as_json=True)
+    assert (await network.get_account(state)).turn_ids == ()
+
+
+async def test_used_data_is_refused_before_the_first_ticket(network, tmp_path):
+    state, options = await network.create_account(), network.create_options(turn_count=1)
+    await network.contribute(state, options)
+    arguments = [str(options.data_path), "--allow-battery", "--directory", str(state.path)]
+    exit_code, _, stderr = await run_python(tmp_path, "-m", "mirelay", "contribute", *arguments)
+    assert (exit_code, "has 0 unused examples" in stderr) == (1, True), stderr
+    assert (await network.get_account(state)).ticket is None
+
+
+@pytest.mark.parametrize(
+    ("disruption", "outcome", "turn_ids"),
+    [(None, Outcome.ABANDONED, (1,)), (Reason("outage"), Outcome.VOIDED, (1, 2))],
+)
+async def test_turn_that_no_reply_showed_gets_its_receipt(
+    tmp_path, monkeypatch, disruption, outcome, turn_ids
+):
+    monkeypatch.setattr(LeaseTable, "_find_disruption", lambda *arguments: disruption)
+
+    class DisconnectedContributor(ScriptedContributor):
+        async def send_poll(self):
+            while (reply := await super().send_poll()).turn and reply.turn.turn_id == 1:
+                await asyncio.shield(network.wait_for_turn(1))
+            return reply
+
+    async with run_network(tmp_path) as network:
+        state = await network.create_account()
+        turns = await network.contribute(state, contributor_type=DisconnectedContributor)
+        assert tuple(turn.turn_id for turn in turns) == turn_ids
+        assert turns[0].settlement.outcome is outcome
+        assert (await network.get_account(state)).turn_ids == turn_ids
