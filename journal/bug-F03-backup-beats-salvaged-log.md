@@ -25,4 +25,6 @@ versions were missing, and only the last entry was unproved, as when a prefix en
 
 **Tests.** `tests/replica/test_log_loss.py::test_salvaged_log_with_a_released_blob_wins_over_an_older_backup`,
 `tests/replica/test_disk_trust.py::test_start_stores_the_commit_index_that_the_entries_prove`, and `--schedule salvaged_log` of both
-simulators. Neither simulator had modeled a salvage, which is why they missed this.
+simulators. Neither simulator had modeled a salvage, which is why they missed this. From seed 100,000, that schedule passed 4,000
+seeds of the consensus simulator and 3,000 of the deterministic one, with 32,816 and 5,663 salvages. Each of the latter ends with a
+disaster recovery from a random prefix, of which 69 voided a turn.

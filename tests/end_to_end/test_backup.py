@@ -129,9 +129,10 @@ async def test_single_replica_resumes_after_a_loss_only_on_request(start_network
     with closing(open_connection(directory.log_path, mode="ro")) as reader:
         reader.execute("BEGIN")
         read_state(reader)
-        await network.pay_turn(await network.add_contributor())
+        await network.pay_turn(holder := await network.add_contributor())
         last_index = (await back_up_leader(network, backup_directory))["last_index"]
-        await network.validator.stop_polling()
+        # A client that has seen the entry that is lost below would get `history_diverged`.
+        await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
         cluster.kill_node(Role.REPLICA, 0)
 
     # SQLite takes a damaged frame for a torn write, and drops all later transactions.
