@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from mirelay.consensus import disk_claims
-from mirelay.consensus.messages import AppendRequest
+from mirelay.consensus.messages import AppendRequest, TermNotice
 from tests.consensus.test_availability import start_cluster
 from tests.consensus.test_safety import elect_replica, heal_cluster, restart_replica
 
@@ -21,13 +21,13 @@ def switch_machine(cluster, replica_id, machine=None, **options):
     return former
 
 
-def commit_on_second_machine(entry_count=0):
+def commit_on_second_machine(entry_count, is_override):
     """Return the cluster, the first machine, and the ids of the moved and the lagging replica."""
     cluster, leader_id, (moved_id, lagging_id) = start_cluster()
     cluster.stop_replica(moved_id)
     for _ in range(entry_count):
         cluster.propose_payload(leader_id, b"before the move")
-    first_machine = switch_machine(cluster, moved_id)
+    first_machine = switch_machine(cluster, moved_id, is_override=is_override)
     cluster.run_for(1000)
     cluster.stop_replica(lagging_id)
     index = cluster.propose_payload(leader_id, b"acknowledged")
@@ -37,10 +37,10 @@ def commit_on_second_machine(entry_count=0):
     return cluster, first_machine, moved_id, lagging_id
 
 
-@pytest.mark.parametrize("entry_count", [0, 100])
-def test_returned_replica_and_a_lagging_one_elect_no_leader(entry_count, monkeypatch):
+@pytest.mark.parametrize(("entry_count", "is_override"), [(0, False), (100, False), (0, True)])
+def test_returned_replica_and_a_lagging_one_elect_no_leader(entry_count, is_override, monkeypatch):
     monkeypatch.setattr(disk_claims, "MAX_BATCH_ENTRIES", 1)  # The scan spans several pre-votes.
-    cluster, first_machine, moved_id, _ = commit_on_second_machine(entry_count)
+    cluster, first_machine, moved_id, _ = commit_on_second_machine(entry_count, is_override)
     switch_machine(cluster, moved_id, first_machine)
     assert cluster.get_node(moved_id).is_active
     cluster.run_for(10_000)
@@ -94,6 +94,13 @@ def test_leader_that_crashed_before_storing_its_first_entry_stays_active():
     cluster.run_for(100)
     assert cluster.get_node(leader_id).last_index == machine.store.get_last_index() + 1
     machine.is_disk_frozen, machine.store.outstanding_write = False, None
+    restart_replica(cluster, successor_id)
+    # A write of the next process removes the crashed one's nonce from the hard state.
+    cluster.set_partition()
+    process = cluster.processes[successor_id]
+    process.run_step(process.receive_message, TermNotice(leader_id, successor_id, 4, 1))
+    cluster.run_for(10)
+    cluster.heal_network()
     restart_replica(cluster, successor_id)
     assert cluster.wait_for_convergence() == leader_id
 

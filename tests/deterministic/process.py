@@ -46,7 +46,6 @@ class Process:
             random=world.random,
             now_ms=self.now_ms,
             log_loss=machine.log_loss,
-            is_trust_overridden=is_override,
         )
         peers = PeerDirectory(self.replica_id, machine.configured_peers)
         inventory = BlobInventory(machine.blob_sizes)

@@ -62,6 +62,7 @@ class Follower:
             durable_index=durable_index,
             acknowledged_index=acknowledged_index,
             rejection=rejection,
+            needs_rejoin=state.needs_rejoin,
         )
 
     def _store_new_entries(self, entries: tuple[Entry, ...]) -> None:

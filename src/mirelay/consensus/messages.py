@@ -136,6 +136,7 @@ class AppendReply(Reply, frozen=True):
     max_rules_version: Unsigned = 1  # Of the sender's ledger. Consensus does not read it.
     disk_claim: DiskClaim | None = None
     fetched_bytes: Unsigned = 0  # Of blobs, since the sender started.
+    needs_rejoin: bool = False  # Implied if the sender is not ACTIVE.
 
 
 class TermNotice(Header, frozen=True):

@@ -102,6 +102,7 @@ class RaftNode:
             voted_for=hard_state.voted_for,
             commit_index=hard_state.commit_index,
             is_active=is_disk_trusted,
+            is_trust_overridden=is_trust_overridden,
             now_ms=now_ms,
             release_index=max(hard_state.release_index, log.get_last_index() if log_loss else 0),
             log_loss=log_loss,
