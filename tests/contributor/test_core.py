@@ -216,3 +216,10 @@ def test_member_announces_no_weights_that_could_assign_its_next_turn():
     device = Device()
     device.follow_version(0, position=1)
     assert device.create_presence().weights_hash is None
+
+
+def test_progress_follows_the_time_if_it_ends_the_turn():
+    device = Device(max_step_count=1000)
+    device.become_holder(due_in_ms=100_000)
+    device.run_effects(80_000)
+    assert 0.75 < device.create_presence().progress < 0.85

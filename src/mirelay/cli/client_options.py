@@ -1,5 +1,7 @@
 """Options that select a state directory or a network."""
 
+import contextlib
+import os
 from pathlib import Path
 
 import click
@@ -39,7 +41,17 @@ def check_output_path(
 ) -> Path | None:
     if path is not None and not path.parent.is_dir():
         raise click.BadParameter(f"The directory {path.parent} does not exist.")
+    if path is not None and _is_standard_output(path):
+        raise click.BadParameter(
+            f"{path} is the standard output, which receives the summary. Name a file or a pipe."
+        )
     return path
+
+
+def _is_standard_output(path: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return os.path.samestat(path.stat(), os.fstat(1)) and not path.samefile(os.devnull)
+    return False
 
 
 def create_reading_client(directory: StateDirectory, invite: str | None) -> NetworkClient:

@@ -19,7 +19,7 @@ from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.storage.directories import stage_directory
-from mirelay.storage.files import write_file_atomically
+from mirelay.storage.files import write_output
 from mirelay.tasks.photos.model_code import generate_model_code
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe
 
@@ -80,7 +80,7 @@ def export_weights(
     if code_path is not None:
         task = run_command(fetch_task())
         code = generate_model_code(task.name, msgspec.json.decode(task.options_json))
-        write_file_atomically(code_path, code.encode())
+        write_output(code_path, code.encode())
     if model_directory is None:
         result = run_command(download_model())
     else:
@@ -94,7 +94,7 @@ def export_weights(
     source = f"version {result.version}"
     if len(result.averaged_versions) > 1:
         source = f"the mean of versions {versions}"
-    text = f"Wrote {source} ({result.parameter_count} parameters) to {output}."
+    text = f"Wrote {source} ({result.parameter_count} trainable parameters) to {output}."
     if result.evaluation is not None:
         text += f"\nThe validators measured {describe_evaluation(result.evaluation)}."
     if code_path is not None:

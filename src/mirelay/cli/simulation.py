@@ -19,7 +19,7 @@ from mirelay.simulation.checker.promises import Violation, find_violations, load
 from mirelay.simulation.machines.merging import merge_results
 from mirelay.simulation.machines.runner import run_machine
 from mirelay.simulation.scenario import Scenario
-from mirelay.storage.files import write_file_atomically
+from mirelay.storage.files import write_output
 from mirelay.tasks.backend_environment import CHOICES, PRECISION_VARIABLE
 from mirelay.tasks.imports import freeze_imports
 
@@ -252,7 +252,7 @@ def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> 
 
     report = load_report(directory)
     if report_path is not None:
-        write_file_atomically(report_path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+        write_output(report_path, msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     if as_json:
         print_result(report, as_json)
     else:

@@ -18,7 +18,7 @@ from mirelay.protocol.entries import (
     compute_entry_hash,
 )
 from mirelay.protocol.records import Evaluation
-from mirelay.storage.files import open_atomically
+from mirelay.storage.files import is_special_file, open_output
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.snapshot import write_weights
 
@@ -35,7 +35,7 @@ async def export_ledger(client: NetworkClient, path: Path) -> Head:
     """Write the entries up to the current head as JSON lines, and return that head."""
     head = await client.get_head()
     index, previous_hash = GENESIS_INDEX, GENESIS_PREVIOUS_HASH
-    with open_atomically(path) as file:
+    with open_output(path) as file:
         while index <= head.ledger_index:
             page = await client.get_stored_entries(
                 index, min(MAX_PAGE_SIZE, head.ledger_index - index + 1)
@@ -71,7 +71,8 @@ async def export_model(
 
     Downloads stay in a directory beside `path` until the export succeeds, so a repetition resumes.
     """
-    cache_directory = path.with_name(f".{path.name}.{client.network_id[:16]}.download")
+    directory = Path() if is_special_file(path) else (await asyncio.to_thread(path.resolve)).parent
+    cache_directory = directory / f".{path.name}.{client.network_id[:16]}.download"
     synchronizer = WeightsSynchronizer(client, cache_directory)
     lineage = await synchronizer.get_lineage(version, version_count)
     versions = tuple(record.version for record in reversed(lineage))
@@ -83,7 +84,7 @@ async def export_model(
             yield asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop).result()
 
     weights = await asyncio.to_thread(average_weights, iterate_weights())
-    with open_atomically(path) as file:
+    with open_output(path) as file:
         await asyncio.to_thread(write_weights, weights, file)
     await asyncio.to_thread(shutil.rmtree, cache_directory)
     weights_hash = await asyncio.to_thread(weights.compute_hash)

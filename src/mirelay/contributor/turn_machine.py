@@ -47,6 +47,7 @@ class TurnMachine:
         self._base_version: int | None = None  # On which the session started or was last rebased.
         self._trained_version: int | None = None  # The base of the last step.
         self._step_start_ms = 0.0
+        self._time_share = 0.0  # From the assignment to the submission.
         self._result: EncodedTurn | None = None
         self._checked_result: EncodedTurn | None = None
         self._uploaded_result: EncodedTurn | None = None
@@ -58,7 +59,7 @@ class TurnMachine:
         if self._result is not None:
             return 1.0
         share = self.pacer.step_count / self.pacer.budget.max_step_count if self.pacer else 0.0
-        return min(share, _MAX_UNFINISHED_PROGRESS)
+        return min(max(share, self._time_share), _MAX_UNFINISHED_PROGRESS)
 
     @property
     def can_deliver(self) -> bool:
@@ -130,6 +131,12 @@ class TurnMachine:
         turn, start_effect = self.turn, self._running.start_effect
         if self.phase is Phase.TRAINING and self._is_out_of_time(reply):
             self._withdraw_turn(WithdrawalCause.OUT_OF_TIME, "Too little time is left.")
+        if self.pacer is not None:
+            due_ms = (
+                turn.due_ms or time_ms + ((reply.position or 1) + 1) * self.pacer.budget.interval_ms
+            )
+            share = (time_ms - turn.assigned_ms) / max(due_ms - turn.assigned_ms, 1)
+            self._time_share = max(self._time_share, share)
         match self.phase:
             case Phase.LOADING:
                 start_effect(effects.LoadResult(turn))

@@ -10,7 +10,7 @@ from mirelay.ledger.statement import create_receipt
 from mirelay.protocol import pages
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
-from mirelay.protocol.records import Outcome, Revert, Version
+from mirelay.protocol.records import Revert, Version
 from mirelay.protocol.tokens import Invite, encode_invite
 
 
@@ -32,7 +32,7 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
 
 def _summarize_pay(state: LedgerState) -> pages.PaySummary:
     settlements = [turn.settlement for turn in list_newest_turns(state) if turn.settlement]
-    rewards = [item.reward for item in settlements if item.outcome is Outcome.PAID]
+    rewards = [item.reward for item in settlements if item.reward]
     charges = [item for item in settlements if item.forfeited]
     fees = [item.forfeited for item in charges if not item.outcome.is_forfeiture]
     forfeits = [item.forfeited for item in charges if item.outcome.is_forfeiture]

@@ -53,6 +53,7 @@ class Relay:
         self._printer = printer
         self._history = history
         self._is_funded = False
+        self._has_paused = False  # Any other pause is the operator's, who also ends it.
         self._max_version: int | None = None
 
     async def run(self) -> None:
@@ -96,7 +97,7 @@ class Relay:
                 len(progress.open_ids - progress.pending_ids),
                 self._injector.fired_count if self._injector and self._is_at_limit() else 0,
             )
-            if counts != last_counts:
+            if counts != last_counts or (progress.is_paused and not self._has_paused):
                 last_counts, last_progress_s = counts, time.monotonic()
         raise RunStalledError(
             f"The run stalled: no turn was accepted or paid for {timeout_s:g} s, with "
@@ -130,8 +131,9 @@ class Relay:
     async def _update_pause(self) -> None:
         should_pause = self._must_end_early() or self._is_schedule_late()
         # The next page of the ledger includes the request, because reads are monotonic.
-        if should_pause != self.progress.is_paused:
+        if should_pause != self.progress.is_paused and (should_pause or self._has_paused):
             await self._client.submit_request(self._operator_key, SetPaused(should_pause))
+            self._has_paused = should_pause
 
     def _must_end_early(self) -> bool:
         return self._pool.is_exhausted or self._is_time_limit_exceeded()

@@ -2,11 +2,13 @@
 
 import errno
 import os
+import secrets
+import stat
 import sys
-import tempfile
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -89,18 +91,39 @@ def recreate_directory(path: Path) -> None:
 @contextmanager
 def open_atomically(path: Path, *, mode: int = 0o644) -> Iterator[BinaryIO]:
     """Yield a temporary file that durably replaces `path` if the block raises no exception."""
-    descriptor, name = tempfile.mkstemp(TEMPORARY_SUFFIX, f".{path.name}.", path.parent)
-    temporary_path = Path(name)
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}{TEMPORARY_SUFFIX}")
+    # Unlike `tempfile` with a `chmod`, this applies the umask.
+    file = open(temporary_path, "xb", opener=partial(os.open, mode=mode))  # noqa: SIM115
     try:
-        with attribute_full_disk(path), os.fdopen(descriptor, "wb") as file:
-            temporary_path.chmod(mode)
+        with attribute_full_disk(path), file:
             yield file
             file.flush()
-            fsync_file(descriptor)
+            fsync_file(file.fileno())
         _replace_file(temporary_path, path)
     finally:
         temporary_path.unlink(missing_ok=True)
     fsync_directory(path.parent)
+
+
+def is_special_file(path: Path) -> bool:
+    return path.exists() and not path.is_file()
+
+
+@contextmanager
+def open_output(path: Path) -> Iterator[BinaryIO]:
+    """Open a path that a user chose. A link, a pipe, a device and a file's mode are kept."""
+    if is_special_file(path):
+        with attribute_full_disk(path), path.open("wb") as stream:
+            yield stream
+    else:
+        mode = stat.S_IMODE(path.stat().st_mode) if path.exists() else 0o644
+        with open_atomically(Path(os.path.realpath(path)), mode=mode) as file:
+            yield file
+
+
+def write_output(path: Path, data: bytes) -> None:
+    with open_output(path) as file:
+        file.write(data)
 
 
 def _replace_file(source: Path, target: Path) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from mirelay.cli.client_options import check_output_path
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
     Output,
@@ -15,7 +16,7 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.payout_files import encode_payments, get_file_name
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol.tokens import encode_voucher
-from mirelay.storage.files import write_file_atomically
+from mirelay.storage.files import write_output
 
 _output_type = click.Path(dir_okay=False, path_type=Path)
 
@@ -69,7 +70,13 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
 
 @create_operator_command("payouts")
 @click.argument("number", type=POSITIVE_INTEGER)
-@click.option("-o", "--output", type=_output_type, help="Default: payouts-NUMBER.csv.")
+@click.option(
+    "-o",
+    "--output",
+    type=_output_type,
+    callback=check_output_path,
+    help="Default: payouts-NUMBER.csv.",
+)
 @click.option(
     "--confirm-unpaid",
     "is_confirmed_unpaid",
@@ -88,7 +95,7 @@ async def write_payouts(
     if not export.payments:
         return export, [f"Nothing is due, so batch {number} does not exist yet."]
     output = output or Path(get_file_name(number))
-    write_file_atomically(output, encode_payments(number, export.payments))
+    write_output(output, encode_payments(number, export.payments))
     total = sum(payment.amount for payment in export.payments)
     text = (
         f"Wrote batch {number} to {output}: {len(export.payments):,} payments, {total:,} credits."

@@ -28,7 +28,6 @@ let conclusiveMs = -Infinity;
 let shownOverview = null;
 let createPage = () => []; // Maps an overview to the children of `main`.
 let pageRequestCount = 0;
-let searchedHash = null; // A search scans all accounts, so a refresh does not repeat it.
 
 async function fetchJson(path) {
   // This header keeps the page from moving backward, or on to a restored ledger without notice.
@@ -109,7 +108,6 @@ function renderPage() {
 // Throws only if the failure is temporary, so that the caller can keep the previous content.
 async function fetchPage() {
   const { hash } = location;
-  if (hash === searchedHash) return createPage;
   const route = findRoute(hash.slice(1));
   if (!route) return () => createMessagePage(SEARCH_HELP);
   try {
@@ -130,10 +128,7 @@ async function updatePage() {
     const overview = await fetchJson("v1/overview");
     const requestNumber = ++pageRequestCount;
     const page = overview.ledger && (await fetchPage());
-    if (overview.ledger && requestNumber === pageRequestCount) {
-      createPage = page;
-      searchedHash = isSearch(findRoute(location.hash.slice(1))) ? location.hash : null;
-    }
+    if (overview.ledger && requestNumber === pageRequestCount) createPage = page;
     receiveOverview(overview);
     updatedMs = performance.now();
   } catch (error) {
@@ -145,7 +140,6 @@ async function updatePage() {
 
 async function showNewRoute() {
   pageRequestCount += 1;
-  searchedHash = null;
   createPage = () => createMessagePage("Loading");
   renderPage();
   main.focus({ preventScroll: true });

@@ -1,0 +1,40 @@
+"""An export writes to the path that its user named, whatever kind of file that is."""
+
+import asyncio
+import os
+import stat
+
+import pytest
+
+from mirelay.client.exports import export_ledger, export_model
+from tests.contributor.test_commands import run_python
+
+EXPORTS = {"ledger": export_ledger, "model": lambda client, path: export_model(client, path, 0)}
+
+
+@pytest.mark.parametrize("kind", EXPORTS)
+async def test_export_writes_through_a_link_and_into_a_pipe(network, tmp_path, kind):
+    target, link, pipe = (tmp_path / name for name in ("target", "link", "pipe"))
+    target.touch(0o600)
+    link.symlink_to(target)
+    await EXPORTS[kind](network.client, link)
+    assert link.is_symlink() and stat.S_IMODE(target.stat().st_mode) == 0o600
+    os.mkfifo(pipe)
+    reading = asyncio.to_thread(pipe.read_bytes)
+    content, _ = await asyncio.gather(reading, EXPORTS[kind](network.client, pipe))
+    assert pipe.is_fifo() and content.startswith(target.read_bytes()) and target.stat().st_size
+
+
+async def test_export_obeys_the_umask(network, tmp_path):
+    previous_umask = os.umask(0o077)
+    try:
+        await export_ledger(network.client, path := tmp_path / "ledger.jsonl")
+    finally:
+        os.umask(previous_umask)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+
+
+async def test_export_to_the_stream_of_its_summary_is_refused(tmp_path):
+    arguments = ("-m", "mirelay", "ledger", "export", "-o", "/dev/fd/1")
+    exit_code, _, stderr = await run_python(tmp_path, *arguments)
+    assert (exit_code, "is the standard output" in stderr) == (2, True)
