@@ -34,6 +34,10 @@ from tests.support.networks import WRITE_COUNTER_FILE
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
+_UNKNOWN_GENERATION = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="F02: rules 2 cannot skip unknown generations"
+)
+
 
 def copy_operator(network):
     return Operator.load(shutil.copytree(network.operator.directory, network.directory / "copy"))
@@ -129,8 +133,11 @@ async def test_repeated_validator_replacement_revokes_the_lost_generation(
     assert await poll_as_validator(tmp_path / "second") is None
 
 
-async def test_generation_that_nobody_remembers_is_revoked(start_network, tmp_path):
-    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
+@pytest.mark.parametrize(
+    "start_with_rules", [pytest.param(2, marks=_UNKNOWN_GENERATION), 3], indirect=True
+)
+async def test_generation_that_nobody_remembers_is_revoked(start_with_rules, tmp_path):
+    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
     await replace_validator(network.operator, 0, tmp_path / "first", secret_path)
@@ -246,6 +253,20 @@ async def test_clients_refuse_a_revoked_certificate(start_network, tmp_path):
                 with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
                     await client.get_replica_status(2)
                 assert (await client.get_replica_status(1)).is_serving
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="F20: an invite has no generations")
+async def test_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
+    network = await start_network(3)
+    old_config = load_replica_config(network, 2)
+    await replace_replica(network.operator, 2, tmp_path / "new", {})
+    network.cluster.kill_node(Role.REPLICA, 2)
+    async with (
+        serve_revoked_certificate(old_config, old_config.port, await network.client.get_network()),
+        NetworkClient(network.operator.invite) as client,
+    ):
+        with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
+            await client.get_replica_status(2)
 
 
 async def test_uninformed_members_ignore_a_revoked_certificate(start_network, tmp_path):
