@@ -68,9 +68,9 @@ def check_training(specification: NetworkSpecification) -> None:
     """Check the datasets, and run one step and one evaluation as `calibrate_model` would."""
     runner, pretrained, training_data, secret_data = load_training_inputs(specification)
     # Imported here, so that invalid settings are refused before torch loads.
+    from mirelay.operator.secret_check import check_secret_losses
     from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
     from mirelay.validation.calibrator import check_datasets
-    from mirelay.validation.output_cache import HashedWeights, OutputCache
 
     check_datasets(training_data, secret_data)
     recipe = create_recipe(runner.task, specification.recipe, is_pretrained=pretrained is not None)
@@ -78,8 +78,10 @@ def check_training(specification: NetworkSpecification) -> None:
     indices = np.arange(min(len(training_data), recipe.batch_size))
     with start_recipe_session(runner, recipe, weights, training_data, indices, seed=0) as session:
         run_recipe_step(session, recipe, 0)
-        trained = HashedWeights("trained", session.get_live_weights())
-    OutputCache(runner, secret_data, seed=0).compute_outputs(trained, range(1))
+        trained = session.get_live_weights()
+    if not np.isfinite(trained.parameters).all():
+        raise CalibrationError("one step on training_data produced NaN or infinity")
+    check_secret_losses(runner, trained, secret_data)
 
 
 def calibrate_model(
@@ -96,12 +98,14 @@ def train_initial_model(
 ) -> InitialModel:
     runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
+    from mirelay.operator.secret_check import check_secret_losses
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.validation.calibrator import calibrate_gate, check_datasets
 
     check_datasets(training_data, secret_data)  # Before the rate search, which can take minutes.
     parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
     on_progress(0)
+    check_secret_losses(runner, pretrained or runner.create_initial_weights(seed), secret_data)
     recipe = fit_recipe(
         runner,
         training_data,
@@ -135,6 +139,7 @@ def train_initial_model(
             max_step_count,
             lambda share: on_progress((1 + share) / 2),
         )
+    check_secret_losses(runner, weights, secret_data)
     if specification.public_data is not None:
         warnings += ("public_data is neither used nor published; move it into training_data",)
     for warning in warnings:

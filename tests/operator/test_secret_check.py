@@ -1,0 +1,36 @@
+"""A secret dataset is refused unless validators can evaluate every example that they read."""
+
+import numpy as np
+import pytest
+
+from mirelay.operator.initial_model import calibrate_model, check_training, load_model
+from mirelay.operator.secret_check import load_secret_file
+from mirelay.protocol.config_files import ConfigError
+from tests.operator.regression_network import write_regression_specification
+
+
+@pytest.mark.parametrize("run_command", [calibrate_model, check_training])
+def test_nan_outside_the_gate_sample_is_refused(tmp_path, run_command):
+    specification = write_regression_specification(tmp_path, initial_training_seconds=1200)
+    rows = np.load(specification.secret_data)
+    rows[np.random.default_rng(0).choice(1024, 1024, replace=False)[-1], 3] = np.nan
+    np.save(specification.secret_data, rows)
+    with pytest.raises(ConfigError, match="not finite on 1 of the 1024 examples"):
+        run_command(specification)
+
+
+def test_secret_file_is_hashed_and_evaluated(tmp_path):
+    specification = write_regression_specification(tmp_path)
+    runner, path = load_model(specification)[0], specification.secret_data
+    weights = runner.create_initial_weights(0)
+    dataset, secret_data_hash = load_secret_file(runner, weights, path)
+    assert secret_data_hash == runner.task.load_dataset(path).compute_fingerprint()
+    with pytest.raises(ConfigError, match="but the ledger commits to 0000"):
+        load_secret_file(runner, weights, path, "0" * 64)
+    for rows, message in ((dataset.rows[:, :32], "IndexError"), (dataset.rows[:9], "9 examples")):
+        np.save(path, rows)
+        with pytest.raises(ConfigError, match=message):
+            load_secret_file(runner, weights, path)
+    path.write_bytes(b"")
+    with pytest.raises(ConfigError, match="is invalid"):
+        load_secret_file(runner, weights, path)
