@@ -28,7 +28,7 @@ async def test_search_finds_an_account_that_is_registered_later(page, network):
 
 
 async def test_turn_without_a_reward_does_not_count_as_paid(page, network, monkeypatch):
-    monkeypatch.setattr("tests.support.actors.FULL_SCORE", -(10**9))
+    monkeypatch.setattr("tests.support.actors.FULL_SCORE", 0)
     turn = await network.accept_turn(await network.add_contributor())
     await network.validator.report_audit(turn.turn_id)
     await page.goto(network.invite.urls[0])
