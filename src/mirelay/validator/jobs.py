@@ -24,9 +24,9 @@ from mirelay.tasks.task import EvidenceError
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.evidence import evaluate_evidence
 from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
-from mirelay.validation.output_cache import HashedWeights
+from mirelay.validation.output_cache import MAX_STACK_LENGTH, HashedWeights
 from mirelay.validation.refusals import confirm_refusal
-from mirelay.validation.score import STACK_LENGTH, score_turn
+from mirelay.validation.score import score_turn
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.following import ChainFollower
@@ -121,7 +121,7 @@ class JobRunner:
         """
         worker, may_run = self._gate_worker, self.worker.may_run
         version = _require_field(turn.version, "version")
-        lineage = await self._reader.list_lineage(version, STACK_LENGTH + 1)
+        lineage = await self._reader.list_lineage(version, MAX_STACK_LENGTH + 1)
         if await self._follower.repeats_undone_turns(turn, calibration, lineage[-1], self._reader):
             return 0.0
         versions = {record.weights_hash: record.version for record in lineage}
