@@ -167,3 +167,13 @@ async def test_follower_reads_each_version_once(chain):
     chain.revert_version(390)
     await follower.advance_to(401)
     assert chain.read_versions == [*range(401)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F262: validators forget a delta after 288 versions"
+)
+async def test_old_undone_delta_is_not_paid(chain):
+    (delta,) = chain.append_versions(1)
+    chain.revert_version(1)
+    chain.append_versions(300)
+    assert await chain.judge_delta(await chain.start_follower(), chain.other, delta) != "paid"
