@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -89,6 +90,9 @@ def test_monitor_tolerates_an_ordinary_handoff():
     assert not monitor.has_recent_turn
 
 
+LEADER_ID = 2
+
+
 class ScriptedClient:
     """Returns the overviews in order, and then blocks."""
 
@@ -110,9 +114,9 @@ class ScriptedClient:
 @pytest.mark.parametrize(
     ("responses", "expected_ids"),
     [
-        ([ADVANCING], [None]),
-        ([ELECTION, ELECTION, ADVANCING], [None] * 3),
-        ([NO_MAJORITY, ADVANCING], [None, 0]),
+        ([ADVANCING] * 2, [None, LEADER_ID]),
+        ([ELECTION, ELECTION, ADVANCING, ADVANCING], [None, None, None, LEADER_ID]),
+        ([NO_MAJORITY, ADVANCING, ADVANCING], [None, 0, LEADER_ID]),
         ([ELECTION, *[NO_MAJORITY] * 3], [None, None, 0, 2]),
     ],
 )
@@ -120,6 +124,7 @@ async def test_client_outlasts_an_election_and_a_cut_off_replica(
     monkeypatch, responses, expected_ids
 ):
     monkeypatch.setattr(overviews, "_RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr(overviews, "confirm_current_view", AsyncMock(return_value=LEADER_ID))
     client = ScriptedClient(responses)
     assert await overviews.fetch_conclusive_overview(client) == responses[-1]
     assert client.preferred_ids == expected_ids

@@ -43,6 +43,9 @@ def join(
         "and `mirelay check DATA`, which is free."
     )
     print_result(result, as_json, text)
+    # A redemption's commit confirms the values.
+    if voucher is None and result.stall is not None and not result.stall.is_view_current:
+        raise click.exceptions.Exit(1)
 
 
 @click.command()

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from mirelay.client.confirmed_reads import OutdatedViewError, confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.state import StateDirectory, get_default_directory
 from mirelay.protocol.tokens import decode_invite
@@ -60,3 +61,17 @@ def create_reading_client(directory: StateDirectory, invite: str | None) -> Netw
     if directory.find_invite() is None:
         raise click.UsageError("Pass --invite, or run `mirelay join INVITE` first.")
     return directory.create_client()
+
+
+async def confirm_export_view(client: NetworkClient, invite: str | None) -> str | None:
+    """Return why the export may be outdated, which the command reports after its output."""
+    try:
+        await confirm_current_view(client)
+    except OutdatedViewError as error:
+        if invite is None:
+            return str(error)
+        raise OutdatedViewError(
+            f"{error} To export them anyway, run `mirelay join INVITE` and omit --invite: "
+            "only a state directory keeps versions from going backward."
+        ) from error
+    return None

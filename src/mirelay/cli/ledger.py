@@ -6,6 +6,7 @@ from typing import BinaryIO
 import click
 
 from mirelay.cli.client_options import (
+    confirm_export_view,
     create_output_option,
     create_reading_client,
     directory_option,
@@ -34,13 +35,15 @@ def export_entries(
 ) -> None:
     """Download every entry up to a signed head, as JSON lines."""
 
-    async def download_ledger() -> Head:
+    async def download_ledger() -> tuple[str | None, Head]:
         async with create_reading_client(directory, invite) as client:
-            return await export_ledger(client, output)
+            return await confirm_export_view(client, invite), await export_ledger(client, output)
 
-    head = run_command(download_ledger())
+    view_error, head = run_command(download_ledger())
     text = f"Wrote {head.ledger_index} entries, up to version {head.version}, to {output}."
     print_result(head, as_json, text)
+    if view_error:
+        raise click.ClickException(view_error)
 
 
 @ledger.command("accept-restore")

@@ -16,6 +16,8 @@ from mirelay.cli.network.options import (
     describe_receipt,
     directory_option,
 )
+from mirelay.client.base_client import DEFAULT_TIMEOUT_S
+from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.protocol.commands import MAX_MIRROR_COUNT
@@ -59,6 +61,8 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
     async def run_publisher() -> dict[str, int]:
         async with NetworkClient(decode_invite(invite)) as client:
             publisher = Publisher(client, ObjectStore(store), is_verified=False)
+            if not is_following:
+                await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             version = await publisher.publish_head()
             while is_following:
                 await asyncio.sleep(_POLL_INTERVAL_S)

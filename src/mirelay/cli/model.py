@@ -7,6 +7,7 @@ import msgspec
 
 from mirelay.cli.client_options import (
     check_output_path,
+    confirm_export_view,
     create_output_option,
     create_reading_client,
     directory_option,
@@ -65,8 +66,13 @@ def export_weights(
         async with create_reading_client(directory, invite) as client:
             return (await client.get_genesis()).task
 
+    view_error: str | None = None
+
     async def download_model() -> ModelExport:
+        nonlocal view_error
         async with create_reading_client(directory, invite) as client:
+            if version is None or version > (await client.get_status()).version:
+                view_error = await confirm_export_view(client, invite)
             if version is not None:
                 return await export_model(client, output, version)
             head = await client.get_head()
@@ -102,3 +108,5 @@ def export_weights(
     if model_directory is not None:
         text += f"\n{backbone_task.backbone.library} loads the model from {model_directory}."
     print_result(result, as_json, text)
+    if view_error:
+        raise click.ClickException(view_error)

@@ -1,5 +1,7 @@
 """Connects the work of `check` and `contribute` to the contributor's limits and terminal."""
 
+import asyncio
+import contextlib
 import itertools
 import math
 from collections.abc import Callable
@@ -16,6 +18,7 @@ from mirelay.cli.progress import ActivityDisplay
 from mirelay.cli.terminal import convert_output_errors, restrict_suspension
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.confirmed_reads import OutdatedViewError, confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.battery import watch_battery
 from mirelay.contributor.check.readiness import ReadinessCheck, ReadinessReport
@@ -42,6 +45,7 @@ from mirelay.tasks.heap import use_single_arena
 # Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
 # account.
 MAX_CONSECUTIVE_LOSS_COUNT = 3
+_CONFIRMATION_TIMEOUT_S = 1.5
 
 
 def create_limits(
@@ -71,11 +75,17 @@ class Session:
     async def verify_check(self) -> TaskSpecification:
         async with self._create_client() as client:
             await require_current_client(client)
+            await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             await require_open_network(client)
             return await self._verify_limits(client)
 
     async def verify_contribution(self, max_deposit: int | None) -> TaskSpecification:
         async with self._create_client() as client:
+            # One attempt: a lease may be running, and one replica suffices for a turn.
+            with contextlib.suppress(OutdatedViewError, TimeoutError):
+                await asyncio.wait_for(
+                    confirm_current_view(client, timeout_s=0), _CONFIRMATION_TIMEOUT_S
+                )
             await require_turn_terms(client, self._account_id, max_deposit)
             await require_open_network(client)
             account = await client.get_account_or_empty(self._account_id)

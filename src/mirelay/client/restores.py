@@ -6,6 +6,7 @@ from typing import cast
 import msgspec
 
 from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
@@ -40,6 +41,6 @@ async def detect_restore(
             return None
     async with NetworkClient(invite, generation_file=generation_file) as client:
         # Not the signed head: the restored ledger may name the key of no running replica.
-        await client.get_genesis()
+        await confirm_current_view(client)
         status = await client.get_status()
         return Restore(stored_checkpoint, cast(Checkpoint, client.checkpoint), status.version)

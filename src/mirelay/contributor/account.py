@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
+from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.pending_requests import PendingRequest
@@ -140,6 +141,8 @@ async def withdraw_credits(
         if pending.content is not None:
             request = pending.content.request
         else:
+            if amount is None:
+                await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             resolved_amount = amount or await _fetch_withdrawable_amount(directory)
             request = WithdrawCredits(resolved_amount, payout_reference)
         with pending.retain_content(_PendingWithdrawal(request, amount)):

@@ -11,6 +11,7 @@ from msgspec.structs import asdict
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
@@ -118,6 +119,10 @@ class Operator:
         key = load_key(directory / SIGNING_KEY_FILE)
         return cls(directory, load_invite(directory), key, config)
 
+    @property
+    def checkpoint_file(self) -> CheckpointFile:
+        return self._checkpoint_file
+
     def save_urls(self, urls: tuple[str, ...]) -> None:
         self.invite = msgspec.structs.replace(self.invite, urls=urls)
         save_invite(self.directory, self.invite)
@@ -153,6 +158,13 @@ class Operator:
 
     @asynccontextmanager
     async def connect(self) -> AsyncIterator[NetworkClient]:
+        """Yield a client whose reads are current, or raise `OutdatedViewError`."""
+        async with self.create_client() as client:
+            await confirm_current_view(client, DEFAULT_TIMEOUT_S)
+            yield client
+
+    @asynccontextmanager
+    async def connect_unconfirmed(self) -> AsyncIterator[NetworkClient]:
         """Yield a client that reads nothing older than the most advanced replica's state."""
         async with self.create_client() as client:
             replicas = await fetch_replica_health(client, range(client.replica_count))
@@ -200,7 +212,7 @@ class Operator:
                 ) from None
         try:
             return await self._submit_request(request)
-        except NetworkUnavailableError as error:
+        except OSError as error:  # The checkpoint is stored after the commit, and that can fail.
             raise NetworkUnavailableError(
                 f"{error}. The funding may have been applied. To apply it at most once, repeat it "
                 f"with amount {amount} and reference {request.nonce}."

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.overviews import fetch_conclusive_result
 from mirelay.operator.estimates import compute_daily_turn_count
@@ -49,10 +50,12 @@ class Finding(msgspec.Struct, frozen=True):
 
 
 async def fetch_conclusive_health(
-    invite: Invite, generation_file: GenerationFile | None = None
+    invite: Invite,
+    generation_file: GenerationFile | None = None,
+    checkpoint_file: CheckpointFile | None = None,
 ) -> NetworkHealth:
     return await fetch_conclusive_result(
-        lambda: fetch_network_health(invite, generation_file), find_stall
+        lambda: fetch_network_health(invite, generation_file, checkpoint_file), find_stall
     )
 
 

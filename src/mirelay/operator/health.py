@@ -7,7 +7,8 @@ from collections.abc import Iterable
 
 import msgspec
 
-from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
+from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
@@ -65,7 +66,7 @@ class Divergence(msgspec.Struct, frozen=True):
 
 class NetworkHealth(msgspec.Struct, frozen=True):
     replicas: list[ReplicaHealth]
-    network: NetworkStatus | None  # None if no replica serves.
+    network: NetworkStatus | None  # None if no replica serves the entries that were seen.
     stop: LedgerStop | None  # None while the ledger can commit.
     scheduler: SchedulerStatus | None  # None without a leader.
     divergence: Divergence | None = None
@@ -85,7 +86,9 @@ def get_majority_count(replica_count: int) -> int:
 
 
 async def fetch_network_health(
-    invite: Invite, generation_file: GenerationFile | None = None
+    invite: Invite,
+    generation_file: GenerationFile | None = None,
+    checkpoint_file: CheckpointFile | None = None,
 ) -> NetworkHealth:
     async with NetworkClient(
         invite, generation_file=generation_file, timeout_s=_LEDGER_TIMEOUT_S
@@ -98,10 +101,27 @@ async def fetch_network_health(
             if leaders := [status for status in statuses if status.is_leader]:
                 leader = max(leaders, key=lambda status: status.term)
                 scheduler = await client.get_scheduler_status(leader.replica_id)
-        with contextlib.suppress(NetworkUnavailableError):
-            if statuses:
-                network = await client.get_status()
-        return NetworkHealth(replicas, network, find_ledger_stop(replicas), scheduler, divergence)
+
+    async def fetch_newest_status(file: CheckpointFile | None) -> NetworkStatus:
+        async with NetworkClient(
+            invite,
+            min_index=max(status.applied_index for status in statuses),
+            checkpoint_file=file,
+            generation_file=generation_file,
+            timeout_s=_LEDGER_TIMEOUT_S,
+        ) as reader:
+            return await reader.get_status()
+
+    with contextlib.suppress(NetworkUnavailableError):
+        if statuses:
+            try:
+                network = await fetch_newest_status(checkpoint_file)
+            except NetworkUnavailableError:
+                raise
+            # The operator needs the status after a restore, and with an unusable file.
+            except (HistoryDivergedError, CheckpointFileError, OSError):
+                network = await fetch_newest_status(None)
+    return NetworkHealth(replicas, network, find_ledger_stop(replicas), scheduler, divergence)
 
 
 async def find_divergence(

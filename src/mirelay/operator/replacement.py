@@ -262,7 +262,7 @@ async def _start_replacement(
         await _deliver_awaited_successor(
             operator, _PlanFile(operator, role, index), output_directory
         )
-        async with operator.connect() as client:
+        async with operator.connect_unconfirmed() as client:
             status = await client.get_status()
             members = list((await client.get_network()).members)
             candidates = {member.index: member for member in members if member.role is role}

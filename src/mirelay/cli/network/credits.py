@@ -1,6 +1,7 @@
 """The `network` commands that move credits in and out."""
 
 import os
+import secrets
 from pathlib import Path
 
 import click
@@ -59,6 +60,9 @@ def issue_vouchers(
 async def fund_pool(operator: Operator, amount: int | None, reference: str | None) -> Output:
     """Add AMOUNT credits to the reward pool. Default: the specification's pool_funding, once."""
     if amount is not None:
+        if reference is None:  # A signal or a failed output can follow the commit.
+            reference = secrets.token_hex(16)
+            click.echo(f"If this fails, repeat it with --reference {reference}", err=True)
         receipt = await operator.fund_pool(amount, reference)
     elif reference is None:
         receipt = await operator.apply_initial_funding()

@@ -149,7 +149,9 @@ def print_status(directory: Path, as_json: bool) -> None:
     """
     operator = Operator.load(directory)
     run_command(operator.learn_replacements())
-    health = run_command(fetch_conclusive_health(operator.invite, operator.generation_file))
+    health = run_command(
+        fetch_conclusive_health(operator.invite, operator.generation_file, operator.checkpoint_file)
+    )
     stall, findings = find_stall(health), list_findings(health, time.time())
     result = {"stall": stall, "findings": findings, **asdict(health)}
     print_result(result, as_json, "\n".join(format_health(health, findings)))

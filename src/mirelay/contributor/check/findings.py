@@ -130,6 +130,9 @@ def _assess_rate(
 
 
 def assess_credits(account: Account, parameters: Parameters) -> Finding:
+    if account.exclusion_reason is not None:
+        detail = f"The operator has excluded this account: {account.exclusion_reason!r}"
+        return Finding("Credits", Verdict.FAILED, detail, "Ask the operator to readmit it.")
     balance = account.total_balance
     return _create_finding(
         "Credits",
