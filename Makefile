@@ -28,8 +28,9 @@ demo: $(INSTALLED)
 	$(BIN)/mirelay demo
 
 # Tests often wait for child processes, so four workers also suit a machine with two cores.
+WORKER_COUNT ?= 4
 test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses 4 --dist worksteal
+	$(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist worksteal
 
 # Uses PyPI's builds of torch and torchvision, which match each other. On Linux they take 6 GB.
 test-timm:

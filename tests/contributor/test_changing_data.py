@@ -13,24 +13,52 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.contributor.worker import Worker
+from mirelay.protocol.records import Version
 from mirelay.tasks.example_ids import list_example_ids
 from tests.contributor.network import EXAMPLES_PER_TURN, write_dataset
 from tests.contributor.scripted import ScriptedContributor
-from tests.tasks.photo_files import write_photos
+from tests.tasks.photo_files import create_image, write_photos
 
 
-async def test_each_call_follows_the_photo_directory(tmp_path, monkeypatch):
+@pytest.fixture
+def create_worker(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     monkeypatch.setattr("mirelay.contributor.work.MIN_EXAMPLE_COUNT", 1)
     monkeypatch.setattr("mirelay.contributor.trainer.Trainer.warm_up", lambda *_: None)
-    root, client = tmp_path / "photos", AsyncMock()
-    write_photos(root / "cat/kept", [0, 1])
-    write_photos(root / "cat/private", [2, 3, 4])
+    client = AsyncMock()
     options_json = json.dumps({"preset": "micro", "class_names": ["cat", "dog", "trash"]})
     task = SimpleNamespace(name="photo-classes", options_json=options_json)
     client.get_genesis.return_value = SimpleNamespace(task=task)
     device = SimpleNamespace(directory=StateDirectory(tmp_path))
-    worker = Worker(client, device, WorkOptions(data_path=root))
+    return lambda root: Worker(client, device, WorkOptions(data_path=root))
+
+
+async def test_copies_are_released_with_the_turn_that_used_their_originals(tmp_path, create_worker):
+    for name, size in {"originals": (400, 300), "copies": (200, 150)}.items():
+        (tmp_path / name / "cat").mkdir(parents=True)
+        for seed in range(3):
+            create_image(seed, (400, 300)).resize(size).save(tmp_path / name / f"cat/{seed}.jpg")
+
+    async def count_unused_photos(worker):
+        await worker.load_trainer()
+        return len(worker.trainer.indices)
+
+    worker = create_worker(tmp_path / "originals")
+    assert await count_unused_photos(worker) == 3
+    used_ids = list_example_ids(worker.trainer.dataset)[:2]
+    worker.used_examples.add_submission(1, "hash", used_ids.tobytes())
+    worker = create_worker(tmp_path / "copies")
+    assert await count_unused_photos(worker) == 1
+    worker.client.get_versions.side_effect = [[Version(0, None, "other hash")], []]
+    await worker.used_examples.update_from_lineage(worker.client)
+    assert await count_unused_photos(worker) == 3
+    assert await count_unused_photos(create_worker(tmp_path / "originals")) == 3
+
+
+async def test_each_call_follows_the_photo_directory(tmp_path, create_worker):
+    worker = create_worker(root := tmp_path / "photos")
+    write_photos(root / "cat/kept", [0, 1])
+    write_photos(root / "cat/private", [2, 3, 4])
 
     async def list_labels():
         await worker.load_trainer()

@@ -38,3 +38,9 @@ async def test_export_to_the_stream_of_its_summary_is_refused(tmp_path):
     arguments = ("-m", "mirelay", "ledger", "export", "-o", "/dev/fd/1")
     exit_code, _, stderr = await run_python(tmp_path, *arguments)
     assert (exit_code, "is the standard output" in stderr) == (2, True)
+
+
+async def test_concurrent_exports_to_one_file_succeed(network, tmp_path):
+    path = tmp_path / "model.safetensors"
+    results = await asyncio.gather(*(export_model(network.client, path, 0) for _ in range(4)))
+    assert len(set(results)) == 1 and not list(tmp_path.glob(".model*"))

@@ -14,6 +14,7 @@ from mirelay.cli.main import main
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import withdraw_credits
+from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
 from tests.contributor.network import BALANCE, run_network
 
@@ -77,7 +78,7 @@ async def test_withdrawal_repeated_after_a_failed_output_is_applied_once(network
     error = OSError(errno.ENOSPC, "No space left on device")
     with mock.patch.object(account_commands, "print_result", side_effect=error):
         assert (await invoke_command(*arguments)).exit_code == 1
-    assert "Withdrew 100" in (await invoke_command(*arguments)).stdout
+    assert "interrupted withdrawal of 100" in (await invoke_command(*arguments)).stdout
     assert (await network.get_account(state)).balance == BALANCE - 100
 
 
@@ -91,3 +92,13 @@ async def test_challenge_repeated_after_a_lost_reply_pays_one_bond(network):
             assert (await invoke_command(challenge_command, state, *arguments)).exit_code == 1
     bond = (await network.client.get_parameters()).challenge_bond
     assert (await network.get_account(state)).balance == BALANCE - bond
+
+
+@pytest.mark.parametrize(("amount", "expected_exit_code"), [(BALANCE + 1, 1), (BALANCE, 0)])
+async def test_only_a_possible_withdrawal_cancels_the_ticket(network, amount, expected_exit_code):
+    state = await network.create_account()
+    await network.client.submit_request(state.load_key(), JoinQueue())
+    arguments = ("withdraw", str(amount), "--payout-reference", "payee", "--leave-queue")
+    result = await invoke_command(account_commands, state, *arguments)
+    has_ticket = (await network.get_account(state)).ticket is not None
+    assert (result.exit_code, has_ticket) == (expected_exit_code, bool(expected_exit_code))

@@ -2,12 +2,14 @@
 
 import itertools
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 import torch
 from torch.utils.checkpoint import checkpoint
 
+from mirelay.contributor import trainer
 from mirelay.tasks import backend_selection
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.backend_selection import (
@@ -183,3 +185,19 @@ def test_cpu_tensors_and_generators_work_on_another_device(device):
     assert result.device.type == device
     if device != "meta":  # It has shapes, but no values.
         torch.testing.assert_close(result.cpu(), run_cpu_code(inputs.cpu()))
+
+
+@pytest.mark.parametrize(("error", "expected_backend"), [(0.05, BFLOAT16), (0.2, Backend())])
+def test_session_checks_bfloat16_on_its_own_weights(monkeypatch, error, expected_backend):
+    class InexactTask(MaskedAutoencoderTask):
+        def compute_losses(self, model, batch, generator):
+            losses = super().compute_losses(model, batch, generator)
+            return losses * (1 + error * torch.is_autocast_enabled("cpu"))
+
+    runner = ModelRunner(InexactTask())
+    runner.training_backend = BFLOAT16
+    monkeypatch.setattr(trainer, "load_turn_settings", Mock(side_effect=InterruptedError))
+    head = Mock(weights=runner.create_initial_weights(0))
+    with pytest.raises(InterruptedError):
+        trainer.Trainer.start_session(Mock(runner=runner, dataset=DATASET), head, Mock())
+    assert runner.training_backend == expected_backend

@@ -12,7 +12,6 @@ from mirelay.contributor.account import (
     fetch_stall,
     fetch_statement,
     join_network,
-    leave_queue,
     withdraw_credits,
 )
 from mirelay.contributor.state import StateDirectory
@@ -121,13 +120,21 @@ def withdraw(
     This cannot be undone. After a timeout, repeat the command: it is applied once.
     """
 
-    def print_withdrawal(result: Withdrawal) -> None:
-        text = (
-            f"Withdrew {result.amount} credits in ledger entry {result.ledger_index}. "
-            f"The operator pays them out to {payout_reference!r}."
-        )
-        print_result(result, as_json, text)
+    def print_withdrawal(result: Withdrawal, is_resumed: bool) -> None:
+        text = f"Withdrew {result.amount} credits in ledger entry {result.ledger_index}. "
+        if is_resumed:
+            text = (
+                f"Completed the interrupted withdrawal of {result.amount} credits, in ledger entry "
+                f"{result.ledger_index}. This is not a second withdrawal. "
+            )
+        print_result(result, as_json, f"{text}The operator pays them out to {payout_reference!r}.")
 
-    if should_leave_queue:
-        run_command(leave_queue(directory))
-    run_command(withdraw_credits(directory, amount, payout_reference, print_withdrawal))
+    run_command(
+        withdraw_credits(
+            directory,
+            amount,
+            payout_reference,
+            print_withdrawal,
+            should_leave_queue=should_leave_queue,
+        )
+    )

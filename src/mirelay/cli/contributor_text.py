@@ -97,6 +97,8 @@ def format_status(status: AccountStatus) -> str:
     ]
     if turn_ids := ", ".join(map(str, status.undone_turn_ids)):
         lines.append(f"Undone:  the version of turn {turn_ids}. That does not affect payment.")
+    if account.exclusion_reason is not None:
+        lines.append(f"The operator has excluded this account: {account.exclusion_reason!r}")
     if status.close_reason is not None:
         return "\n".join([*lines, describe_closure(status.close_reason)])
     if status.evaluation is not None:

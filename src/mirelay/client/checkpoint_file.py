@@ -35,7 +35,9 @@ class CheckpointFile:
         except FileNotFoundError:
             return None
         except ValueError as error:
-            raise CheckpointFileError(f"Cannot read {self._path}: {error}") from error
+            raise CheckpointFileError(
+                f"Cannot read {self._path}: {error}. To continue, run `{self.accept_command}`."
+            ) from error
         if not content.ledger_index:
             return None
         return Checkpoint(content.ledger_index, content.ledger_hash)

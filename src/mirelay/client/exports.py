@@ -2,10 +2,13 @@
 
 import asyncio
 import shutil
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+import filelock
 import msgspec
+from blake3 import blake3
 
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
@@ -71,9 +74,22 @@ async def export_model(
 
     Downloads stay in a directory beside `path` until the export succeeds, so a repetition resumes.
     """
-    directory = Path() if is_special_file(path) else (await asyncio.to_thread(path.resolve)).parent
+    directory = (
+        Path.cwd() if is_special_file(path) else (await asyncio.to_thread(path.resolve)).parent
+    )
     cache_directory = directory / f".{path.name}.{client.network_id[:16]}.download"
-    synchronizer = WeightsSynchronizer(client, cache_directory)
+    # The lock outlives the directory, so it is not beside the user's files.
+    lock_name = f"mirelay-export-{blake3(bytes(cache_directory)).hexdigest(8)}.lock"
+    async with filelock.AsyncFileLock(Path(tempfile.gettempdir(), lock_name)):
+        synchronizer = WeightsSynchronizer(client, cache_directory)
+        result = await _write_mean(synchronizer, path, version, version_count)
+        await asyncio.to_thread(shutil.rmtree, cache_directory)
+    return result
+
+
+async def _write_mean(
+    synchronizer: WeightsSynchronizer, path: Path, version: int, version_count: int
+) -> ModelExport:
     lineage = await synchronizer.get_lineage(version, version_count)
     versions = tuple(record.version for record in reversed(lineage))
     loop = asyncio.get_running_loop()
@@ -86,6 +102,5 @@ async def export_model(
     weights = await asyncio.to_thread(average_weights, iterate_weights())
     with open_output(path) as file:
         await asyncio.to_thread(write_weights, weights, file)
-    await asyncio.to_thread(shutil.rmtree, cache_directory)
     weights_hash = await asyncio.to_thread(weights.compute_hash)
     return ModelExport(version, versions, weights_hash, weights.manifest.parameter_count)

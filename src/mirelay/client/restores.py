@@ -5,7 +5,7 @@ from typing import cast
 
 import msgspec
 
-from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.generation_file import GenerationFile
@@ -31,9 +31,11 @@ async def detect_restore(
     async with NetworkClient(invite) as client:
         if 2 * await client.learn_revocations() > client.replica_count:
             generation_file.replace_generations(client.generations)
-    if (stored_checkpoint := checkpoint_file.load_checkpoint()) is None:
-        return None
-    with contextlib.suppress(HistoryDivergedError):
+    stored_checkpoint = Checkpoint(0, None)  # Stands for a damaged file.
+    with contextlib.suppress(HistoryDivergedError, CheckpointFileError):
+        if (checkpoint := checkpoint_file.load_checkpoint()) is None:
+            return None
+        stored_checkpoint = checkpoint
         async with NetworkClient(
             invite, checkpoint_file=checkpoint_file, generation_file=generation_file
         ) as client:

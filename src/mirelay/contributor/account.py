@@ -125,7 +125,9 @@ async def withdraw_credits(
     directory: StateDirectory,
     amount: int | None,
     payout_reference: str,
-    report_result: Callable[[Withdrawal], None] = lambda withdrawal: None,
+    report_result: Callable[[Withdrawal, bool], None] = lambda withdrawal, is_resumed: None,
+    *,
+    should_leave_queue: bool = False,
 ) -> Withdrawal:
     """Withdraw `amount` credits or, with None, all that are withdrawable.
 
@@ -141,14 +143,23 @@ async def withdraw_credits(
         if pending.content is not None:
             request = pending.content.request
         else:
-            if amount is None:
+            if amount is None or should_leave_queue:
                 await confirm_current_view(client, DEFAULT_TIMEOUT_S)
+            if should_leave_queue:
+                balance = (await client.get_account_or_empty(key.public_key)).balance
+                if balance < (amount or 1):
+                    raise RequestError(
+                        ErrorCode.INSUFFICIENT_FUNDS,
+                        f"Even without a queue ticket, only {balance} credits are withdrawable. "
+                        "Sponsored credits never are. Any ticket is kept.",
+                    )
+                await leave_queue(directory)
             resolved_amount = amount or await _fetch_withdrawable_amount(directory)
             request = WithdrawCredits(resolved_amount, payout_reference)
         with pending.retain_content(_PendingWithdrawal(request, amount)):
             index = (await client.submit_request(key, request)).ledger_index
             withdrawal = Withdrawal(key.public_key, request.amount, payout_reference, index)
-            report_result(withdrawal)
+            report_result(withdrawal, pending.content is not None)
         return withdrawal
 
 

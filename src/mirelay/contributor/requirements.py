@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
 from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_BYTE_SHARE
+from mirelay.contributor.spilling import MIN_SPILL_BYTES
 from mirelay.protocol.network import Genesis, Parameters
 
 BYTES_PER_UNIT = {"GB": 10**9, "Mbit/s": 125_000}
@@ -42,9 +43,8 @@ class Requirements:
         self.min_memory_bytes = (
             _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes + _LIBRARY_MEMORY_BYTES
         )
-        self._other_disk_bytes = (
-            _SPILLED_SNAPSHOT_COUNT * self.snapshot_bytes + parameters.max_upload_bytes
-        )
+        spilled_count = _SPILLED_SNAPSHOT_COUNT if self.snapshot_bytes >= MIN_SPILL_BYTES else 0
+        self._other_disk_bytes = spilled_count * self.snapshot_bytes + parameters.max_upload_bytes
         self.min_disk_bytes = self._other_disk_bytes + MIN_DISK_SNAPSHOT_COUNT * self.snapshot_bytes
 
     def compute_cache_bytes(self, disk_bytes: int | None) -> int:

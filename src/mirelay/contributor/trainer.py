@@ -16,7 +16,11 @@ from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError, create_encoded_turn
 from mirelay.contributor.work import InsufficientDataError, TurnTerms, get_min_example_count
 from mirelay.protocol.network import TaskSpecification
-from mirelay.tasks.backend_selection import list_devices, select_training_backend
+from mirelay.tasks.backend_selection import (
+    list_devices,
+    select_training_backend,
+    verify_training_backend,
+)
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.heap import release_freed_memory, retain_freed_memory
 from mirelay.tasks.pinning import load_pinned_task
@@ -110,6 +114,7 @@ class Trainer:
 
     def start_session(self, head: HeldVersion, terms: TurnTerms) -> TurnBudget:
         self.discard_turn()
+        verify_training_backend(self.runner, head.weights, self.dataset)
         self.base = head
         self.recipe, self.calibration = load_turn_settings(self.runner.task, terms.recipe)
         self._bits_per_parameter = terms.parameters.bits_per_parameter

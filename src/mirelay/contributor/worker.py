@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import numpy as np
+
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
@@ -16,6 +18,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
+from mirelay.tasks.example_ids import resolve_aliases
 from mirelay.tasks.heap import use_single_arena
 from mirelay.tasks.pinning import find_trusted_task_file
 from mirelay.tasks.task import TaskError
@@ -45,6 +48,7 @@ class Worker:
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
         self.is_dataset_outdated = False
         self._dataset_lock = asyncio.Lock()
+        self._copied_ids = b""  # Of the dataset's copies of used examples.
 
     async def check_options(self) -> Path | None:
         """Refuse what can be detected without torch. Return the file of a custom task."""
@@ -61,7 +65,7 @@ class Worker:
             return
         task, task_file = (await self.client.get_genesis()).task, await self.check_options()
         self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
-        await self._mark_copies_used()
+        await self._store_aliased_ids()
         await self._select_examples()
         await self.measure_practice_budget()
         self.has_trainer = True
@@ -75,15 +79,16 @@ class Worker:
             self.is_dataset_outdated |= stamps != self.trainer.data_stamps
             if self.is_dataset_outdated:
                 await self.run_computation(self.trainer.load_dataset)
-                await self._mark_copies_used()
+                await self._store_aliased_ids()
                 await self._select_examples()
                 self.is_dataset_outdated = False
 
-    async def _mark_copies_used(self) -> None:
-        # An alias can change with a library's version, so the example's own id is stored too.
-        used_ids, path = self.used_examples.ids, self.device.directory.signatures_path
-        if ids := await asyncio.to_thread(self.trainer.pack_copied_ids, used_ids, path):
-            self.used_examples.add_ids(ids)
+    async def _store_aliased_ids(self) -> None:
+        """An alias can change with a library's version, so the example's own id is stored too."""
+        permanent_ids = self.used_examples.read_id_arrays()[0].copy()
+        ids = await asyncio.to_thread(resolve_aliases, self.trainer.dataset, permanent_ids)
+        if len(ids):
+            self.used_examples.add_ids(ids.astype("<u8").tobytes())
 
     async def measure_practice_budget(self) -> None:
         terms = await fetch_terms(self.client)
@@ -95,8 +100,16 @@ class Worker:
     async def _select_examples(self) -> None:
         """Its time grows with the dataset, so it runs only after the used examples changed."""
         revision, read_id_arrays = self.used_examples.revision, self.used_examples.read_id_arrays
-        if not self.has_trainer or self.is_dataset_outdated or revision != self._selected_revision:
-            await self.run_computation(lambda: self.trainer.select_examples(*read_id_arrays()))
+        is_new_dataset = not self.has_trainer or self.is_dataset_outdated
+        if is_new_dataset or revision != self._selected_revision:
+            # They are not stored, because a revert releases them with their originals.
+            if is_new_dataset or self._copied_ids:
+                used_ids, path = self.used_examples.ids, self.device.directory.signatures_path
+                self._copied_ids = await asyncio.to_thread(
+                    self.trainer.pack_copied_ids, used_ids, path
+                )
+            ids = np.frombuffer(self._copied_ids, "<u8")
+            await self.run_computation(lambda: self.trainer.select_examples(*read_id_arrays(), ids))
             self._selected_revision = revision
 
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:

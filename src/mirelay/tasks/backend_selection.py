@@ -55,6 +55,23 @@ def select_training_backend(runner: ModelRunner, weights: Weights, dataset: Data
     _logger.info("Training on %s", runner.training_backend)
 
 
+def verify_training_backend(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:
+    """Change to float32 if bfloat16 is too coarse for the smaller losses of trained `weights`."""
+    backend, evaluation_backend = runner.training_backend, runner.evaluation_backend
+    if backend.precision == "float32":
+        return
+    exact_backend = Backend(backend.device)
+    practice = functools.partial(_practice_evaluation, runner, weights, dataset)
+    try:
+        max_error = _MAX_TRAINING_ERRORS[backend.precision]
+        _check_results(practice(backend)[1], practice(exact_backend)[1], max_error)
+    except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
+        runner.training_backend = exact_backend
+        _logger.info("Training on %s instead of %s, because %s", exact_backend, backend, error)
+    finally:
+        runner.evaluation_backend = evaluation_backend
+
+
 def select_evaluation_backend(
     runner: ModelRunner, weights: Weights, dataset: Dataset, *, delta_norm: float = 0.0
 ) -> None:
