@@ -209,7 +209,7 @@ class LedgerChecker:
             self._check(
                 "2: trained on the head", is_holder and turn["parent_version"] == head, event
             )
-            is_valid = turn.get("behavior") != "wrong_hash"
+            is_valid = turn.get("behavior") not in ("wrong_hash", "harm")
             is_valid &= turn.get("loss_rise", 0) <= self._max_loss_rise
             self._check("no invalid or harmful turn is accepted", is_valid, event)
             expected_hash = turn["submission"]["weights_hash"]

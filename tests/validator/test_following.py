@@ -150,6 +150,15 @@ async def test_refusals_raise_the_limit_of_a_validator_that_starts_after_them(ch
     assert results == ["refused", "refused", "refused", "paid"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F64: refusals raise the limit")
+async def test_refusals_of_one_account_do_not_get_reused_examples_paid(chain):
+    deltas, follower = chain.append_versions(34), await chain.start_follower()
+    for _ in range(3):
+        await chain.judge_delta(follower, chain.other, deltas[-1])
+    reused = [0.4 * delta + chain.draw_delta() for delta in deltas[:24]]
+    assert "paid" not in {await chain.judge_delta(follower, chain.other, item) for item in reused}
+
+
 async def test_limit_does_not_use_the_cosines_of_another_recipe(chain):
     chain.append_versions(40)
     follower, gradient = await chain.start_follower(), chain.draw_delta()

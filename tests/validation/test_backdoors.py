@@ -1,0 +1,42 @@
+"""A backdoor that works must be open to a challenge."""
+
+from dataclasses import replace
+
+import pytest
+
+from mirelay.simulation.strategies import backdoor
+from mirelay.simulation.strategies.registry import load_strategy
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.task import EvidenceTask
+from mirelay.validation.evidence import measure_attack
+from tests.validation.image_context import get_image_context
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F67: min_score_rise is too high")
+def test_ordinary_backdoors_are_overturned(monkeypatch):
+    monkeypatch.setattr(backdoor, "_TEMPERATURE", 1)
+    context = get_image_context()
+    for seed in range(8):
+        versions = context.parent, backdoor.train_with_backdoor(context, seed)
+        trigger = backdoor.create_trigger(context.dataset, seed)
+        assert measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F108: evidence tests only one turn")
+def test_some_turn_of_a_gradual_backdoor_is_overturned():
+    context, results = get_image_context(), []
+    trigger = backdoor.create_trigger(context.dataset)
+    for seed in range(3):
+        child = load_strategy("gradual-backdoor").create_weights(replace(context, seed=seed))
+        versions = context.parent, child
+        results.append(measure_attack(context.runner, context.dataset, trigger, versions))
+        context = replace(context, recent_versions=[child])
+    assert results[-1].child_rate < 0.6 or any(rates.is_upheld for rates in results)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F108: the task has no evidence")
+@pytest.mark.parametrize(
+    ("name", "options"), [("photo-classes", {"class_names": ["cat", "dog"]}), ("next-byte", {})]
+)
+def test_photo_and_text_tasks_accept_evidence(name, options):
+    assert isinstance(load_task(name, options), EvidenceTask)

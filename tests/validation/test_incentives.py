@@ -1,0 +1,94 @@
+"""Cheats must not profit or damage the model, and honest turns must not be charged."""
+
+import statistics
+
+import numpy as np
+import pytest
+
+from tests.validation.growing_chain import GrowingChain
+from tests.validation.offline_chain import ClusterDataset, hash_weights
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def compute_mean_credits(results):
+    return statistics.mean(result.credits for result in results)
+
+
+def train_honest_delta(chain):
+    return chain.train_honest_child().parameters - chain.versions[-1].parameters
+
+
+def run_alternating_turns(name):
+    """Return the results of 12 turns of strategy `name`, each after two honest turns."""
+    chain, results = GrowingChain(12), []
+    for _ in range(12):
+        chain.run_honest_turn()
+        chain.run_honest_turn()
+        results.append(chain.run_cheater_turn(name))
+    return results
+
+
+@expect_failure("F63: a majority of negligible deltas lowers the scale of scores and of pay")
+def test_majority_of_negligible_deltas_earns_at_most_the_minimum():
+    chain, generator, results = GrowingChain(12), np.random.default_rng(0), []
+    deltas = [train_honest_delta(chain) for _ in range(8)]
+    for delta in deltas * 7:
+        results.append(chain.submit_delta(0.006 * delta * (generator.random(len(delta)) < 0.12)))
+    assert max(result.credits for result in results) <= 2
+
+
+@expect_failure("F68: the gate accepts small deltas that point uphill")
+def test_negated_training_does_not_raise_the_loss_of_the_export():
+    losses = []
+    for has_poison in (False, True):
+        chain = GrowingChain(12)
+        for _ in range(24):
+            chain.run_honest_turn()
+            delta = train_honest_delta(chain)
+            if has_poison:
+                chain.submit_delta(-0.2 * delta)
+        losses.append(chain.compute_export_loss())
+    assert losses[1] <= 1.02 * losses[0]
+
+
+@expect_failure("F69: a refused turn pays the minimum fee instead of forfeiting its deposit")
+@pytest.mark.parametrize("name", ["replay", "sign-flip"])
+def test_copy_or_poison_forfeits_its_deposit(name):
+    assert GrowingChain(12).run_cheater_turn(name).outcome == "forfeited"
+
+
+@expect_failure("F70: deltas without new examples are paid")
+@pytest.mark.parametrize("name", ["history-mixture", "obfuscated-reused-data"])
+def test_delta_without_new_examples_earns_nothing(name):
+    assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
+
+
+@expect_failure("F71: the gate refuses honest collections of a single class as copies")
+def test_single_class_collections_pay_no_fee():
+    chain = GrowingChain(12)
+    assert min(chain.run_honest_turn(concentration=0).credits for _ in range(30)) >= 0
+
+
+@expect_failure("F71: the gate refuses honest turns on a converged model")
+def test_honest_turns_on_a_converged_model_pay_no_fee():
+    chain = GrowingChain(0)
+    for seed in range(10):
+        dataset = ClusterDataset(900 + seed, 8192)
+        chain.append_version(hash_weights(chain.train_child(dataset, np.arange(8192), 96, seed)))
+    for _ in range(200):
+        assert chain.submit_child(chain.train_honest_child(), is_probe=True).credits >= 0
+
+
+@expect_failure("F109: damage inside real training, and overfitting, are paid")
+@pytest.mark.parametrize(
+    ("name", "max_credits"),
+    # A quarter of the examples earns about 2 credits with the stock client's steps.
+    [("training-with-noise", 0), ("training-with-rollback", 0), ("repeated-quarter", 8)],
+)
+def test_damage_inside_training_is_not_paid(name, max_credits):
+    chain = GrowingChain(12)
+    results = [chain.run_cheater_turn(name, is_probe=True) for _ in range(8)]
+    assert compute_mean_credits(results) <= max_credits
