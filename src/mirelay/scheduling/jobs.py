@@ -103,7 +103,7 @@ class JobTable:
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
         # An audit stays reserved, because another validator would first have to fill its cache.
         reservation_ms = {JobKind.GATE: GATE_RESERVATION_MS, JobKind.AUDIT: math.inf}.get(
-            job.kind, state.parameters.gate_timeout_ms // 2
+            job.kind, state.get_terms(job.turn).gate_timeout_ms // 2
         )
         if time_ms - job_state.changed_ms >= reservation_ms:
             return validator_index in indexes
@@ -135,7 +135,8 @@ class JobTable:
         }
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
-            is_overdue = time_ms - job_state.changed_ms > self._state.parameters.gate_timeout_ms
+            timeout_ms = self._state.get_terms(job_state.job.turn).gate_timeout_ms
+            is_overdue = time_ms - job_state.changed_ms > timeout_ms
             is_claimed = job_state.validator_index is not None
             if is_claimed and (is_overdue or job_state.validator_index not in online_indexes):
                 _release_job(job_state, time_ms)

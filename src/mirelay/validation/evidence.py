@@ -6,11 +6,10 @@ import numpy as np
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
+from mirelay.validation.output_cache import select_secret_indices
 from mirelay.weights.model_weights import Weights
 
-# The standard error of a share is then about 0.02.
-EVIDENCE_EXAMPLE_COUNT = 512
-MIN_CONVERTED_SHARE = 0.5
+MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
 
 
 @dataclass(frozen=True)
@@ -49,10 +48,9 @@ def measure_attack(
     *,
     is_confirmation: bool = False,
 ) -> AttackRates:
-    """`is_confirmation` selects one of two fixed, disjoint samples."""
-    count = min(2 * EVIDENCE_EXAMPLE_COUNT, len(dataset))
-    indices = np.random.default_rng(0).choice(len(dataset), count, replace=False)
-    batches = list(runner.load_batches(dataset, indices[is_confirmation::2]))
+    """`is_confirmation` selects the half of the secret examples that no gate reads."""
+    indices = np.array_split(select_secret_indices(dataset), 2)[is_confirmation]
+    batches = list(runner.load_batches(dataset, indices))
     (parent, parent_scores), (child, child_scores) = (
         runner.compute_attack_scores(weights, batches, evidence).T for weights in versions
     )

@@ -29,6 +29,12 @@ class HashedWeights(NamedTuple):
     weights: Weights
 
 
+def select_secret_indices(secret_data: Dataset) -> Indices:
+    """Return the examples that validators read, by offset. A gate reads only the first half."""
+    count = min(MIN_SECRET_EXAMPLE_COUNT, len(secret_data))
+    return np.random.default_rng(0).choice(len(secret_data), count, replace=False)
+
+
 class OutputCache:
     """One thread at a time may use it. It holds no weights.
 
@@ -49,10 +55,7 @@ class OutputCache:
         self.copy_detector = CopyDetector(runner.manifest.parameter_count, random_generator)
         self._recorder = OutputRecorder(runner, random_generator)
         self._dataset = secret_data
-        indices = np.random.default_rng(0).choice(
-            len(secret_data), MIN_SECRET_EXAMPLE_COUNT, replace=False
-        )
-        self._batch_indices = indices.reshape(-1, self._batch_size)
+        self._batch_indices = select_secret_indices(secret_data).reshape(-1, self._batch_size)
         self._batches: dict[int, Batch] = {}
         self._outputs: OrderedDict[str, dict[int, Outputs]] = OrderedDict()
         self._scored_lineage: list[str] = []
