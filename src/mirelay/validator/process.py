@@ -13,13 +13,18 @@ from blake3 import blake3
 
 from mirelay.client.calls import Observer
 from mirelay.client.concurrency import run_until_first_exit
-from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.errors import (
+    HistoryDivergedError,
+    InvalidResponseError,
+    NetworkUnavailableError,
+)
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.node_config import ValidatorConfig
+from mirelay.protocol.rules_versions import UpgradeRequiredError
 from mirelay.protocol.signing import SigningKey
 from mirelay.storage.files import lock_directory
 from mirelay.storage.keys import load_key
@@ -29,6 +34,7 @@ from mirelay.validation.copies import CopyDetector
 from mirelay.validator.connection import create_validator_client
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.following import ChainFollower
+from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
 from mirelay.validator.segments import SegmentPrefetcher
@@ -40,6 +46,8 @@ _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll i
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
 _OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
+_FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
+_NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
 _GATE_KINDS = (JobKind.GATE,)
 _REVIEW_KINDS = tuple(kind for kind in JobKind if kind is not JobKind.GATE)
 
@@ -86,8 +94,12 @@ class _Validator:
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
+        self._health = ValidatorHealth(client, workers, genesis.weights.size_bytes)
 
     async def serve_network(self) -> None:
+        await run_until_first_exit(self._run_loops(), self._health.report_problems())
+
+    async def _run_loops(self) -> None:
         gate_worker, review_worker = self._gate_worker, self._review_worker
         await self._wait_for_secret(review_worker)
         client, segments = self._client, self._segments
@@ -142,7 +154,7 @@ class _Validator:
     async def _prepare_gates(self, runner: JobRunner) -> None:
         _logger.info("Replaying the recent versions.")
         while True:
-            async with _suppress_transient_error("Replaying the recent versions"):
+            async with self._recover_from_failure("Replaying the recent versions", runner.worker):
                 await self._follower.advance_to((await self._client.get_head()).version)
                 head = await self._client.get_head()  # Other validators have advanced it meanwhile.
                 await self._follower.advance_to(head.version)
@@ -172,7 +184,8 @@ class _Validator:
     ) -> NoReturn:
         worker = runner.worker
         while True:
-            async with _suppress_transient_error("Processing a job"):
+            async with self._recover_from_failure("Processing a job", worker):
+                await self._health.wait_until_healthy()
                 try:
                     job = await self._client.poll_job(
                         secret_data_hash=worker.secret_data_hash, kinds=kinds
@@ -185,15 +198,53 @@ class _Validator:
                     continue
                 if job is not None:
                     await run_until_first_exit(
-                        self._complete_job(runner, job), self._renew_lease(job, kinds)
+                        self._complete_job(runner, job),
+                        self._renew_lease(job, kinds),
+                        self._health.watch_progress(f"Job {job.job_id}"),
                     )
                     workers = self._gate_worker, self._review_worker
                     usage.record_job(sum(item.cache.forward_count for item in workers))
+
+    @asynccontextmanager
+    async def _recover_from_failure(self, activity: str, worker: Worker) -> AsyncIterator[None]:
+        """Only a failed self-test suspends the polls, because a submission can cause an error."""
+        async with _suppress_transient_error(activity):
+            try:
+                yield
+            except (*_FATAL_ERRORS, *_NETWORK_ERRORS, ConfigError):
+                raise
+            except Exception as error:  # A custom task can raise any type.
+                is_disk_error = isinstance(error, OSError)
+                _logger.error("%s failed: %s", activity, error, exc_info=not is_disk_error)
+                await run_until_first_exit(
+                    self._repeat_self_test(worker, is_disk_error),
+                    self._health.watch_progress("The self-test"),
+                )
+
+    async def _repeat_self_test(self, worker: Worker, checks_disk: bool) -> None:
+        with self._health.track_problem() as set_problem:
+            while True:
+                await asyncio.sleep(_RETRY_DELAY_S)
+                try:
+                    return await self._run_self_test(worker, checks_disk)
+                except _FATAL_ERRORS:
+                    raise
+                except Exception as error:
+                    set_problem(f"The self-test fails with {type(error).__name__}: {error}")
+
+    async def _run_self_test(self, worker: Worker, checks_disk: bool) -> None:
+        if checks_disk:
+            await asyncio.to_thread(check_disk, self._directory, self._recent.size_bytes)
+        await self._wait_for_secret(worker)  # A rotation or a revert may be the remedy.
+        head = await self._client.get_head()
+        weights = await self._head_reader.get_weights(head.version, head.weights_hash)
+        await worker.run_function(worker.check_evaluation, weights)
 
     async def _renew_lease(self, job: Job, kinds: tuple[JobKind, ...]) -> NoReturn:
         """Continue after the lease is lost too: the verdict counts if it is the first."""
         while True:
             await asyncio.sleep(_LEASE_RENEWAL_S)
+            await self._health.wait_until_healthy()
             async with _suppress_transient_error(f"Renewing the lease of {job.job_id}"):
                 await self._client.poll_job(job.job_id, kinds=kinds)
 

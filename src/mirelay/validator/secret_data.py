@@ -1,9 +1,10 @@
 """Finds the secret dataset that the ledger commits to. This module does not import torch."""
 
+import glob
 from pathlib import Path
 
 from mirelay.protocol.config_files import ConfigError
-from mirelay.tasks.task import Dataset, Task, TaskError
+from mirelay.tasks.task import Dataset, Task
 
 
 def get_rotated_path(configured_path: Path, secret_data_hash: str) -> Path:
@@ -14,13 +15,16 @@ def get_rotated_path(configured_path: Path, secret_data_hash: str) -> Path:
 def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -> Dataset:
     """Return the dataset with that hash, or raise `ConfigError` with the path that it needs."""
     rotated_path = get_rotated_path(configured_path, secret_data_hash)
-    path = rotated_path if rotated_path.exists() else configured_path
+    # `rotate-secret` cannot know the suffix that a validator on another machine has configured.
+    other_paths = sorted(rotated_path.parent.glob(f"{glob.escape(rotated_path.stem)}*"))
+    path = rotated_path if rotated_path.exists() else next(iter(other_paths), configured_path)
     try:
         dataset = task.load_dataset(path)
-    except TaskError as error:
+        fingerprint = dataset.compute_fingerprint()
+    except Exception as error:  # A custom task can raise any type, as for a partial copy.
         problem = f"is invalid ({error})"
     else:
-        if (fingerprint := dataset.compute_fingerprint()) == secret_data_hash:
+        if fingerprint == secret_data_hash:
             return dataset
         problem = f"has hash {fingerprint}"
     raise ConfigError(

@@ -20,7 +20,6 @@ class SegmentPrefetcher:
         self._listed_segments: tuple[BlobReference, ...] = ()
         self._downloads: dict[BlobReference, asyncio.Task[bytes]] = {}
         shutil.rmtree(directory, ignore_errors=True)
-        directory.mkdir(exist_ok=True)
 
     async def prefetch_segments(self) -> None:
         """Wait briefly for an upload, and start the downloads of all new ones."""
@@ -45,5 +44,6 @@ class SegmentPrefetcher:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _download_segment(self, segment: BlobReference) -> bytes:
+        self._directory.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=self._directory, ignore_cleanup_errors=True) as name:
             return await download_blob(self._client, segment, Path(name) / "segment")

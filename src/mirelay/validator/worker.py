@@ -17,8 +17,9 @@ from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, Task
 from mirelay.tasks.threads import limit_default_threads
+from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT
 from mirelay.validation.copies import CopyDetector
-from mirelay.validation.output_cache import OutputCache
+from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.weights.model_weights import Weights
 
@@ -30,8 +31,11 @@ _P = ParamSpec("_P")
 class PausableRunner(ModelRunner):
     """Starts a batch only while `may_run` is set."""
 
-    def __init__(self, task: Task, may_run: threading.Event) -> None:
+    def __init__(
+        self, task: Task, may_run: threading.Event, on_batch: Callable[[], None] = lambda: None
+    ) -> None:
         super().__init__(task)
+        self._on_batch = on_batch
         self._may_run = may_run
 
     def map_batches(
@@ -40,8 +44,12 @@ class PausableRunner(ModelRunner):
         batches: Iterable[Batch],
         function: Callable[[torch.nn.Module, Batch], T],
     ) -> list[T]:
-        permitted_batches = (batch for batch in batches if self._may_run.wait())
-        return super().map_batches(weights, permitted_batches, function)
+        return super().map_batches(weights, map(self._start_batch, batches), function)
+
+    def _start_batch(self, batch: Batch) -> Batch:
+        self._may_run.wait()
+        self._on_batch()
+        return batch
 
 
 class Worker:
@@ -55,6 +63,8 @@ class Worker:
         self, config: ValidatorConfig, task: TaskSpecification, executor: ThreadPoolExecutor
     ) -> None:
         self.secret_data_hash: str | None = None
+        self.step_count = 0  # Started batches and finished calls.
+        self.pending_call_count = 0
         self._delta_norm = 0.0  # For which the backend was selected.
         self._config = config
         self._task = task
@@ -65,7 +75,21 @@ class Worker:
     async def run_function(
         self, function: Callable[_P, T], *arguments: _P.args, **keywords: _P.kwargs
     ) -> T:
-        return await asyncio.wrap_future(self._executor.submit(function, *arguments, **keywords))
+        future = self._executor.submit(function, *arguments, **keywords)
+        self.pending_call_count += 1
+        try:
+            return await asyncio.wrap_future(future)
+        finally:
+            self.pending_call_count -= 1
+            self._record_step()
+
+    def _record_step(self) -> None:
+        self.step_count += 1
+
+    def check_evaluation(self, version: HashedWeights) -> None:
+        """Raise the task's error if it cannot evaluate `version` on the examples of a gate."""
+        cache = OutputCache(self.runner, self.secret_data)
+        cache.compute_outputs(version, range(MAX_GATE_EXAMPLE_COUNT))
 
     @contextmanager
     def pause_evaluation(self) -> Iterator[None]:
@@ -108,7 +132,7 @@ class Worker:
         task = load_pinned_task(self._task, config.task_file) if is_first else self.runner.task
         self.secret_data = load_secret_data(task, config.secret_data, secret_data_hash)
         if is_first:
-            self.runner = PausableRunner(task, self.may_run)
+            self.runner = PausableRunner(task, self.may_run, self._record_step)
             self.cache = OutputCache(self.runner, self.secret_data)
         else:
             self._clear_outputs()

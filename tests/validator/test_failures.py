@@ -1,0 +1,100 @@
+"""A validator that cannot complete jobs keeps running, counts as offline, and resumes."""
+
+import asyncio
+import errno
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+from mirelay.operator.health import fetch_network_health
+from mirelay.protocol.config_files import ConfigError
+from mirelay.protocol.records import Outcome
+from mirelay.validator import jobs
+from mirelay.validator.secret_data import load_secret_data
+from mirelay.validator.segments import SegmentPrefetcher
+from mirelay.validator.worker import PausableRunner
+from tests.contributor.network import TIMEOUT_S, run_in_background, run_network
+
+
+async def wait_for_validator(network, process, condition):
+    async with asyncio.timeout(TIMEOUT_S):
+        while True:
+            assert not process.done()
+            scheduler = (await fetch_network_health(network.operator.invite)).scheduler
+            if scheduler and condition(status := scheduler.validators[0]):
+                return status
+            await asyncio.sleep(0.1)
+
+
+def fill_disk(patch, _):
+    def raise_error(*arguments, **keywords):
+        raise OSError(errno.ENOSPC, "No space left")
+
+    patch.setattr(SegmentPrefetcher, "take_segments", raise_error)
+    patch.setattr("tempfile.TemporaryFile", raise_error)
+    return "No space left"
+
+
+def break_task(patch, _):
+    patch.setattr(PausableRunner, "map_batches", lambda *_: [][0])
+    return "IndexError"
+
+
+def block_gate(patch, is_repaired):
+    check_submission = jobs.check_submission
+    patch.setattr(
+        jobs, "check_submission", lambda *items: is_repaired.wait() and check_submission(*items)
+    )
+    return "gate-1 has made no progress"
+
+
+@pytest.mark.parametrize("inject_fault", [fill_disk, break_task, block_gate])
+async def test_faulty_validator_is_offline_until_its_repair(tmp_path, monkeypatch, inject_fault):
+    async with (
+        run_network(tmp_path, has_validator=False) as network,
+        network.run_validator() as process,
+    ):
+        state, is_repaired = await network.create_account(), threading.Event()
+        await wait_for_validator(network, process, lambda item: item.is_online)
+        expected_problem = inject_fault(monkeypatch, is_repaired)
+        async with run_in_background(network.contribute(state)) as contribution:
+            try:
+                status = await wait_for_validator(
+                    network, process, lambda item: item.problem and not item.is_online
+                )
+            finally:
+                monkeypatch.undo()
+                is_repaired.set()
+            assert expected_problem in status.problem
+            await contribution
+        assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
+
+
+async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, caplog):
+    check_submission, errors = jobs.check_submission, [RuntimeError("singular matrix")]
+
+    def fail_once(*arguments):
+        if errors:
+            raise errors.pop()
+        return check_submission(*arguments)
+
+    monkeypatch.setattr(jobs, "check_submission", fail_once)
+    async with run_network(tmp_path) as network:
+        await network.contribute(await network.create_account())
+        assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
+    assert "singular matrix" in caplog.text
+    assert "self-test fails" not in caplog.text
+
+
+def test_rotated_file_may_be_partial_or_have_another_suffix(tmp_path):
+    def load_dataset(path):
+        fingerprint = path.read_text().split()[1]
+        return SimpleNamespace(compute_fingerprint=lambda: fingerprint, path=path)
+
+    arguments = SimpleNamespace(load_dataset=load_dataset), tmp_path / "secret.csv", "abc"
+    (path := tmp_path / "secret-abc.gz").write_text("partial")
+    with pytest.raises(ConfigError, match=r"secret-abc\.gz is invalid"):
+        load_secret_data(*arguments)
+    path.write_text("complete abc")
+    assert load_secret_data(*arguments).path == path
