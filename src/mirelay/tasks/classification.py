@@ -1,7 +1,7 @@
 """Losses and metrics that the classification tasks share."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import torch
 from torch import Tensor
@@ -17,6 +17,15 @@ def compute_class_metrics(logits: Tensor, labels: Tensor) -> BatchMetrics:
     """Return the cross-entropy and the accuracy of each example."""
     losses = functional.cross_entropy(logits, labels, reduction="none")
     return losses, {"accuracy": logits.argmax(dim=1) == labels}
+
+
+def compute_scaled_cross_entropy(
+    logits: Tensor, labels: Tensor, logit_scales: Sequence[float]
+) -> Tensor:
+    """Return losses of shape (examples, scales), for a task that a network of format 1 pins."""
+    scales = torch.tensor(logit_scales)
+    label_logits = logits.gather(1, labels[:, None])
+    return (logits[:, None, :] * scales[:, None]).logsumexp(dim=2) - label_logits * scales
 
 
 def create_robust_loss(

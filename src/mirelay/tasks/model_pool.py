@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from torch import nn
 
 from mirelay.tasks.backend import Backend
+from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.linear_kernels import use_onednn_kernels
 from mirelay.tasks.model_state import create_manifest, release_parameters
 from mirelay.tasks.task import Task
@@ -18,7 +19,7 @@ class ModelPool:
     def __init__(self, task: Task) -> None:
         self._task = task
         model = task.create_model()
-        self.manifest = create_manifest(model)
+        self.manifest = create_manifest(model, allows_shared_memory=isinstance(task, Format1Task))
         self._idle_models = defaultdict(list, cpu=[_prepare_model(model)])
 
     @contextmanager

@@ -17,7 +17,7 @@ from mirelay.weights.model_weights import Array, Weights
 _REBASE_BLOCK_SIZE = 1 << 18
 
 
-def create_manifest(model: nn.Module) -> Manifest:
+def create_manifest(model: nn.Module, *, allows_shared_memory: bool = False) -> Manifest:
     """Describe the state of `model`. A tied tensor is listed under its first name."""
     state = model.state_dict(keep_vars=True)
     names_by_identity: dict[int, list[str]] = {}
@@ -28,7 +28,8 @@ def create_manifest(model: nn.Module) -> Manifest:
                 "initialized tensor"
             )
         names_by_identity.setdefault(id(tensor), []).append(name)
-    _check_separate_memory({names[0]: state[names[0]] for names in names_by_identity.values()})
+    if not allows_shared_memory:
+        _check_separate_memory({names[0]: state[names[0]] for names in names_by_identity.values()})
     return Manifest(
         tuple(
             _create_spec(state[name], name, tuple(aliases))

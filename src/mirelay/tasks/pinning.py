@@ -5,6 +5,7 @@ from pathlib import Path
 import msgspec
 
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.format1_task import wrap_format1_task
 from mirelay.tasks.registry import BUILT_IN_TASKS, create_task, find_task_source, is_import_path
 from mirelay.tasks.source import TaskSource
 from mirelay.tasks.task import Task, TaskError
@@ -39,7 +40,8 @@ def find_trusted_task_file(
 def load_pinned_task(specification: TaskSpecification, task_file: Path | None) -> Task:
     """The caller must trust `task_file`, or `specification.name` if it is an import path."""
     source = _read_pinned_source(specification, task_file)
-    return create_task(specification.name, msgspec.json.decode(specification.options_json), source)
+    task = create_task(specification.name, msgspec.json.decode(specification.options_json), source)
+    return wrap_format1_task(task) if source and specification.recipe_json is None else task
 
 
 def _read_pinned_source(

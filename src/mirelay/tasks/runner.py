@@ -3,6 +3,7 @@
 import math
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import nullcontext
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -12,6 +13,7 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.backend import REFERENCE_BACKEND, Backend
 from mirelay.tasks.device_transfers import move_tensors
+from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.model_pool import ModelPool
 from mirelay.tasks.model_state import (
     bind_weights,
@@ -64,6 +66,7 @@ class ModelRunner:
         self.training_backend: Backend = REFERENCE_BACKEND
         self.evaluation_backend: Backend = REFERENCE_BACKEND
         """`mirelay.tasks.backend_selection` replaces both with faster ones."""
+        self._allows_writes = isinstance(task, Format1Task)
         self._models = ModelPool(task)
         self.manifest = self._models.manifest
         with self._models.acquire_model(REFERENCE_BACKEND) as model:
@@ -139,9 +142,11 @@ class ModelRunner:
         check_manifest(weights, self.manifest)
         backend = REFERENCE_BACKEND if self._needs_reference_evaluation else self.evaluation_backend
         results = []
+        if self._allows_writes:
+            weights = weights.copy()
         with self._models.acquire_model(backend) as model, bind_weights(model, weights):
             model.eval()
-            guard = ParameterWriteGuard(model)
+            guard = nullcontext() if self._allows_writes else ParameterWriteGuard(model)
             for batch in batches:
                 with torch.no_grad(), guard, backend.use_kernels(), backend.use_precision():
                     result = function(model, move_tensors(batch, backend.device))
@@ -190,6 +195,7 @@ class ModelRunner:
             create_optimizer=create_optimizer or self._create_task_optimizer,
             is_optimizer_per_tensor=is_optimizer_per_tensor,
             is_reshuffled=is_reshuffled,
+            checks_frozen_parameters=not self._allows_writes,
         )
 
     def train_turn(

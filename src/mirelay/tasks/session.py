@@ -53,7 +53,9 @@ class TrainingSession:
         create_optimizer: OptimizerFactory,
         is_optimizer_per_tensor: bool,
         is_reshuffled: bool,
+        checks_frozen_parameters: bool,
     ) -> None:
+        self._checks_frozen_parameters = checks_frozen_parameters
         self.step_count = 0
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
@@ -129,7 +131,8 @@ class TrainingSession:
         """Return the weights without a copy. They are valid until the next step or rebase."""
         weights, _ = self._get_state()
         refresh_weights(self._model, weights)
-        check_frozen_parameters(self._model, weights)
+        if self._checks_frozen_parameters:
+            check_frozen_parameters(self._model, weights)
         return weights
 
     def take_snapshot(self, destination: Weights | None = None) -> Weights:
@@ -141,7 +144,8 @@ class TrainingSession:
         snapshot = destination or weights.allocate_child()
         check_manifest(snapshot, weights.manifest)
         refresh_weights(self._model, snapshot)
-        check_frozen_parameters(self._model, snapshot)
+        if self._checks_frozen_parameters:
+            check_frozen_parameters(self._model, snapshot)
         return snapshot
 
     def close(self) -> None:

@@ -276,3 +276,20 @@ class LabelFlippingTask(Protocol):
 
     def flip_labels(self, dataset: Dataset) -> Dataset:
         """Return the same examples with every label replaced by a wrong one."""
+
+
+@runtime_checkable
+class LogitScaleTask(Protocol):
+    """Without effect. A task that a network of format 1 pins may import it."""
+
+    def compute_scaled_losses(
+        self, model: nn.Module, batch: Batch, generator: Generator, logit_scales: Sequence[float]
+    ) -> Tensor: ...
+
+
+@runtime_checkable
+class MatchedDataTask(Protocol):
+    """Without effect, like `LogitScaleTask`."""
+
+    @property
+    def has_matched_data(self) -> bool: ...
