@@ -3,6 +3,7 @@
 import asyncio
 import json
 import signal
+from unittest import mock
 
 import pytest
 from msgspec.structs import asdict
@@ -169,6 +170,13 @@ async def test_replacement_keeps_the_majority_and_resumes_with_the_same_key(
     assert len(list_events(await network.audit_ledger(), events.MemberReplaced)) == 1
 
 
+async def replace_stub_validator(*arguments):
+    """The task "stub" cannot load a dataset. tests/operator/test_rotation.py tests that check."""
+    target = "mirelay.operator.replacement._Replacement.pack_secret_data"
+    with mock.patch(target, return_value=arguments[-1]):
+        return await replace_validator(*arguments)
+
+
 async def test_replaced_validator_is_refused_and_its_successor_decides(start_network, tmp_path):
     network = await start_network(1)
     with pytest.raises(ReplacementError, match="only replica"):
@@ -177,7 +185,9 @@ async def test_replaced_validator_is_refused_and_its_successor_decides(start_net
     turn = await holder.start_turn()
     await old_validator.stop_polling()
     await holder.submit_turn(turn)
-    await replace_validator(network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt")
+    await replace_stub_validator(
+        network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt"
+    )
 
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await old_validator.client.poll_job()

@@ -18,7 +18,7 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.diagnosis import list_findings
 from mirelay.operator.health import fetch_network_health
 from mirelay.operator.payouts import export_payouts
-from mirelay.operator.replacement import ReplacementError, replace_replica, replace_validator
+from mirelay.operator.replacement import ReplacementError, replace_replica
 from mirelay.protocol import rules_versions
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import RequestError
@@ -28,7 +28,7 @@ from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.validator.connection import create_validator_client
-from tests.end_to_end.test_replacement import start_successor
+from tests.end_to_end.test_replacement import replace_stub_validator, start_successor
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import WRITE_COUNTER_FILE
 from tests.support.restores import back_up_network, restore_network
@@ -123,11 +123,11 @@ async def test_repeated_validator_replacement_revokes_the_lost_generation(
     network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
-    await replace_validator(network.operator, 0, tmp_path / "first", secret_path)
+    await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
     await restore_network(network)
     with pytest.raises(RequestError, match="lacks generation 1 of validator 0"):
         await poll_as_validator(tmp_path / "first")
-    await replace_validator(operator, 0, tmp_path / "second", secret_path)
+    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
     assert await poll_as_validator(tmp_path / "second") is None
@@ -140,9 +140,9 @@ async def test_generation_that_nobody_remembers_is_revoked(start_with_rules, tmp
     network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
-    await replace_validator(network.operator, 0, tmp_path / "first", secret_path)
+    await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
     await restore_network(network)
-    await replace_validator(operator, 0, tmp_path / "second", secret_path)
+    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
 
@@ -159,13 +159,13 @@ async def test_delivered_key_is_not_issued_again(start_network, tmp_path, monkey
     with monkeypatch.context() as patch:
         patch.setattr(operator, "save_urls", interrupt_command)
         with pytest.raises(InterruptedError):
-            await replace_validator(operator, 0, output_directory, secret_path)
+            await replace_stub_validator(operator, 0, output_directory, secret_path)
     first_key = (output_directory / "signing-key.json").read_text()
     if next_step == "moved output":
         output_directory.rename(tmp_path / "deployed")
     elif next_step == "other output":
         output_directory = tmp_path / "second"
-    member = await replace_validator(operator, 0, output_directory, secret_path)
+    member = await replace_stub_validator(operator, 0, output_directory, secret_path)
     is_same_key = (output_directory / "signing-key.json").read_text() == first_key
     assert (member.generation, is_same_key) == (
         (1, True) if next_step == "repetition" else (2, False)

@@ -117,8 +117,7 @@ async def replace_validator(
     async with _start_replacement(operator, Role.VALIDATOR, index, output_directory) as replacement:
         plan = replacement.unfinished_plan or replacement.create_plan(None)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
-            if await asyncio.to_thread(secret_data.is_dir):
-                secret_data = await replacement.pack_secret_data(secret_data, Path(name))
+            secret_data = await replacement.pack_secret_data(secret_data, Path(name))
             return await replacement.execute_plan(
                 plan,
                 output_directory,
@@ -158,13 +157,15 @@ class _Replacement:
 
     async def pack_secret_data(self, source: Path, directory: Path) -> Path:
         # Imported here, because the other commands of `mirelay network` do not need NumPy.
-        from mirelay.operator.staged_inputs import pack_directory
+        from mirelay.operator.secret_check import stage_committed_secret
         from mirelay.tasks.pinning import load_pinned_task
 
         specification = (await self._client.get_genesis()).task
         task_file = self._operator.find_task_file()
         task = await asyncio.to_thread(load_pinned_task, specification, task_file)
-        return await asyncio.to_thread(pack_directory, task, source, directory / "secret_data")
+        return await asyncio.to_thread(
+            stage_committed_secret, task, source, directory, self._status.secret_data_hash
+        )
 
     def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
         key, current = SigningKey.generate(), self._current

@@ -1,22 +1,25 @@
 """Replaces the secret dataset of a running network. Requires torch."""
 
 import asyncio
+import glob
 import tempfile
 from pathlib import Path
 
+from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.client.transfers import download_blob
 from mirelay.operator.administration import Operator
 from mirelay.operator.layout import CONFIG_FILE, SECRET_DATA_NAME
 from mirelay.operator.node_files import copy_private_data
-from mirelay.operator.staged_inputs import pack_directory
+from mirelay.operator.secret_check import load_secret_file, stage_secret_file
+from mirelay.operator.used_examples import UsedExamples
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import Message
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.pinning import load_pinned_task
-from mirelay.tasks.task import Task
-from mirelay.validation.output_cache import MIN_SECRET_EXAMPLE_COUNT
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset, Task
 from mirelay.validator.secret_data import get_rotated_path
 
 
@@ -29,44 +32,78 @@ class Rotation(Message, frozen=True):
 async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
     """Copy the dataset to the validators in `directory`, then commit its hash. It is repeatable."""
     operator = Operator.load(directory)
-    async with operator.connect() as client:
-        specification = (await client.get_genesis()).task
-        task = await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
-        with tempfile.TemporaryDirectory(dir=operator.directory) as name:
-            pack_path = Path(name) / "secret_data"
-            source = await asyncio.to_thread(pack_directory, task, secret_data, pack_path)
-            public_data = None
-            if specification.public_data is not None:
-                public_data = Path(name) / "public-data"
-                await download_blob(client, specification.public_data, public_data)
-            secret_data_hash = await asyncio.to_thread(
-                _check_secret_data, task, secret_data, public_data
-            )
-            paths = await asyncio.to_thread(
-                _copy_to_validators, directory, source, secret_data_hash
-            )
-        if (await client.get_status()).secret_data_hash != secret_data_hash:
-            await operator.rotate_secret(secret_data_hash)
-    default_path = get_rotated_path(Path(SECRET_DATA_NAME + source.suffix), secret_data_hash)
-    return Rotation(secret_data_hash, (paths or [default_path])[0].name, tuple(map(str, paths)))
-
-
-def _check_secret_data(task: Task, path: Path, public_path: Path | None) -> str:
-    dataset = task.load_dataset(path)
-    if len(dataset) < MIN_SECRET_EXAMPLE_COUNT:
-        raise ConfigError(
-            f"{path} has {len(dataset)} examples; at least {MIN_SECRET_EXAMPLE_COUNT} are needed."
-        )
-    if public_path and (count := count_shared_examples(dataset, task.load_dataset(public_path))):
-        raise ConfigError(f"{path} shares {count} examples with the network's public dataset.")
-    return dataset.compute_fingerprint()
-
-
-def _copy_to_validators(directory: Path, source: Path, secret_data_hash: str) -> list[Path]:
-    paths = [
-        get_rotated_path(load_config(config_path, ValidatorConfig).secret_data, secret_data_hash)
-        for config_path in sorted(directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}"))
+    configured_paths = [
+        load_config(config_path, ValidatorConfig).secret_data
+        for config_path in _list_validator_configs(directory)
     ]
-    for path in paths:
-        copy_private_data(source, path)
-    return paths
+    used = UsedExamples(operator.directory)
+    with tempfile.TemporaryDirectory(dir=operator.directory) as name:
+        public_path = Path(name, "public-data")
+        async with operator.connect() as client:
+            specification, status = (await client.get_genesis()).task, await client.get_status()
+            head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
+            if specification.public_data is not None:
+                await download_blob(client, specification.public_data, public_path)
+        used.confirm_record(status.secret_data_hash)
+
+        def distribute_dataset() -> Rotation:
+            task = load_pinned_task(specification, operator.find_task_file())
+            runner, source = ModelRunner(task), stage_secret_file(task, secret_data, Path(name))
+            names = configured_paths or [Path(SECRET_DATA_NAME + source.suffix)]
+            secret_data_hash = ""
+            for suffix in sorted({path.suffix for path in names}):  # A task may depend on it.
+                source = source.rename(source.with_suffix(suffix))
+                dataset, secret_data_hash = load_secret_file(
+                    runner, head, source, secret_data_hash or None
+                )
+            if secret_data_hash != status.secret_data_hash:
+                if specification.public_data is not None:
+                    _check_public_overlap(dataset, task.load_dataset(public_path))
+                if not used.has_record(status.secret_data_hash):
+                    _record_validator_files(used, task, configured_paths, secret_data_hash)
+                used.require_unused(dataset, secret_data_hash)
+            used.save_record(secret_data_hash, dataset, is_pending=True)
+            paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
+            for path in paths:
+                copy_private_data(source, path)
+            file_name = get_rotated_path(names[0], secret_data_hash).name
+            return Rotation(secret_data_hash, file_name, tuple(map(str, paths)))
+
+        rotation = await asyncio.to_thread(distribute_dataset)
+    async with operator.connect() as client:
+        if (await client.get_status()).secret_data_hash != rotation.secret_data_hash:
+            await operator.rotate_secret(rotation.secret_data_hash)
+    used.confirm_record(rotation.secret_data_hash)
+    return rotation
+
+
+def _list_validator_configs(directory: Path) -> list[Path]:
+    return sorted(directory.glob(f"{Role.VALIDATOR}-*/{CONFIG_FILE}"))
+
+
+def _check_public_overlap(dataset: Dataset, public_data: Dataset) -> None:
+    if count := count_shared_examples(dataset, public_data):
+        raise ConfigError(f"secret_data shares {count} examples with the network's public dataset.")
+
+
+def _record_validator_files(
+    used: UsedExamples, task: Task, configured_paths: list[Path], new_hash: str
+) -> None:
+    """Record the datasets that an earlier release or another operator directory has distributed."""
+    paths = {
+        path.name: path
+        for item in configured_paths
+        for path in item.parent.glob(f"{glob.escape(item.stem)}*")
+        if path == item or path == get_rotated_path(item, path.stem[-16:])
+    }
+    for path in paths.values():
+        try:
+            dataset = task.load_dataset(path)
+            if (name := dataset.compute_fingerprint()) != new_hash and not used.has_record(name):
+                used.save_record(name, dataset)
+        except OSError:
+            raise
+        except Exception as error:  # A custom task can raise any type.
+            raise ConfigError(
+                f"Cannot compare the new dataset with {path}: {error}. Restore or delete that file."
+            ) from error

@@ -3,12 +3,16 @@
 Importing this module imports torch.
 """
 
+import tempfile
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from mirelay.operator.node_files import copy_private_data
+from mirelay.operator.staged_inputs import pack_directory
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset
+from mirelay.tasks.task import Dataset, Task
 from mirelay.validation.output_cache import MIN_SECRET_EXAMPLE_COUNT, HashedWeights, OutputCache
 from mirelay.weights.model_weights import Weights
 
@@ -25,18 +29,50 @@ def load_secret_file(
 
     Pass the file that validators receive, with its final suffix, because a task may depend on it.
     """
+    secret = _load_secret(runner.task, path)
+    if expected_hash is not None and expected_hash != secret.secret_data_hash:
+        with tempfile.TemporaryDirectory() as name:
+            secret = _repack_secret(runner.task, path, Path(name, "pack"), secret, expected_hash)
+    check_secret_losses(runner, weights, secret.dataset)
+    return secret
+
+
+def stage_secret_file(task: Task, source: Path, directory: Path) -> Path:
+    """Return a pack or a copy in `directory`, which later changes of `source` cannot affect."""
+    if (path := pack_directory(task, source, directory / "secret_data")) == source:
+        copy_private_data(source, path := directory / f"secret_data{source.suffix}")
+    return path
+
+
+def stage_committed_secret(task: Task, source: Path, directory: Path, expected_hash: str) -> Path:
+    """Like `stage_secret_file`, but raise `ConfigError` unless the result has `expected_hash`."""
+    secret = _load_secret(task, path := stage_secret_file(task, source, directory))
+    if secret.secret_data_hash != expected_hash:
+        _repack_secret(task, source, path, secret, expected_hash)
+    return path
+
+
+def _load_secret(task: Task, path: Path) -> CheckedSecret:
     try:
-        dataset = runner.task.load_dataset(path)
-        secret_data_hash = dataset.compute_fingerprint()
+        dataset = task.load_dataset(path)
+        return CheckedSecret(dataset, dataset.compute_fingerprint())
     except Exception as error:  # A custom task can raise any type.
         raise ConfigError(f"secret_data {path} is invalid: {error}") from error
-    if expected_hash not in (None, secret_data_hash):
-        raise ConfigError(
-            f"secret_data {path} has hash {secret_data_hash}, but the ledger commits to "
-            f"{expected_hash}."
-        )
-    check_secret_losses(runner, weights, dataset)
-    return CheckedSecret(dataset, secret_data_hash)
+
+
+def _repack_secret(
+    task: Task, source: Path, pack_path: Path, actual: CheckedSecret, expected_hash: str
+) -> CheckedSecret:
+    """The first release selected other photos of a directory, which may have `expected_hash`."""
+    if source.is_dir() and (write_pack := getattr(task, "pack_format1_dataset", None)):
+        with suppress(ValueError):  # That selection is empty.
+            write_pack(source, pack_path)
+            if (secret := _load_secret(task, pack_path)).secret_data_hash == expected_hash:
+                return secret
+    raise ConfigError(
+        f"secret_data {source} has hash {actual.secret_data_hash}, but the ledger commits to "
+        f"{expected_hash}. Pass the newest secret-data file of a validator's directory."
+    )
 
 
 def check_secret_losses(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:

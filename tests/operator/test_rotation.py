@@ -1,0 +1,142 @@
+"""Commands that distribute a secret dataset refuse an unusable one before they change anything."""
+
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+
+from mirelay.operator.administration import Operator
+from mirelay.operator.initialization import initialize_network
+from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.replacement import replace_validator
+from mirelay.operator.rotation import rotate_secret_data
+from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.registry import load_task
+from mirelay.validator.secret_data import load_secret_data
+from tests.contributor import network as networks
+from tests.operator.regression_network import create_rows, write_regression_specification
+
+# It reads by suffix, and appends a row to the file `growing.npy` at each read of any file.
+_LOADER_SOURCE = """
+from pathlib import Path
+
+
+def load_table(task, path):
+    dataset = TableDataset(path)
+    if path.suffix == ".npz":
+        with dataset.rows as file:
+            dataset.rows = file["arr_0"]
+    if (growing_path := Path({directory!r}, "growing.npy")).exists():
+        rows = np.load(growing_path)
+        np.save(growing_path, np.concatenate([rows, rows[-1:] + 1]))
+    return dataset
+
+
+RegressionTask.load_dataset = load_table
+"""
+
+
+@pytest.fixture
+async def network(tmp_path, monkeypatch):
+    def adapt_specification(original):
+        source = _LOADER_SOURCE.format(directory=str(tmp_path))
+        specification = write_regression_specification(
+            tmp_path, source, initial_training_seconds=0, pool_funding=10_000
+        )
+        return msgspec.structs.replace(specification, replicas=original.replicas)
+
+    directory = tmp_path / "network"
+    monkeypatch.setattr(
+        networks, "calibrate_model", lambda item: initialize_network(item, directory)
+    )
+    monkeypatch.setattr(networks, "write_network", lambda *_: NetworkLayout(directory))
+    async with networks.run_network(
+        tmp_path, has_validator=False, adapt_specification=adapt_specification
+    ) as running:
+        yield running
+
+
+async def rotate_rows(network, rows, name="new.npy"):
+    (np.savez if name.endswith("z") else np.save)(path := network.directory / name, rows)
+    return await rotate_secret_data(network.directory / "network", path)
+
+
+async def check_refusal(network, message, rows, name="new.npy"):
+    async def read_state():
+        paths = {*network.validator_config.secret_data.parent.iterdir()}
+        return paths, (await network.client.get_status()).secret_data_hash
+
+    expected_state = await read_state()
+    with pytest.raises(ConfigError, match=message):
+        await rotate_rows(network, rows, name)
+    assert await read_state() == expected_state
+
+
+async def test_dataset_that_validators_cannot_use_is_refused(network):
+    rows = create_rows(1024, seed=3)
+    await check_refusal(network, "cannot evaluate", rows[:, :32].copy())
+    await check_refusal(network, "is invalid", rows, "new.npz")
+    rows[5, 5] = np.nan
+    await check_refusal(network, "not finite", rows)
+
+
+async def test_committed_hash_is_that_of_the_distributed_copy(network, tmp_path):
+    rotation = await rotate_rows(network, create_rows(1024, seed=3), "growing.npy")
+    task = load_task("regression", {}, tmp_path / "task.py")
+    path = network.validator_config.secret_data
+    assert len(load_secret_data(task, path, rotation.secret_data_hash)) == 1024
+
+
+async def test_used_examples_are_refused(network, tmp_path):
+    second, unused = create_rows(1024, seed=3), create_rows(1024, seed=4)
+    await rotate_rows(network, second)
+    for used in (np.load(tmp_path / "secret.npy"), np.load(tmp_path / "training.npy"), second):
+        await check_refusal(network, "already used", np.concatenate([unused, used[:200]]))
+    await rotate_rows(network, unused)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "secret.npy",
+        pytest.param(
+            "training.npy",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="F58: earlier releases kept no record of training_data",
+            ),
+        ),
+    ],
+)
+async def test_used_examples_are_refused_without_records(network, tmp_path, name):
+    shutil.rmtree(network.operator.directory / "used-examples", ignore_errors=True)
+    rows = np.concatenate([np.load(tmp_path / name)[:1000], create_rows(100, seed=3)])
+    await check_refusal(network, "already used", rows)
+
+
+async def test_only_a_committed_rotation_uses_examples(network, monkeypatch):
+    rows, rotate_secret = create_rows(1100, seed=3), Operator.rotate_secret
+
+    async def interrupt_before(*arguments):
+        raise InterruptedError
+
+    async def interrupt_after(*arguments):
+        await rotate_secret(*arguments)
+        raise InterruptedError
+
+    for start, function in enumerate((interrupt_before, interrupt_after)):
+        monkeypatch.setattr(Operator, "rotate_secret", function)
+        with pytest.raises(InterruptedError):
+            await rotate_rows(network, rows[start:])
+    await check_refusal(network, "already used", rows[2:])
+    await rotate_rows(network, rows[1:])
+
+
+async def test_replacement_requires_the_committed_dataset(network, tmp_path):
+    await rotate_rows(network, create_rows(1024, seed=3))
+    arguments = network.operator, 0, tmp_path / "successor"
+    with pytest.raises(ConfigError, match="but the ledger commits to"):
+        await replace_validator(*arguments, tmp_path / "secret.npy")
+    assert (await replace_validator(*arguments, tmp_path / "new.npy")).generation == 1
