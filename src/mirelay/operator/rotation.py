@@ -59,8 +59,7 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             if secret_data_hash != status.secret_data_hash:
                 if specification.public_data is not None:
                     _check_public_overlap(dataset, task.load_dataset(public_path))
-                if not used.has_record(status.secret_data_hash):
-                    _record_validator_files(used, task, configured_paths, secret_data_hash)
+                _record_validator_files(used, task, configured_paths, secret_data_hash)
                 used.require_unused(dataset, secret_data_hash)
             used.save_record(secret_data_hash, dataset, is_pending=True)
             paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]

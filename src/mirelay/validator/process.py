@@ -229,7 +229,7 @@ class _Validator:
                     return await self._run_self_test(worker, checks_disk)
                 except _FATAL_ERRORS:
                     raise
-                except Exception as error:
+                except Exception as error:  # noqa: BLE001
                     set_problem(f"The self-test fails with {type(error).__name__}: {error}")
 
     async def _run_self_test(self, worker: Worker, checks_disk: bool) -> None:

@@ -21,7 +21,7 @@ def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -
     try:
         dataset = task.load_dataset(path)
         fingerprint = dataset.compute_fingerprint()
-    except Exception as error:  # A custom task can raise any type, as for a partial copy.
+    except Exception as error:  # noqa: BLE001  A partial copy can raise any type.
         problem = f"is invalid ({error})"
     else:
         if fingerprint == secret_data_hash:
