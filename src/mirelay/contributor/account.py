@@ -7,6 +7,7 @@ from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.overviews import fetch_conclusive_overview
 from mirelay.contributor.pending_requests import PendingRequest
+from mirelay.contributor.redemption import redeem_voucher
 from mirelay.contributor.state import StateDirectory, StateFile
 from mirelay.contributor.terms import require_current_client
 from mirelay.protocol.api import Account
@@ -55,7 +56,7 @@ async def join_network(
         key = directory.load_key()
         async with directory.create_client() as client:
             client.retry_policy.is_contributor = True
-            await client.submit_request(key, voucher.create_request(key.public_key))
+            await redeem_voucher(client, key, voucher)
     return await fetch_account_status(directory)
 
 
