@@ -25,6 +25,7 @@ from mirelay.tasks.imports import freeze_imports
 
 _DEFAULTS = Scenario()
 _MAX_PRINTED_VIOLATION_COUNT = 20
+_MIN_HONEST_REFUSAL_COUNT = 8
 _EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 
 _directory_option = click.option(
@@ -260,6 +261,17 @@ def _report_on_run(directory: Path, report_path: Path | None, as_json: bool) -> 
     _fail_on_violations(report.promise_violations)
     if report.process_failures:
         raise click.ClickException("\n".join(["Processes failed:", *report.process_failures]))
+    _fail_on_honest_refusals(report.honest_refusal_count, report.honest_submission_count)
+
+
+def _fail_on_honest_refusals(refusal_count: int, submission_count: int) -> None:
+    """A few refusals can be chance, unless no honest submission passed."""
+    min_count = min(_MIN_HONEST_REFUSAL_COUNT, submission_count)
+    if refusal_count >= min_count and refusal_count > submission_count / 4:
+        raise click.ClickException(
+            f"The gate refused {refusal_count} of {submission_count} honest submissions, which is "
+            "over a quarter. The recipe and the calibration do not suit these collections."
+        )
 
 
 def _create_run_directory(directory: Path | None) -> Path:

@@ -4,15 +4,17 @@ import bisect
 import itertools
 from collections.abc import Sequence
 
+from mirelay.ledger.rules.refusal_rates import has_excess_refusals
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.overview import LedgerOverview
-from mirelay.protocol.records import Turn, Version
+from mirelay.protocol.records import Outcome, Turn, Version
 
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
+_MIN_GATE_TIMEOUT_COUNT = 3
 
 
 class LineageIndex:
@@ -55,7 +57,21 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         open_turns=tuple(state.open_turns),
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
+        has_excess_refusals=has_excess_refusals(state, len(state.turns), state.recipe_revision),
+        has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
     )
+
+
+def _count_gate_timeouts(state: LedgerState) -> int:
+    """Count the submissions since the last verdict that outlasted the current `gate_timeout_ms`."""
+    count = 0
+    for turn in map(state.get_turn, range(len(state.turns), 0, -1)[:_SEARCHED_TURN_COUNT]):
+        if turn.version is not None or turn.refusal is not None:
+            break
+        if turn.submission and turn.settlement and turn.settlement.outcome is Outcome.VOIDED:
+            elapsed_ms = turn.settlement.time_ms - turn.submission.time_ms
+            count += elapsed_ms >= state.parameters.gate_timeout_ms
+    return count
 
 
 def list_newest_turns(state: LedgerState) -> list[Turn]:

@@ -26,6 +26,11 @@ _REMEDIES = {
     "pool_empty": "Run `mirelay network fund AMOUNT`.",
     "no_validator": "Start one. If one runs, check its log and its link to the internal ports.",
     "audit_backlog": "Start every validator, or add cores. Assignment resumes by itself.",
+    "gate_timeouts": "Check the validators' logs, or raise it with `mirelay network set`.",
+    "gate_refusals": (
+        "Run `mirelay network recalibrate` with other settings, such as optimizer=adamw, and ask "
+        "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
+    ),
     "holder_silent": (
         "None is needed: the turn expires after its lease. If the account repeats this, run "
         "`mirelay network exclude`."

@@ -26,6 +26,8 @@ PROBLEMS_PATH = "/internal/v1/problems"
 UPLOADS_PATH = "/internal/v1/uploads"
 
 MAX_REQUEST_BYTES = 64 * 1024
+# A calibration has limits for each tensor. Its ledger entry of at most 1 MiB contains it twice.
+MAX_OPERATOR_REQUEST_BYTES = 448 * 1024
 MAX_UPLOAD_CHUNK_BYTES = 1024 * 1024
 MAX_PAGE_SIZE = 1000
 # No handler waits longer than this for a commit or a state change before it answers.
@@ -96,6 +98,8 @@ class NetworkStatus(Message, frozen=True):
     recipe_revision: int = 0
     evaluation: Evaluation | None = None  # The newest one of a version in the lineage.
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
+    has_excess_refusals: bool = False  # Under the current recipe.
+    has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
 
 
 class RecoveryState(StrEnum):

@@ -14,7 +14,7 @@ class StallScope(StrEnum):
     UNKNOWN = "unknown"  # Ask again: a leader change is in progress, or the leader was slow.
     LEDGER = "ledger"  # No commit reaches this view. It may be outdated, and no countdown holds.
     ASSIGNMENT = "assignment"  # Ledger time runs, but no turn can start.
-    CONTRIBUTORS = "contributors"  # The network works, and waits for a contributor.
+    CONTRIBUTORS = "contributors"  # Turns can start, and the network awaits one that passes.
 
 
 class Stall(Message, frozen=True):
@@ -53,7 +53,11 @@ def list_stalls(
         return [stall]
     if status is None or scheduler is None:
         return [_LEADER_PENDING]
-    stalls = [*_check_assignment(status, scheduler), *_check_contributors(status, scheduler)]
+    stalls = [
+        *_check_assignment(status, scheduler),
+        *_check_gate(status),
+        *_check_contributors(status, scheduler),
+    ]
     if not (stalls and scheduler.is_new_leader):
         return stalls
     if stalls[0].code in _SOFT_STATE_CODES:
@@ -113,6 +117,21 @@ def _check_assignment(status: NetworkStatus, scheduler: SchedulerStatus) -> Iter
             f"max_audit_backlog={parameters.max_audit_backlog}."
         )
         yield Stall("audit_backlog", scope, cause)
+
+
+def _check_gate(status: NetworkStatus) -> Iterator[Stall]:
+    """Assignment continues, so that cheaters cannot stop the chain by failing the gate."""
+    if status.close_reason is not None:
+        return
+    if status.has_gate_timeouts:
+        cause = (
+            "The latest submissions got no verdict within "
+            f"gate_timeout_ms={status.parameters.gate_timeout_ms}."
+        )
+        yield Stall("gate_timeouts", StallScope.CONTRIBUTORS, cause)
+    if status.has_excess_refusals:
+        cause = "The gate is refusing many turns of several accounts, which may be honest."
+        yield Stall("gate_refusals", StallScope.CONTRIBUTORS, cause)
 
 
 def _check_contributors(status: NetworkStatus, scheduler: SchedulerStatus) -> Iterator[Stall]:

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from mirelay.ledger.rules.refusal_rates import is_refusal_fee_waived
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Turn
@@ -20,6 +21,8 @@ def compute_fee(state: LedgerState, turn: Turn) -> Fee:
     """
     terms = state.get_terms(turn)
     min_fee = Fee(terms.withdrawal_fee, Reason("fee_minimum"))
+    if is_refusal_fee_waived(state, turn):
+        min_fee = Fee(0, Reason("fee_waived"))
     if turn.promoted_ms is None or turn.due_ms is None or turn.deadline_ms is None:
         return min_fee
     is_awaited = len(state.tickets) > 0 or any(item is not turn for item in state.pending_turns)

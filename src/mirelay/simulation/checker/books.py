@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
+from mirelay.simulation.checker.waivers import list_waived_turn_ids
 from mirelay.simulation.history import History
 
 _ACCEPTED_OUTCOMES = ("paid", "overturned")
@@ -19,6 +20,7 @@ def check_single_settlement(ledger: LedgerView, history: History) -> Iterator[st
 
 
 def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]:
+    waived_ids = list_waived_turn_ids(ledger)
     for assigned, closed in _iterate_settlements(ledger):
         parameters = ledger.get_terms(closed["turn_id"])
         outcome, deposit = closed["outcome"], assigned["deposit"]
@@ -28,7 +30,7 @@ def check_outcome_amounts(ledger: LedgerView, history: History) -> Iterator[str]
             "voided": [0],
             "rejected": [deposit],
             "overturned": [deposit],
-            "abandoned": _list_abandonment_fees(ledger, closed),
+            "abandoned": _list_abandonment_fees(ledger, closed, closed["turn_id"] in waived_ids),
         }.get(outcome, [])
         if closed["forfeited"] not in allowed_forfeits:
             yield f"{label} with forfeited={closed['forfeited']}, expected {allowed_forfeits}"
@@ -96,11 +98,11 @@ def check_funding(ledger: LedgerView, history: History) -> Iterator[str]:
                 return
 
 
-def _list_abandonment_fees(ledger: LedgerView, closed: Event) -> list[int]:
+def _list_abandonment_fees(ledger: LedgerView, closed: Event, is_waived: bool) -> list[int]:
     """The price of the time as the holder. It is the minimum if nobody waited for that time."""
     turn_id = closed["turn_id"]
     terms, is_expiry = ledger.get_terms(turn_id), closed["reason_code"] == "lease_expired"
-    min_fee = terms["withdrawal_fee"]
+    min_fee = 0 if is_waived else terms["withdrawal_fee"]
     if ledger.get_turn_events("turn_disrupted", turn_id):
         return [] if is_expiry else [min_fee]
     promotions = ledger.get_turn_events("role_changed", turn_id)

@@ -1,0 +1,55 @@
+"""Detects a gate that refuses honest turns (journal/bug-F281-gate-charges-honest-turns.md)."""
+
+import bisect
+from collections.abc import Iterator
+from itertools import islice, takewhile
+
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.records import Turn
+
+# The refusals that suffice, by the number of latest verdicts.
+_MIN_REFUSAL_COUNTS = {12: 12, 128: 32}
+_SEARCHED_TURN_COUNT = 512
+_MIN_ACCOUNT_COUNT = 3
+_MAX_CONSECUTIVE_REFUSAL_COUNT = 3  # Of one account. The stock client then stops.
+
+
+def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
+    """Verdicts follow the order of turn ids, so the result is final from the refusal of `turn`."""
+    return (
+        turn.rules_version >= 3
+        and _is_counted_refusal(state, turn)
+        and has_excess_refusals(state, turn.turn_id)
+    )
+
+
+def has_excess_refusals(
+    state: LedgerState, last_turn_id: int, min_recipe_revision: int = 0
+) -> bool:
+    """Return whether the gate refused too many of the turns up to `last_turn_id`."""
+    turns = map(state.turns.__getitem__, range(last_turn_id, 0, -1)[:_SEARCHED_TURN_COUNT])
+    judged_turns = _select_judged_turns(
+        takewhile(lambda turn: turn.recipe_revision >= min_recipe_revision, turns)
+    )
+    latest_turns = list(islice(judged_turns, max(_MIN_REFUSAL_COUNTS)))
+    for turn_count, min_count in _MIN_REFUSAL_COUNTS.items():
+        window = latest_turns[:turn_count]
+        account_ids = [turn.account_id for turn in window if _is_counted_refusal(state, turn)]
+        if len(account_ids) >= min_count and len(set(account_ids)) >= _MIN_ACCOUNT_COUNT:
+            return True
+    return False
+
+
+def _is_counted_refusal(state: LedgerState, turn: Turn) -> bool:
+    """An account that never passes the gate can neither sustain a waiver nor keep using one."""
+    if turn.refusal is None:
+        return False
+    turn_ids = state.account_turn_ids[turn.account_id]
+    indices = reversed(range(bisect.bisect_left(turn_ids, turn.turn_id)))
+    earlier_turns = _select_judged_turns(state.turns[turn_ids[index]] for index in indices)
+    max_count = _MAX_CONSECUTIVE_REFUSAL_COUNT
+    return sum(item.refusal is not None for item in islice(earlier_turns, max_count)) < max_count
+
+
+def _select_judged_turns(turns: Iterator[Turn]) -> Iterator[Turn]:
+    return (turn for turn in turns if turn.version is not None or turn.refusal is not None)

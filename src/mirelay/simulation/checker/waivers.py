@@ -1,0 +1,24 @@
+"""Which refused turns are exempt from the minimum fee, by the rule in docs/stalls.md."""
+
+from collections import Counter
+
+from mirelay.simulation.checker.ledger_view import LedgerView
+
+
+def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
+    consecutive_counts: Counter[str] = Counter()
+    verdicts: list[tuple[int, str | None]] = []  # With the account of a refusal that counts.
+    waived_ids = set()
+    for event in ledger.merge_events("version_accepted", "turn_refused"):
+        for assigned in ledger.get_turn_events("turn_assigned", turn_id := event["turn_id"]):
+            account_id = assigned["account_id"]
+            count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0
+            consecutive_counts[account_id] = count
+            verdicts.append((turn_id, account_id if 1 <= count <= 3 else None))
+            if verdicts[-1][1] is None or ledger.get_entry(assigned.index)["rules_version"] < 3:
+                continue
+            for length, min_count in ((12, 12), (128, 32)):
+                ids = [item for key, item in verdicts[-length:] if item and key > turn_id - 512]
+                if len(ids) >= min_count and len(set(ids)) >= 3:
+                    waived_ids.add(turn_id)
+    return waived_ids
