@@ -54,6 +54,7 @@ def test_network_holds_the_packs_the_checkpoint_and_the_pinned_file(
     monkeypatch.setattr(calibrator, "calibrate_gate", skip_warm_up)
     monkeypatch.setattr(calibrator, "check_datasets", lambda *_: None)  # Sizes for the warm-up.
     monkeypatch.setattr("mirelay.operator.secret_check.check_secret_losses", lambda *_: None)
+    monkeypatch.setattr("mirelay.operator.trial_turns.run_trial_turns", lambda *_, **__: ())
     monkeypatch.setattr("mirelay.operator.initialization.initialize_data_directory", record_genesis)
     task = load_task("masked-photos", OPTIONS)
     pretrained = ModelRunner(task).create_initial_weights(7)

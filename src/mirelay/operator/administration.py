@@ -30,6 +30,7 @@ from mirelay.operator.layout import (
     save_invite,
 )
 from mirelay.operator.parameter_rules import (
+    check_gate_timeout,
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
@@ -255,6 +256,12 @@ class Operator:
         check_parameter_rules(parameters)
         check_upload_size(parameters, self.config.turn_bytes)
         check_upload_time(parameters, self.config.turn_bytes, self.config.uplink_mbit_s)
+        # A recorded value may break this rule, which must not block unrelated changes.
+        if (
+            parameters.gate_timeout_ms != previous.gate_timeout_ms
+            or parameters.interval_ms > previous.interval_ms
+        ):
+            check_gate_timeout(parameters)
         request = ChangeParameters(revision + 1, parameters, explanation)
         receipt = await self._submit_request(request)
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()

@@ -68,6 +68,7 @@ def check_training(specification: NetworkSpecification) -> None:
     """Check the datasets, and run one step and one evaluation as `calibrate_model` would."""
     runner, pretrained, training_data, secret_data = load_training_inputs(specification)
     # Imported here, so that invalid settings are refused before torch loads.
+    from mirelay.operator.process_check import check_new_process
     from mirelay.operator.secret_check import check_secret_losses
     from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
     from mirelay.validation.calibrator import check_datasets
@@ -82,6 +83,7 @@ def check_training(specification: NetworkSpecification) -> None:
     if not np.isfinite(trained.parameters).all():
         raise CalibrationError("one step on training_data produced NaN or infinity")
     check_secret_losses(runner, trained, secret_data)
+    check_new_process(specification, trained, secret_data.compute_fingerprint())
 
 
 def calibrate_model(
@@ -99,6 +101,7 @@ def train_initial_model(
     runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
     from mirelay.operator.secret_check import check_secret_losses
+    from mirelay.operator.trial_turns import run_trial_turns
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.validation.calibrator import calibrate_gate, check_datasets
 
@@ -140,11 +143,7 @@ def train_initial_model(
             lambda share: on_progress((1 + share) / 2),
         )
     check_secret_losses(runner, weights, secret_data)
-    if specification.public_data is not None:
-        warnings += ("public_data is neither used nor published; move it into training_data",)
-    for warning in warnings:
-        _logger.warning("Warning: %s.", warning)
-    return InitialModel(
+    model = InitialModel(
         weights,
         recipe,
         calibration,
@@ -152,6 +151,14 @@ def train_initial_model(
         _compute_source_hash(specification),
         training,
     )
+    warnings += run_trial_turns(
+        runner, model, parameters, training_data=training_data, secret_data=secret_data
+    )
+    if specification.public_data is not None:
+        warnings += ("public_data is neither used nor published; move it into training_data",)
+    for warning in warnings:
+        _logger.warning("Warning: %s.", warning)
+    return model
 
 
 def save_initial_model(model: InitialModel, directory: Path) -> None:

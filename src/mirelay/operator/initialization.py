@@ -18,14 +18,16 @@ from mirelay.operator.initial_model import (
 from mirelay.operator.layout import NetworkLayout, OperatorConfig
 from mirelay.operator.node_files import NodeWriter
 from mirelay.operator.parameter_rules import (
+    check_gate_timeout,
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
 )
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.operator.staged_inputs import pack_directory, stage_inputs
+from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
-from mirelay.protocol.node_config import Peer
+from mirelay.protocol.node_config import Peer, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.types import BlobReference, encode_canonical_json
@@ -45,6 +47,7 @@ def plan_network(specification: NetworkSpecification) -> DailyEstimate:
     """Refuse unsafe parameters, and estimate a day. It creates the model, and trains nothing."""
     specification.check_data_paths()
     check_parameter_rules(specification.create_uncalibrated_parameters())
+    check_gate_timeout(specification.create_uncalibrated_parameters())
     manifest = load_model(specification)[0].manifest
     turn_bytes = _compute_turn_bytes(specification, manifest)
     parameters = _create_parameters(specification, turn_bytes)
@@ -72,7 +75,12 @@ def initialize_network(
         secret_data = pack_directory(task, specification.secret_data, pack_path)
         specification = replace(specification, secret_data=secret_data)
         model = calibrate_model(specification, on_progress)
-        _write_directories(specification, model, NetworkLayout(staging_directory))
+        _write_directories(specification, model, layout := NetworkLayout(staging_directory))
+        from mirelay.operator.process_check import check_new_process  # It imports torch.
+
+        config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
+        specification = replace(specification, secret_data=config.secret_data)
+        check_new_process(specification, model.weights, model.secret_data_hash)
     return model
 
 

@@ -42,7 +42,9 @@ class OfflineChain:
         *,
         seed: int,
         kept_version_count: int = 1,
+        initial_version: int = 0,
     ) -> None:
+        self._initial_version = initial_version  # The number of `model.weights`.
         self.runner, self.model, self.parameters = runner, model, parameters
         self.cache = OutputCache(runner, secret_data, seed)
         self._kept_version_count = max(kept_version_count, parameters.pipeline_depth)
@@ -53,7 +55,7 @@ class OfflineChain:
 
     @property
     def head_version(self) -> int:
-        return len(self.hashes) - 1
+        return self._initial_version + len(self.hashes) - 1
 
     @property
     def calibration(self) -> Calibration:

@@ -10,6 +10,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import CLIENT_VERSION, Parameters
 
 _MIN_LEASE_MS = 1000  # Four heartbeats, each with a round trip to another continent.
+_MIN_GATE_TIMEOUT_MS = 2000  # For a job poll, the download of the segments and a commit.
 _COMMIT_MS = 1000  # The least time for encoding, the self-check and the submission.
 
 
@@ -20,6 +21,17 @@ def check_parameter_rules(parameters: Parameters) -> None:
         *_list_liveness_violations(parameters),
     ]:
         raise ConfigError(" ".join(violations))
+
+
+def check_gate_timeout(parameters: Parameters) -> None:
+    """The calibration sizes one evaluation to 0.3 intervals, and a gate can need three."""
+    min_timeout_ms = max(_MIN_GATE_TIMEOUT_MS, 2 * parameters.interval_ms)
+    if parameters.gate_timeout_ms < min_timeout_ms:
+        raise ConfigError(
+            f"Honest turns are voided: gate_timeout_ms={parameters.gate_timeout_ms} must be at "
+            f"least {min_timeout_ms} for turn_duration_ms={parameters.turn_duration_ms} and "
+            f"pipeline_depth={parameters.pipeline_depth}."
+        )
 
 
 def check_upload_size(parameters: Parameters, turn_bytes: int) -> None:

@@ -12,22 +12,28 @@ from msgspec.structs import asdict
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.operator.administration import Change, Operator, find_differences
+from mirelay.operator.initial_model import InitialModel
+from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
 from mirelay.tasks.task import Task
-from mirelay.validation.calibration import encode_calibration
+from mirelay.validation.calibration import adapt_calibration, decode_calibration, encode_calibration
 from mirelay.validation.turn_settings import load_turn_settings
 
 # `adapt_calibration` follows the first two, and the third does not affect training.
 _UNCALIBRATED_KEYS = ("learning_rate", "decay_version_count", "export_version_count")
+# To the calibrated rate. Harm grows faster than its limit, and float32 rounds tiny steps to zero.
+_MIN_RATE_RATIO, _MAX_RATE_RATIO = 1 / 512, 2
 
 
 class _Revision(NamedTuple):
     number: int
     recipe: RecipeSettings
     calibration_json: str
+    status: NetworkStatus
+    has_recorded_recipe: bool  # False in a network of format 1.
 
 
 async def fetch_recipe(operator: Operator) -> RecipeSettings:
@@ -50,6 +56,7 @@ async def change_recipe(
                 f"The gate's limits were measured with {key}={old}, so honest turns could fail "
                 f"with {new}. Run `mirelay network recalibrate {key}={new}` instead."
             )
+    _check_learning_rate(previous, recipe)
     return await _record_revision(
         operator, previous, recipe, previous.calibration_json, explanation
     )
@@ -67,26 +74,21 @@ async def recalibrate_network(
 ) -> Change[RecipeSettings]:
     """Measure new limits with trial turns on the head, whose weights are then discarded."""
     # Imported here, because they load torch.
+    from mirelay.operator.secret_check import load_secret_file
+    from mirelay.operator.trial_turns import run_trial_turns
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
     from mirelay.validation.calibrator import calibrate_gate
 
     async with operator.connect() as client:
-        previous, status = await _fetch_revision(operator, client), await client.get_status()
-        recipe = _replace_settings(previous.recipe, values)
+        previous = await _fetch_revision(operator, client)
+        status, fields = previous.status, _collect_fixed_settings(previous, values)
         task = await _load_task(operator, client)
-        secret_examples = await asyncio.to_thread(task.load_dataset, secret_data)
-        if (fingerprint := secret_examples.compute_fingerprint()) != status.secret_data_hash:
-            raise ConfigError(
-                f"secret_data {secret_data} has hash {fingerprint}, but the ledger commits to "
-                f"{status.secret_data_hash}."
-            )
         training_examples = await asyncio.to_thread(task.load_dataset, training_data)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
     parameters, runner = status.parameters, ModelRunner(task)
-    # A network of format 1 has no label counts yet.
-    fields = {key: value for key, value in asdict(recipe).items() if value != ()}
+    secret_examples, _ = load_secret_file(runner, head, secret_data, status.secret_data_hash)
     recipe = fit_recipe(runner, training_examples, fields, seed=0, pretrained_weights=head)
     result = calibrate_gate(
         runner,
@@ -102,19 +104,74 @@ async def recalibrate_network(
         initial_version=status.version,
         on_progress=on_progress,
     )
+    warnings = result.warnings + run_trial_turns(
+        runner,
+        InitialModel(head, recipe, result.calibration, status.secret_data_hash),
+        parameters,
+        training_data=training_examples,
+        secret_data=secret_examples,
+        version=status.version,
+    )
+    await _require_unchanged_inputs(operator, status)
     calibration_json = encode_calibration(result.calibration)
     change = await _record_revision(operator, previous, recipe, calibration_json, explanation)
-    return msgspec.structs.replace(change, warnings=result.warnings)
+    return msgspec.structs.replace(change, warnings=warnings)
+
+
+def _check_learning_rate(previous: _Revision, recipe: RecipeSettings) -> None:
+    """Refuse a rate far from that of the trial turns. Only `recalibrate` has the data for more."""
+    changed_keys = sorted(find_differences(previous.recipe, recipe))
+    if changed_keys == ["export_version_count"]:
+        return
+    calibration = decode_calibration(previous.calibration_json)
+    adapted = adapt_calibration(calibration, recipe, previous.status.version)
+    ratio = adapted.typical_norm / calibration.typical_norm
+    if not _MIN_RATE_RATIO <= ratio <= _MAX_RATE_RATIO:
+        assignments = " ".join(f"{key}={getattr(recipe, key)}" for key in changed_keys)
+        raise ConfigError(
+            f"The next turn would have {ratio:.3g} times the learning rate with which the gate's "
+            "limits were measured, so honest turns could fail. Run `mirelay network recalibrate "
+            f"{assignments}` instead."
+        )
+
+
+def _collect_fixed_settings(previous: _Revision, values: Mapping[str, object]) -> dict[str, object]:
+    """Return the fields of the next recipe, without those that `fit_recipe` must measure."""
+    recipe, fields = previous.recipe, dict(values)
+    optimizer = fields.get("optimizer", recipe.optimizer)
+    needs_rate = optimizer != recipe.optimizer and "learning_rate" not in values
+    if needs_rate:
+        fields["learning_rate"] = 1.0  # A placeholder, with which the other fields are validated.
+    fields = asdict(_replace_settings(recipe, fields))
+    if needs_rate:
+        del fields["learning_rate"]
+    if not previous.has_recorded_recipe and "label_counts" not in values:
+        del fields["label_counts"]
+    return fields
+
+
+async def _require_unchanged_inputs(operator: Operator, previous: NetworkStatus) -> None:
+    """A calibration can take an hour, during which other commands may commit."""
+    async with operator.connect() as client:
+        status = await client.get_status()
+    differences = find_differences(previous, status)
+    differences |= find_differences(previous.parameters, status.parameters)
+    for key in ("secret_data_hash", "turn_duration_ms", "pipeline_depth"):
+        if key in differences:
+            old, new = differences[key]
+            raise ConfigError(
+                f"{key} changed from {old} to {new} during the calibration. Repeat the command."
+            )
 
 
 async def _fetch_revision(operator: Operator, client: NetworkClient) -> _Revision:
-    number = (await client.get_status()).recipe_revision
-    record = await client.get_recipe(number)
+    status = await client.get_status()
+    record = await client.get_recipe(number := status.recipe_revision)
     if record.recipe_json is not None:
         recipe = decode_recipe(record.recipe_json)
     else:  # Only a network of format 1 needs the task, whose imports take seconds.
         recipe, _ = load_turn_settings(await _load_task(operator, client), record)
-    return _Revision(number, recipe, record.calibration_json)
+    return _Revision(number, recipe, record.calibration_json, status, bool(record.recipe_json))
 
 
 async def _load_task(operator: Operator, client: NetworkClient) -> Task:
@@ -124,7 +181,13 @@ async def _load_task(operator: Operator, client: NetworkClient) -> Task:
 
 def _replace_settings(recipe: RecipeSettings, values: Mapping[str, object]) -> RecipeSettings:
     check_keys(dict(values), RecipeSettings)
-    return msgspec.convert({**asdict(recipe), **values}, RecipeSettings, strict=False)
+    fields = {**asdict(recipe), **values}
+    if isinstance(text := fields["label_counts"], str):
+        try:
+            fields["label_counts"] = msgspec.json.decode(text)
+        except msgspec.DecodeError:
+            raise ConfigError(f"label_counts={text} must be an array, such as [].") from None
+    return msgspec.convert(fields, RecipeSettings, strict=False)
 
 
 async def _record_revision(

@@ -51,10 +51,13 @@ def list_example_ids(dataset: Dataset) -> ExampleIds:
 
 
 def count_shared_examples(first: Dataset, second: Dataset) -> int:
-    """Without ids of their own, datasets are known to overlap only if they are equal."""
+    """Count inexact copies too. Datasets without ids are known to overlap only if equal."""
     if isinstance(first, IdentifiedDataset) and isinstance(second, IdentifiedDataset):
         ids = list_example_ids(second)
         if isinstance(second, AliasedDataset):
             ids = np.concatenate([ids, second.get_example_aliases()[0]])
-        return len(np.intersect1d(list_example_ids(first), ids)) + len(resolve_aliases(first, ids))
+        first_ids = list_example_ids(first)
+        if isinstance(first, ComparableDataset) and isinstance(second, ComparableDataset):
+            ids = np.concatenate([ids, first_ids[first.find_copies(second.read_signatures())]])
+        return len(np.intersect1d(first_ids, ids)) + len(resolve_aliases(first, ids))
     return len(first) if first.compute_fingerprint() == second.compute_fingerprint() else 0

@@ -34,6 +34,7 @@ from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
 from mirelay.weights.model_weights import Weights, average_weights
 
 MIN_TRAINING_EXAMPLE_COUNT = 256
+TYPICAL_CONCENTRATION = 0.3
 
 _SMALL_COLLECTION_SIZE = 100
 _LARGE_COLLECTION_SIZE = 3000
@@ -62,9 +63,9 @@ class _TurnPlan(NamedTuple):
 # The first turns from random weights are unlike all later ones, so they are not measured.
 _UNMEASURED_PLANS = [_TurnPlan(0.5, 100)] * 4
 _TYPICAL_PLANS = [
-    *(_TurnPlan(step_share, 0.3) for step_share in (0.25, 1, 0.1, 0.5, 0.25, 1, 0.1, 0.5)),
+    *(_TurnPlan(share, TYPICAL_CONCENTRATION) for share in (0.25, 1, 0.1, 0.5, 0.25, 1, 0.1, 0.5)),
     _TurnPlan(1, 0.1, is_probe=True),
-    _TurnPlan(2, 0.3, is_probe=True),
+    _TurnPlan(2, TYPICAL_CONCENTRATION, is_probe=True),
 ]
 _SINGLE_GROUP_PLANS = [
     _TurnPlan(0.5, 0, is_probe=True),
@@ -123,8 +124,8 @@ def calibrate_gate(
     lineage_hashes: list[str] = []
     for index, plan in enumerate(plans):
         turn_step_count = math.ceil(plan.step_share * step_count)
-        size = bisect_left(range(len(training_data)), turn_step_count, key=recipe.count_max_steps)
-        indices = sampler.draw_collection(max(size, _SMALL_COLLECTION_SIZE), plan.concentration)
+        size = compute_collection_size(recipe, turn_step_count, len(training_data))
+        indices = sampler.draw_collection(size, plan.concentration)
         if plan.has_epoch_limit:
             turn_step_count = min(turn_step_count, recipe.count_max_steps(len(indices)))
         if plan.is_probe:
@@ -172,6 +173,12 @@ def calibrate_gate(
     return CalibrationResult(versions[-1], calibration, warnings)
 
 
+def compute_collection_size(recipe: RecipeSettings, step_count: int, max_size: int) -> int:
+    """Return the size of the smallest collection on which a turn has `step_count` steps."""
+    size = bisect_left(range(max_size), step_count, key=recipe.count_max_steps)
+    return max(size, _SMALL_COLLECTION_SIZE)
+
+
 def check_datasets(training_data: Dataset, secret_data: Dataset) -> None:
     for name, dataset, min_count in (
         ("secret_data", secret_data, MIN_SECRET_EXAMPLE_COUNT),
@@ -189,6 +196,12 @@ def _measure_turn(
     cache: OutputCache, lineage_hashes: list[str], parent: Weights, child: Weights, step_count: int
 ) -> MeasuredTurn:
     """Append the hash of `parent` to `lineage_hashes`, and measure `child`."""
+    tensor_norms = weight_checks.compute_tensor_norms(parent, child)
+    if not any(tensor_norms.values()):
+        raise CalibrationError(
+            "a warm-up turn did not change the weights; either the learning rate is so high that "
+            "the gradients have vanished, or so low that float32 rounds each step to zero"
+        )
     before, after = (HashedWeights(weights.compute_hash(), weights) for weights in (parent, child))
     offsets = range(MAX_GATE_EXAMPLE_COUNT)
     comparison = compare_versions(cache, before, after, offsets)
@@ -200,7 +213,7 @@ def _measure_turn(
         lineage_hashes.append(before.weights_hash)
     return MeasuredTurn(
         step_count=step_count,
-        tensor_norms=weight_checks.compute_tensor_norms(parent, child),
+        tensor_norms=tensor_norms,
         scale_changes=weight_checks.compute_scale_changes(parent, child),
         buffer_changes=weight_checks.compute_buffer_changes(parent, child),
         cosine=cache.copy_detector.compute_max_cosine(child, parent),

@@ -14,13 +14,14 @@ from mirelay.protocol.check_cache import add_passed_checks, record_passed_checks
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.records import Receipt
-from mirelay.protocol.signing import Purpose, SignedMessage
+from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.types import Message, decode_json
 from mirelay.replica.lost_requests import refuse_lost_request
 from mirelay.replica.routes import batches
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import (
+    CONNECTION,
     create_json_response,
     read_body,
 )
@@ -70,7 +71,7 @@ class WriteApi:
         return self._core.get_ledger().state
 
     async def post_request(self, request: web.Request) -> web.Response:
-        body = await read_body(request, api.MAX_REQUEST_BYTES)
+        body = await self._read_request_body(request)
         message, operation = admit_message(
             self._core, body, Purpose.REQUEST, commands.REQUEST_DECODER
         )
@@ -90,6 +91,21 @@ class WriteApi:
             ):
                 return await self._forward_in_batch(item)
             return await self._commit_request(message, operation)
+
+    async def _read_request_body(self, request: web.Request) -> bytes:
+        """Only a message that names the operator as its signer may exceed `MAX_REQUEST_BYTES`."""
+        if (request.content_length or 0) <= api.MAX_REQUEST_BYTES:
+            return await read_body(request, api.MAX_REQUEST_BYTES)
+        connection = request.get(CONNECTION)
+        with self._quotas.large_requests.acquire(connection.quota_key if connection else "A peer"):
+            body = await read_body(request, api.MAX_OPERATOR_REQUEST_BYTES)
+        operator_key = self._state.genesis.operator_key
+        with contextlib.suppress(RequestError):
+            if decode_json(body, SIGNED_MESSAGE_DECODER).signer == operator_key:
+                return body
+        raise RequestError(
+            ErrorCode.REQUEST_TOO_LARGE, f"The body exceeds {api.MAX_REQUEST_BYTES} bytes."
+        )
 
     async def post_batch(self, request: web.Request) -> web.Response:
         """The caller must be a replica, since the signatures are not verified again."""

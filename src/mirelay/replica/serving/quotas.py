@@ -104,6 +104,7 @@ class Quotas:
         self.downloads = ConcurrencyLimit("downloads", per_key=128, total=256)
         self.presence_polls = ConcurrencyLimit("presence polls", per_key=4, total=256)
         self.upload_chunks = ConcurrencyLimit("upload chunks", per_key=8, total=64)
+        self.large_requests = ConcurrencyLimit("large requests", per_key=4, total=32)
         self.redemptions = ConcurrencyLimit("redemptions", per_key=1, total=4096)
         self.join_requests = ConcurrencyLimit("registrations and tickets", per_key=4, total=256)
         self.forwarded_requests = ConcurrencyLimit("forwarded requests", per_key=8, total=64)

@@ -1,0 +1,74 @@
+"""Checks that a new process, like a validator or a contributor, computes the operator's results.
+
+Importing this module imports torch. As a program, it is that new process.
+"""
+
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from mirelay.operator.initial_model import load_specified_task
+from mirelay.operator.specification import NetworkSpecification
+from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.random_state import GlobalRandomState
+from mirelay.tasks.runner import Losses, ModelRunner
+from mirelay.weights.model_weights import Weights
+from mirelay.weights.snapshot import load_weights, save_weights
+
+_EXAMPLE_COUNT = 32
+_RELATIVE_TOLERANCE = 1e-4  # Of the mean loss. Both processes run the float32 reference backend.
+
+
+def check_new_process(
+    specification: NetworkSpecification, weights: Weights, secret_data_hash: str
+) -> None:
+    """Require that process to get `secret_data_hash`, and this process's losses of `weights`."""
+    with tempfile.TemporaryDirectory() as name:
+        save_weights(weights, Path(name, "weights"))
+        process = subprocess.run(
+            [sys.executable, "-P", "-m", __name__, name],
+            input=pickle.dumps(specification),
+            capture_output=True,
+            env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+            check=False,
+        )
+        if process.returncode:
+            last_line = process.stderr.decode(errors="replace").strip().rpartition("\n")[2]
+            raise ConfigError(
+                "A new process cannot evaluate the validators' copy of secret_data, and exits "
+                f"with {process.returncode}: {last_line}"
+            )
+        actual_hash, losses = pickle.loads(Path(name, "result").read_bytes())
+    if actual_hash != secret_data_hash:
+        raise ConfigError(
+            f"secret_data had hash {secret_data_hash}, but validators would get {actual_hash}. "
+            "Either the file changed, or compute_fingerprint depends on the process or the path."
+        )
+    _, expected_losses = _evaluate_sample(specification, weights)
+    tolerance = _RELATIVE_TOLERANCE * float(np.abs(np.nan_to_num(expected_losses)).mean())
+    if not np.allclose(losses, expected_losses, rtol=0, atol=tolerance, equal_nan=True):
+        raise ConfigError(
+            "Two processes compute different losses from the same weights and examples. The task "
+            "has random state outside the model's state_dict(), such as a buffer with "
+            "persistent=False. Register it as a persistent buffer, or create it from a fixed seed."
+        )
+
+
+def _evaluate_sample(specification: NetworkSpecification, weights: Weights) -> tuple[str, Losses]:
+    runner = ModelRunner(load_specified_task(specification))
+    dataset = runner.task.load_dataset(specification.secret_data)
+    indices = np.linspace(0, len(dataset) - 1, _EXAMPLE_COUNT, dtype=np.int64)
+    with GlobalRandomState(0).activate():
+        return dataset.compute_fingerprint(), runner.compute_losses(weights, dataset, indices)
+
+
+if __name__ == "__main__":
+    result = _evaluate_sample(
+        pickle.load(sys.stdin.buffer), load_weights(Path(sys.argv[1], "weights"))
+    )
+    Path(sys.argv[1], "result").write_bytes(pickle.dumps(result))

@@ -1,0 +1,67 @@
+"""Runs honest turns on the exact weights, recipe and limits that a ledger entry would publish."""
+
+import dataclasses
+import math
+from collections import Counter
+
+import numpy as np
+
+from mirelay.operator.initial_model import InitialModel
+from mirelay.operator.offline_chain import OfflineChain
+from mirelay.protocol.network import Parameters
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import Dataset
+from mirelay.validation.calibration import CalibrationError, decode_calibration, encode_calibration
+from mirelay.validation.calibrator import TYPICAL_CONCENTRATION, compute_collection_size
+from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
+
+# Over a quarter are full turns at the start, so a head that accepts only short turns fails.
+_STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)
+
+
+def run_trial_turns(
+    runner: ModelRunner,
+    model: InitialModel,
+    parameters: Parameters,
+    *,
+    training_data: Dataset,
+    secret_data: Dataset,
+    version: int = 0,
+) -> tuple[str, ...]:
+    """Return warnings, or raise if the self-check and the gate fail over a quarter of the turns.
+
+    `version` is the number of `model.weights`. An accepted turn is the parent of the next one.
+    """
+    calibration, recipe = decode_calibration(encode_calibration(model.calibration)), model.recipe
+    model, generator = dataclasses.replace(model, calibration=calibration), np.random.default_rng(1)
+    # A contributor trains for the whole turn, even if the calibration's `step_count` is lower.
+    timed_step_count = WarmupTrainer(
+        runner,
+        recipe,
+        training_data,
+        version=version,
+        bits_per_parameter=parameters.bits_per_parameter,
+        random_generator=generator,
+    ).measure_step_count(model.weights, parameters.turn_duration_ms / 1000)
+    step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
+    chain = OfflineChain(runner, model, parameters, secret_data, seed=0, initial_version=version)
+    sampler, reasons = CollectionSampler(training_data, generator), Counter[str]()
+    for index, share in enumerate(_STEP_SHARES):
+        size = compute_collection_size(recipe, math.ceil(share * step_count), len(training_data))
+        indices = sampler.draw_collection(size, TYPICAL_CONCENTRATION)
+        # These turns may share examples, unlike contributors' turns, and would count as copies.
+        chain.cache.copy_detector = chain.cache.copy_detector.with_samples({})
+        child = chain.train_child(training_data, indices, step_count, seed=index)
+        if reason := chain.submit_child(child).reason:
+            reasons[reason] += 1
+    if not reasons:
+        return ()
+    causes = ", ".join(f"{count} as {reason}" for reason, count in reasons.most_common())
+    message = (
+        f"the gate would refuse {reasons.total()} of {len(_STEP_SHARES)} honest turns after "
+        f"version {version} ({causes}); change the learning rate, lower epoch_limit, or calibrate "
+        f"with a step count nearer to the {step_count} steps of a full turn"
+    )
+    if reasons.total() > len(_STEP_SHARES) / 4:
+        raise CalibrationError(message)
+    return (message,)
