@@ -40,7 +40,7 @@ def test_version_0_whose_children_fail_the_gate_is_refused(tmp_path, monkeypatch
     calibrate_model(specification)
     monkeypatch.setattr(InitialTrainer, "train_weights", return_other_weights)
     with pytest.raises(
-        CalibrationError, match=r"refuse \d of 8 honest turns after version 0 \(\d as"
+        CalibrationError, match=r"refuse 5 of \d+ honest turns after version 0 \(\d as"
     ):
         calibrate_model(specification)
 

@@ -67,7 +67,7 @@ async def test_limits_that_refuse_children_of_the_head_are_not_committed(tmp_pat
     original_function = calibrator.calibrate_gate
     async with run_regression_network(tmp_path) as network:
         monkeypatch.setattr(calibrator, "calibrate_gate", calibrate_gate)
-        with pytest.raises(CalibrationError, match="8 as no_benefit"):
+        with pytest.raises(CalibrationError, match="5 as no_benefit"):
             await run_recalibration(network)
         assert (await network.client.get_status()).recipe_revision == 0
 

@@ -15,8 +15,11 @@ from mirelay.validation.calibration import CalibrationError, decode_calibration,
 from mirelay.validation.calibrator import TYPICAL_CONCENTRATION, compute_collection_size
 from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
 
-# Over a quarter are full turns at the start, so a head that accepts only short turns fails.
-_STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)
+_STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)  # Of a full turn, in one round.
+_MAX_FAILURES_PER_ROUND = len(_STEP_SHARES) // 4
+_MAX_ROUND_COUNT = 2  # The second runs only if the first exceeds that limit.
+# Of a full turn. Consecutive turns on the same examples overfit, which contributors' do not.
+_MAX_EXAMPLE_SHARE = 0.25
 
 
 def run_trial_turns(
@@ -46,22 +49,29 @@ def run_trial_turns(
     step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
     chain = OfflineChain(runner, model, parameters, secret_data, seed=0, initial_version=version)
     sampler, reasons = CollectionSampler(training_data, generator), Counter[str]()
-    for index, share in enumerate(_STEP_SHARES):
-        size = compute_collection_size(recipe, math.ceil(share * step_count), len(training_data))
+    for turn_count, planned_share in enumerate(_MAX_ROUND_COUNT * _STEP_SHARES, start=1):
+        # If the head accepts only short turns, contributors with large collections cannot pass it.
+        share = planned_share if chain.head_version > version else 1
+        max_size = int(share * _MAX_EXAMPLE_SHARE * len(training_data))
+        size = compute_collection_size(recipe, math.ceil(share * step_count), max_size)
         indices = sampler.draw_collection(size, TYPICAL_CONCENTRATION)
         # These turns may share examples, unlike contributors' turns, and would count as copies.
         chain.cache.copy_detector = chain.cache.copy_detector.with_samples({})
-        child = chain.train_child(training_data, indices, step_count, seed=index)
+        child = chain.train_child(training_data, indices, step_count, seed=turn_count)
         if reason := chain.submit_child(child).reason:
             reasons[reason] += 1
+        if reasons.total() > _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND or (
+            turn_count == len(_STEP_SHARES) and reasons.total() <= _MAX_FAILURES_PER_ROUND
+        ):
+            break
     if not reasons:
         return ()
     causes = ", ".join(f"{count} as {reason}" for reason, count in reasons.most_common())
     message = (
-        f"the gate would refuse {reasons.total()} of {len(_STEP_SHARES)} honest turns after "
+        f"the gate would refuse {reasons.total()} of {turn_count} honest turns after "
         f"version {version} ({causes}); change the learning rate, lower epoch_limit, or calibrate "
         f"with a step count nearer to the {step_count} steps of a full turn"
     )
-    if reasons.total() > len(_STEP_SHARES) / 4:
+    if reasons.total() > turn_count / 4:
         raise CalibrationError(message)
     return (message,)
