@@ -64,6 +64,7 @@ class Process:
             now_ms=self.now_ms,
             log_loss=machine.log_loss,
             is_trust_overridden=is_override,
+            get_wall_time_ms=lambda: cluster.get_wall_time_ms(),
         )
         self.update_limit()
         self._schedule_step(cluster.random.randrange(cluster.tick_interval_ms), self._handle_tick)
@@ -174,6 +175,7 @@ class Cluster:
         # Maps a message to the delay of each delivered copy.
         self.get_delays = lambda message: [1]
         self.is_blob_available = lambda payload: True
+        self.get_wall_time_ms = lambda: self.now_ms
         self.machines = [Machine() for _ in self.replica_ids]
         self.processes = [None] * replica_count
         self._events = []

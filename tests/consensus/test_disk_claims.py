@@ -87,8 +87,9 @@ def test_storing_the_missed_rejoin_ends_the_trust_in_the_disk(monkeypatch):
 def test_leader_that_crashed_before_storing_its_first_entry_stays_active():
     cluster, leader_id, (successor_id, stopped_id) = start_cluster()
     cluster.stop_replica(stopped_id)
+    term = cluster.get_node(leader_id).term + 1
     cluster.processes[leader_id].transfer_leadership(successor_id)
-    cluster.run_until(lambda: cluster.get_node(successor_id).durable_hard_state.term == 3)
+    cluster.run_until(lambda: cluster.get_node(successor_id).durable_hard_state.term == term)
     machine = cluster.machines[successor_id]
     machine.is_disk_frozen = True
     cluster.run_for(100)
@@ -98,7 +99,7 @@ def test_leader_that_crashed_before_storing_its_first_entry_stays_active():
     # A write of the next process removes the crashed one's nonce from the hard state.
     cluster.set_partition()
     process = cluster.processes[successor_id]
-    process.run_step(process.receive_message, TermNotice(leader_id, successor_id, 4, 1))
+    process.run_step(process.receive_message, TermNotice(leader_id, successor_id, term + 1, 1))
     cluster.run_for(10)
     cluster.heal_network()
     restart_replica(cluster, successor_id)

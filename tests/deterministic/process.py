@@ -46,6 +46,7 @@ class Process:
             random=world.random,
             now_ms=self.now_ms,
             log_loss=machine.log_loss,
+            get_wall_time_ms=lambda: self.now_ms,  # Each process has another clock offset.
         )
         peers = PeerDirectory(self.replica_id, machine.configured_peers)
         inventory = BlobInventory(machine.blob_sizes)

@@ -30,6 +30,12 @@ class BufferedLog:
             return self._store.get_term(index)
         return self._buffer[index - self.durable_index - 1].term
 
+    def has_entry(self, index: int, term: int) -> bool:
+        return index <= self.last_index and self.get_term(index) == term
+
+    def compute_digest(self, index: int) -> bytes | None:
+        return self.get_entries(index, index + 1)[0].compute_digest() if index else None
+
     def get_entries(self, start_index: int, stop_index: int) -> list[Entry]:
         """Return a prefix of [start_index, stop_index) with at most `MAX_BATCH_BYTES`."""
         check_index_range(start_index, stop_index, self.last_index)

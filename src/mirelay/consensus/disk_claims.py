@@ -51,6 +51,8 @@ class ClaimVerifier:
         scan = self._scans.get(peer_id)
         if scan is None or scan.boot_nonce != boot_nonce:
             scan = self._scans[peer_id] = _Scan(boot_nonce, claim.commit_index)
+            if not self._log.has_entry(claim.commit_index, claim.commit_term):
+                scan.is_valid = False
         for _ in range(_MAX_SCANNED_BATCHES):
             if scan.is_valid is not None:
                 break

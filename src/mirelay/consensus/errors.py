@@ -13,6 +13,10 @@ class InvariantError(RuntimeError):
     """A safety invariant of the protocol does not hold. The host must stop."""
 
 
+class HistoryConflictError(InvariantError):
+    """The leader's log and this one continue a common prefix differently, as after a restore."""
+
+
 class LogCorruptionError(RuntimeError):
     """The log cannot be read or fails verification. The host must stop."""
 

@@ -1,5 +1,6 @@
 """The follower role for one term: accepting entries and reporting progress."""
 
+from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.messages import AppendReply, AppendRequest, Entry, Rejection
 from mirelay.consensus.state import NodeState
 
@@ -26,7 +27,9 @@ class Follower:
         if request.sent_ms >= self._newest_request.sent_ms:
             self._newest_request = request
         previous_index, previous_term = request.previous_index, request.previous_term
-        if previous_index <= log.last_index and log.get_term(previous_index) == previous_term:
+        if log.has_entry(previous_index, previous_term):
+            if request.previous_digest is not None and previous_index > self._matched_index:
+                self._require_digest(previous_index, request.previous_digest)
             self._store_new_entries(request.entries)
             self._matched_index = max(self._matched_index, previous_index + len(request.entries))
         else:
@@ -71,6 +74,11 @@ class Follower:
         for offset, entry in enumerate(entries):
             if entry.index <= self._matched_index:
                 continue
-            if entry.index > log.last_index or log.get_term(entry.index) != entry.term:
+            if not log.has_entry(entry.index, entry.term):
                 self._state.store_entries(entries[offset:])
                 return
+            self._require_digest(entry.index, entry.compute_digest())
+
+    def _require_digest(self, index: int, expected_digest: bytes) -> None:
+        if self._state.log.compute_digest(index) != expected_digest:
+            raise HistoryConflictError(f"entry {index} has the same term and another payload")

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import lru_cache
 
 from mirelay.consensus.errors import InvalidMessageError
 from mirelay.consensus.messages import (
@@ -37,6 +38,8 @@ class Leader:
         self._state = state
         self._heartbeat_interval_ms = heartbeat_interval_ms
         self._rejoins: set[Rejoin] = set()
+        # A leader replaces none of its entries.
+        self._compute_digest = lru_cache(2 * state.replica_count)(state.log.compute_digest)
         self.transfer: Transfer | None = None
         self.elected_ms = state.now_ms
         self.quorum_contact_ms = quorum_contact_ms
@@ -158,4 +161,5 @@ class Leader:
             previous_term=state.log.get_term(previous_index),
             commit_index=state.commit_index,
             entries=entries,
+            previous_digest=self._compute_digest(previous_index),
         )

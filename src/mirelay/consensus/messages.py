@@ -3,6 +3,7 @@
 from typing import Annotated
 
 import msgspec
+from blake3 import blake3
 
 from mirelay.consensus.errors import InvalidMessageError
 
@@ -41,15 +42,20 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     def payload_size(self) -> int:
         return len(self.payload) if isinstance(self.payload, bytes) else 0
 
+    def compute_digest(self) -> bytes:
+        return blake3(msgspec.msgpack.encode(self)).digest(length=16)
+
 
 class DiskClaim(msgspec.Struct, frozen=True, array_like=True):
     """Sent by a process that is ACTIVE only because its write counter matched its disk.
 
-    The disk is old if a `Rejoin` of that replica after `commit_index` has an unknown nonce.
+    The disk is old if a `Rejoin` of that replica after `commit_index` has an unknown nonce, or
+    if entry `commit_index` belongs to another history.
     """
 
     commit_index: Unsigned
     known_nonces: frozenset[Unsigned]
+    commit_term: Unsigned
 
 
 class Header(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -101,6 +107,8 @@ class AppendRequest(Request, frozen=True):
     previous_term: Unsigned
     commit_index: Unsigned
     entries: tuple[Entry, ...]
+    # Of entry `previous_index`. Two histories of a restored ledger can share an index and a term.
+    previous_digest: bytes | None = None
 
     def __post_init__(self) -> None:
         minimum_term = self.previous_term

@@ -5,6 +5,7 @@ write from `take_write`, updates its `WriteCounter`, and sends the result of `ta
 """
 
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -71,7 +72,7 @@ class RaftNode:
     `boot_nonce` is a fresh random unsigned 64-bit integer. Unless `is_disk_trusted`, the node is
     RECOVERING until its own `Rejoin` entry is committed. A trusted node also becomes RECOVERING if
     the replica turns out to have run on another disk, unless `is_trust_overridden` by the operator.
-    `now_ms` is a monotonic clock.
+    `now_ms` is a monotonic clock, and `get_wall_time_ms` returns the Unix time.
     """
 
     def __init__(
@@ -86,12 +87,16 @@ class RaftNode:
         now_ms: int,
         is_trust_overridden: bool = False,
         log_loss: LogLoss | None = None,
+        get_wall_time_ms: Callable[[], int] = lambda: 0,
     ) -> None:
         if not 0 <= boot_nonce < 1 << 64:
             raise ValueError(f"boot_nonce is {boot_nonce}, expected an unsigned 64-bit integer")
         # While the host sets it, a RECOVERING node stays so although its log has recovered.
         self.is_activation_deferred = False
+        # While the host sets it, this node votes and follows, but does not campaign.
+        self.is_campaign_disabled = False
         self._config = config
+        self._get_wall_time_ms = get_wall_time_ms
         self._random = random
         self._state = NodeState(
             replica_id=config.replica_id,
@@ -234,7 +239,8 @@ class RaftNode:
             self._check_commits()
         elif now_ms >= self._election_deadline_ms and self._is_vote_durable:
             self._suspend_campaign()
-            if self.last_index > 0 and not self._state.lacks_known_commits:
+            has_usable_log = self.last_index > 0 and not self._state.lacks_known_commits
+            if has_usable_log and not self.is_campaign_disabled:
                 self._start_election(is_pre_vote=True)
         self._apply_transitions()
 
@@ -378,7 +384,9 @@ class RaftNode:
         if isinstance(message, AppendReply):
             message = replace(message, fetched_bytes=self._fetched_bytes)
         if isinstance(message, AppendReply | VoteReply) and self._known_nonces is not None:
-            message = replace(message, disk_claim=DiskClaim(self.commit_index, self._known_nonces))
+            commit_term = self._state.log.get_term(self.commit_index)
+            claim = DiskClaim(self.commit_index, self._known_nonces, commit_term)
+            message = replace(message, disk_claim=claim)
         return message
 
     def _distrust_disk(self) -> None:
@@ -453,7 +461,8 @@ class RaftNode:
     def _handle_transfer_request(self, request: TransferRequest) -> None:
         """Only the pre-vote is skipped, so the votes protect the log as in any election."""
         is_current = request.term == self.term and request.last_index == self.last_index
-        if is_current and self._follower and self.is_active and not self._state.is_limited:
+        can_lead = self.is_active and not self._state.is_limited and not self.is_campaign_disabled
+        if is_current and self._follower and can_lead:
             self._become_candidate()
 
     def _defer_campaign(self, request: VoteRequest) -> None:
@@ -507,7 +516,7 @@ class RaftNode:
         for election in self._list_elections():
             if (contact_ms := election.get_quorum_contact_ms()) is not None:
                 if election.is_pre_vote:
-                    self._become_candidate()
+                    self._become_candidate(is_cold_start=not election.has_active_majority)
                 elif self._is_vote_durable:
                     self._become_leader(contact_ms, is_cold_start=not election.has_active_majority)
                 break
@@ -555,9 +564,13 @@ class RaftNode:
         self._leader = self._election = self._overdue_election = self._leader_id = None
         self._reset_election_timer()
 
-    def _become_candidate(self) -> None:
-        state = self._state
-        self._enter_term(state.term + 1)
+    def _become_candidate(self, *, is_cold_start: bool = False) -> None:
+        """If entries may be lost, only the wall clock gives a term above all of theirs."""
+        state, term = self._state, self._state.term + 1
+        is_overriding = state.is_trust_overridden and not state.has_recovered
+        if (is_cold_start or is_overriding) and state.replica_count > 1:
+            term = max(term, self._get_wall_time_ms())
+        self._enter_term(term)
         state.voted_for = Vote(state.replica_id, state.boot_nonce)
         self._start_election(is_pre_vote=False)
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from mirelay.consensus.buffered_log import BufferedLog
-from mirelay.consensus.errors import InvariantError
+from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.log import LogLoss, Vote
 from mirelay.consensus.messages import Entry, NonceVector, Rejoin, Request
 
@@ -111,7 +111,7 @@ class NodeState:
         """Replace all entries from `entries[0].index` on."""
         first_index = entries[0].index
         if first_index <= self.commit_index:
-            raise InvariantError(
+            raise HistoryConflictError(
                 f"entry {first_index} of term {entries[0].term} conflicts with the log, "
                 f"which is committed through index {self.commit_index}"
             )

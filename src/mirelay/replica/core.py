@@ -107,6 +107,8 @@ class ReplicaCore:
         self._derived_bodies: Table[int, bytes] = Table()
         if restored_state is not None:
             self._restore_state(restored_state)
+        elif node.last_index > 0:  # A salvaged log can vote before it applies an entry.
+            self._check_network_id(read_genesis_entry(node.get_entries(1, 2)[0]).hash)
         index = self.applied_index
         while entries := node.get_entries(index + 1, node.last_index + 1):
             self._record_entries(entries)
@@ -309,12 +311,15 @@ class ReplicaCore:
     def _get_body(self, applied_entry: Entry) -> bytes:
         return self._derived_bodies.get(applied_entry.index) or cast(bytes, applied_entry.payload)
 
-    def _set_ledger(self, ledger: Ledger) -> None:
-        if ledger.state.network_id != self.network_id:
+    def _check_network_id(self, network_id: str) -> None:
+        if network_id != self.network_id:
             raise LedgerInvariantError(
-                f"The log belongs to network {ledger.state.network_id}, "
+                f"The log belongs to network {network_id}, "
                 f"and the configuration names {self.network_id}."
             )
+
+    def _set_ledger(self, ledger: Ledger) -> None:
+        self._check_network_id(ledger.state.network_id)
         self._ledger = ledger
 
     def _update_acknowledgment_limit(self) -> None:

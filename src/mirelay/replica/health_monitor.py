@@ -96,7 +96,8 @@ class HealthMonitor:
             sent_ms=now_ms,
             echo_nonce=peer.report.boot_nonce if peer else None,
             echo_ms=peer.report.sent_ms + now_ms - peer.received_ms if peer else 0,
-            round_trip_ms=self.compute_round_trip_ms(now_ms),
+            # Without a round trip, the leader does not select this replica as its successor.
+            round_trip_ms=None if node.is_campaign_disabled else self.compute_round_trip_ms(now_ms),
             write_latency_ms=self.compute_write_latency_ms(now_ms),
             validator_count=self.count_validators(now_ms),
         )

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from mirelay.consensus.errors import LogCorruptionError
+from mirelay.consensus.errors import HistoryConflictError, LogCorruptionError
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
@@ -56,6 +56,7 @@ class ReplicaRuntime:
         self.entry_observers: list[Callable[[Sequence[LedgerEntry]], None]] = []
         self.transport = PeerTransport(core.peers, ssl_context, self._enqueue_message)
         self.are_blobs_needed = asyncio.Event()
+        self.history_conflict: str | None = None  # Why this process only reports its status.
         self._log = snapshots.log
         self._counter = counter
         self._was_active = core.node.is_active
@@ -73,9 +74,26 @@ class ReplicaRuntime:
     async def run(self) -> None:
         try:
             await self._advance_forever()
+        except HistoryConflictError as error:
+            await self._report_history_conflict(error)
         finally:
             # Requests that are still queued must not read state that is stale or being closed.
             self.core.is_serving = False
+
+    async def _report_history_conflict(self, error: HistoryConflictError) -> None:
+        """Keep the disk and the status route until the operator has selected one history."""
+        node = self.core.node
+        self.history_conflict = (
+            f"This log, which ends at index {node.last_index}, and that of replica "
+            f"{node.leader_id} are different histories, as after a disaster recovery: {error}. "
+            "To keep that replica's history, stop this one and move its data directory aside. To "
+            "keep this history, stop all replicas and move every other data directory aside, "
+            "which loses their later entries. Then start the stopped replicas."
+        )
+        _logger.error("%s", self.history_conflict)
+        self.core.is_serving, self.core.proposer = False, None
+        self.announce_change()
+        await asyncio.Event().wait()
 
     async def hand_over_on_cancellation(self, serving: Coroutine[None, None, None]) -> None:
         """Run `serving`, which calls `run`. A cancellation reaches it only after a handover."""
@@ -155,8 +173,9 @@ class ReplicaRuntime:
         self.schedule_advance()
 
     def _enqueue_message(self, identity: NodeIdentity, message: Message) -> None:
-        self._inbox.append((identity, message))
-        self.schedule_advance()
+        if self.history_conflict is None:
+            self._inbox.append((identity, message))
+            self.schedule_advance()
 
     def _deliver_inputs(self) -> None:
         if self._log_error is not None:

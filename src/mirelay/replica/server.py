@@ -3,6 +3,7 @@
 import asyncio
 import random
 import secrets
+import time
 from collections.abc import Coroutine, Iterator
 from contextlib import AsyncExitStack, aclosing, closing, contextmanager
 
@@ -16,6 +17,7 @@ from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.protocol import tls_contexts
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -23,6 +25,7 @@ from mirelay.replica.blobs.rebuilder import VersionRebuilder
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.replay import ReplayProcess
 from mirelay.replica.blobs.served_files import ServedFiles
+from mirelay.replica.certificate_expiry import step_down_at_expiry
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.log_scrubber import scrub_log, scrub_structure
@@ -133,6 +136,7 @@ async def run_replica(
             connections.close_expired_connections(),
             workers.run(public_handler),
             probes.run(),
+            step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
         )
         await runtime.hand_over_on_cancellation(serving)
@@ -174,6 +178,7 @@ def _create_core(
         now_ms=get_monotonic_ms(),
         is_trust_overridden=is_trust_overridden,
         log_loss=read_log_loss(snapshots.log.path),
+        get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
     )
     inventory = BlobInventory(blobs.list_sizes())
     peers = PeerDirectory(config.index, config.replicas)

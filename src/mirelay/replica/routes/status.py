@@ -35,6 +35,7 @@ class StatusApi:
     ) -> None:
         self._data_directory = config.data_directory
         self._certificate_expiry_s = get_expiry_s(config.certificate_file.read_bytes())
+        self._runtime = runtime
         self._core = runtime.core
         self._leadership = runtime.leadership
         self._lag_monitor = runtime.lag_monitor
@@ -88,6 +89,7 @@ class StatusApi:
     def describe_replica(self) -> api.ReplicaStatus:
         core, inventory = self._core, self._core.inventory
         checkpoint_problem = self._checkpoint_manager.describe_missing_base()
+        conflict = self._runtime.history_conflict
         return api.ReplicaStatus(
             replica_id=core.peers.replica_id,
             is_serving=core.is_serving,
@@ -102,7 +104,7 @@ class StatusApi:
             missing_blob_count=inventory.missing_count,
             missing_blob_bytes=inventory.missing_bytes,
             scrub=self._repair.scrubber.progress,
-            repair_error=self._repair.fetcher.fetch_error or checkpoint_problem,
+            repair_error=conflict or self._repair.fetcher.fetch_error or checkpoint_problem,
             free_disk_bytes=self._measure_free_disk(),
             certificate_expiry_s=self._certificate_expiry_s,
             max_rules_version=MAX_RULES_VERSION,
@@ -169,7 +171,7 @@ class StatusApi:
             return None
 
     def _get_recovery_state(self, lacks_checkpoint: bool) -> RecoveryState:
-        if not self._core.node.is_active:
+        if not self._core.node.is_active or self._runtime.history_conflict:
             return RecoveryState.RECOVERING
         if self._core.inventory.missing_count or lacks_checkpoint:
             return RecoveryState.REPAIRING
