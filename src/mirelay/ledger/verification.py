@@ -96,7 +96,8 @@ def verify_ledger(lines: Iterable[bytes]) -> VerificationSummary:
             continue
         try:
             stored_entry = STORED_ENTRY_DECODER.decode(line)
-            require_unambiguous_json(line)
+            # An event's deadline is a sum, which the rules do not limit.
+            require_unambiguous_json(line, allows_large_integers=True)
             entry = decode_entry(stored_entry)
             _check_index(ledger, entry)
             if (ledger.state.rules_version if ledger else entry.rules_version) == 1:

@@ -26,11 +26,13 @@ def _require_exact_integer(text: str) -> None:
 _DECODER = json.JSONDecoder(
     object_pairs_hook=_require_unique_keys, parse_int=_require_exact_integer
 )
+_KEY_DECODER = json.JSONDecoder(object_pairs_hook=_require_unique_keys)
 
 
-def require_unambiguous_json(data: bytes | str) -> None:
+def require_unambiguous_json(data: bytes | str, *, allows_large_integers: bool = False) -> None:
     """Raise `malformed_request` for a duplicate key, or an integer that a double would round."""
+    decoder = _KEY_DECODER if allows_large_integers else _DECODER
     try:
-        _DECODER.decode(data if isinstance(data, str) else data.decode())
+        decoder.decode(data if isinstance(data, str) else data.decode())
     except (ValueError, RecursionError) as error:
         raise RequestError(ErrorCode.MALFORMED_REQUEST, f"Invalid message: {error}") from error

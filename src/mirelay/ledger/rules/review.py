@@ -98,6 +98,12 @@ def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons
 
 
 def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[Event]:
+    if state.rules_version >= 3 and state.closure is not None:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            "The network is closed, so its versions are final. `mirelay model export --version` "
+            "exports an earlier one.",
+        )
     if not state.is_in_lineage(request.version):
         raise RequestError(
             ErrorCode.STATE_CONFLICT,

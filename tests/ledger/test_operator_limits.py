@@ -1,0 +1,37 @@
+"""Huge durations, and reverts in a closed network."""
+
+import pytest
+
+from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.verification import verify_ledger
+from mirelay.protocol import commands
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.types import MAX_INTEGER
+from tests.ledger.driver import OPERATOR, LedgerDriver
+
+
+@pytest.mark.parametrize("name", ["turn_timeout_ms", "window_ms"])
+def test_ledger_that_recorded_a_huge_duration_verifies(driver, name):
+    driver.advance_time(1000)
+    driver.change_parameters(**{name: MAX_INTEGER})
+    driver.complete_turn()
+    assert verify_ledger(driver.export_lines()).version == 1
+
+
+def close_network(rules_version):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    driver.complete_turn()
+    driver.send(OPERATOR, commands.CloseNetwork("Done"))
+    return driver
+
+
+def test_closed_network_refuses_a_revert():
+    driver = close_network(3)
+    with pytest.raises(RequestError, match="versions are final"):
+        decide_command(driver.state, driver.sign(OPERATOR, commands.RevertVersion(1, "Late")))
+
+
+def test_revert_after_the_closing_still_applies_under_rules_version_2():
+    driver = close_network(2)
+    driver.send(OPERATOR, commands.RevertVersion(1, "Late"))
+    assert verify_ledger(driver.export_lines()).version == 2
