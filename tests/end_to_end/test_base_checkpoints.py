@@ -11,6 +11,7 @@ from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import BackupError, create_backup, restore_backup, verify_backup
 from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import RecoveryState
+from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Archive
 from mirelay.replica.blobs import rebuilder
 from mirelay.replica.core import ReplicaCore
@@ -78,7 +79,7 @@ async def test_backup_requires_the_checkpoint_of_a_revert_in_the_last_entry(
     network, tmp_path, monkeypatch
 ):
     await archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
-    await network.operator.revert_version(2, "Test")
+    await network.client.submit_request(network.operator.key, RevertVersion(2, "Test"))
     with pytest.raises(BackupError, match=network.versions[1].weights_hash):
         create_backup(network.replicas.configs[0], tmp_path / "backup")
 

@@ -46,3 +46,17 @@ def is_base_checkpoint(record: Version, archived_count: int) -> bool:
     """
     base = get_base_version(record)
     return base is not None and base < archived_count <= record.version
+
+
+def is_optional_checkpoint(
+    record: Version, head: Version, get_version: Callable[[int], Version], archived_count: int
+) -> bool:
+    """Return whether `record` was undone, so that neither `head` nor a later version needs it.
+
+    Its weights may never have existed outside the archive. Those of the first unarchived turn did.
+    """
+    if record.version == archived_count and record.restored_version is None:
+        return False
+    while head.version > record.version:
+        head = get_version(get_base_version(head) or 0)
+    return head.version != record.version

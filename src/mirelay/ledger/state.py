@@ -7,7 +7,7 @@ from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
-from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.lineage import is_optional_checkpoint, iterate_lineage
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
 from mirelay.ledger.tables import AppendOnlyList, Table
 from mirelay.protocol import events
@@ -217,6 +217,10 @@ class LedgerState(Struct, kw_only=True):
         """Return whether the head's weights still contain `version`."""
         lineage = iterate_lineage(self.versions.__getitem__, self.head.version)
         return next(item.version for item in lineage if item.version <= version) == version
+
+    def is_optional_checkpoint(self, record: Version) -> bool:
+        get_version = self.versions.__getitem__
+        return is_optional_checkpoint(record, self.head, get_version, self.archived_count)
 
     def require_account(self, account_id: str) -> None:
         if account_id not in self.account_turn_ids:

@@ -64,17 +64,13 @@ async def archive_versions(
         first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
         stored_sizes = await store.list_sizes("v1") if is_extension else {}
         await _repair_archived_versions(client, publisher, archived_count, stored_sizes)
-        if (lost_keys := publisher.lost_keys) and not is_loss_accepted:
-            raise ValueError(
-                f"{len(lost_keys)} archived files are missing or corrupt in {store.location}, and "
-                "no replica or mirror supplies them. Nothing more was archived. Restore them, or "
-                "pass --accept-data-loss to continue without them:\n" + "\n".join(lost_keys)
-            )
+        _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
         # The archive also has the weights at `stop`, from which an empty replica starts.
         async for version in publisher.iterate_versions(archived_count, stop + 1):
             number = version.version
             if lineage.is_checkpoint(version):
                 await publisher.publish_weights(version)
+                _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
             is_boundary = number % lineage.CHECKPOINT_INTERVAL == 0
             if is_boundary and number > archived_count:
                 await operator.record_archive(Archive(url, number), first_version)
@@ -83,7 +79,16 @@ async def archive_versions(
         if stop > first_version:
             # It may repeat the last request: a replica deletes only after one further entry.
             await operator.record_archive(Archive(url, stop), first_version)
-    return ArchiveSummary(url, stop, publisher.uploaded_count, tuple(lost_keys))
+    return ArchiveSummary(url, stop, publisher.uploaded_count, tuple(publisher.lost_keys))
+
+
+def _check_lost_keys(lost_keys: list[str], store: ObjectStore, is_loss_accepted: bool) -> None:
+    if lost_keys and not is_loss_accepted:
+        raise ValueError(
+            f"{len(lost_keys)} archived files are missing or corrupt in {store.location}, and "
+            "no replica or mirror supplies them. Nothing more was archived. Restore them, or "
+            "pass --accept-data-loss to continue without them:\n" + "\n".join(lost_keys)
+        )
 
 
 async def _repair_archived_versions(

@@ -4,6 +4,7 @@ A backup is a data directory with a manifest. Its log is replaced last and atomi
 interrupted update leaves the previous backup intact.
 """
 
+import logging
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -29,7 +30,7 @@ from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
-from mirelay.storage.blobs import BlobStore, get_blob_path, has_file_hash
+from mirelay.storage.blobs import BlobStore, check_format_marker, get_blob_path, has_file_hash
 from mirelay.storage.files import (
     fsync_directory,
     lock_directory,
@@ -40,6 +41,9 @@ from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path, read_sna
 
 MANIFEST_FILE = "backup.json"
 _STAGED_LOG_FILE = "staged-log.sqlite"
+_IGNORED_NAMES = ("lock", "lost+found", "System Volume Information", "$RECYCLE.BIN")
+
+_logger = logging.getLogger(__name__)
 
 
 class BackupError(ValueError):
@@ -95,6 +99,7 @@ class _MemoryLog:
 def create_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummary:
     """Create or update a backup. The replica may be running, and its files are only read."""
     source, backup = DataDirectory(config.data_directory), DataDirectory(backup_directory)
+    check_format_marker(source.blob_directory)
     if not (backup_directory / MANIFEST_FILE).exists():
         _create_manifest(backup_directory, config.network_id)
     with _open_backup(backup_directory, config.network_id, is_writable=True):
@@ -130,12 +135,15 @@ def verify_backup(backup_directory: Path) -> BackupSummary:
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
         blobs, checkpoint_hashes = _replay_log(backup.log_path)
-        for weights_hash in checkpoint_hashes:
-            if not _has_checkpoint(backup, weights_hash):
+        for weights_hash, is_required in checkpoint_hashes.items():
+            if _has_checkpoint(backup, weights_hash):
+                continue
+            if is_required or get_snapshot_path(backup.checkpoint_directory, weights_hash).exists():
                 raise BackupError(
                     f"Checkpoint {weights_hash} in {backup_directory} is missing or corrupt. "
                     "`mirelay backup create` copies it again."
                 )
+            _warn_of_absent_checkpoint(weights_hash)
         if hashes := _list_absent_hashes(blobs, backup):
             raise BackupError(
                 f"{len(hashes)} of {len(blobs)} blobs in {backup_directory} are missing or "
@@ -166,7 +174,8 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
 
 def _create_manifest(directory: Path, network_id: str) -> None:
     with lock_directory(directory):
-        if any(path.name != "lock" and path.name[0] != "." for path in directory.iterdir()):
+        names = (path.name for path in directory.iterdir())
+        if any(name not in _IGNORED_NAMES and name[0] != "." for name in names):
             raise BackupError(f"{directory} is neither empty nor a backup.")
         manifest = msgspec.json.encode(_Manifest(1, network_id))
         write_file_atomically(directory / MANIFEST_FILE, manifest + b"\n")
@@ -188,6 +197,7 @@ def _open_backup(
         )
     try:
         with lock_directory(directory) if is_writable else lock_directory_for_reading(directory):
+            check_format_marker(DataDirectory(directory).blob_directory)
             yield manifest.network_id
     except (LogCorruptionError, LogFormatError, LogWriteError, LedgerInvariantError) as error:
         raise BackupError(str(error)) from error
@@ -232,10 +242,11 @@ def _read_commit_index(log_path: Path) -> int:
 
 def _replay_log(
     log_path: Path, restored: DataDirectory | None = None
-) -> tuple[list[BlobReference], list[str]]:
+) -> tuple[list[BlobReference], dict[str, bool]]:
     """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
 
-    The newest blobs come first, because a running replica may soon release them.
+    The newest blobs come first, because a running replica may soon release them. Each hash maps to
+    whether its checkpoint is required.
 
     The stored commit index is a lower bound. An archive entry after it releases nothing here, so
     the blobs rebuild its boundary. A version after it needs its base checkpoint like any other,
@@ -258,8 +269,8 @@ def _replay_log(
     names = [*retention.iterate_names(state.genesis), *uncommitted_names]
     blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
     archived_count = retention.archived_version_count
-    return blobs, [
-        item.weights_hash
+    bases = [
+        item
         for item in state.versions.iterate_from(archived_count)
         if is_base_checkpoint(item, archived_count)
         and (
@@ -268,22 +279,35 @@ def _replay_log(
             or get_snapshot_path(restored.checkpoint_directory, item.weights_hash).exists()
         )
     ]
+    required = {item.weights_hash for item in bases if not state.is_optional_checkpoint(item)}
+    return blobs, {item.weights_hash: item.weights_hash in required for item in bases}
 
 
 def _copy_checkpoints(
-    weights_hashes: list[str], source: DataDirectory, target: DataDirectory
+    weights_hashes: dict[str, bool], source: DataDirectory, target: DataDirectory
 ) -> None:
     """Copy the weights from which the unarchived versions are rebuilt."""
-    for weights_hash in weights_hashes:
+    for weights_hash, is_required in weights_hashes.items():
         checkpoints = SnapshotCache(target.checkpoint_directory)
         if _has_checkpoint(target, weights_hash):
             continue
         path = get_snapshot_path(source.checkpoint_directory, weights_hash)
-        if (weights := read_snapshot(path, weights_hash)) is None:
+        if (weights := read_snapshot(path, weights_hash)) is not None:
+            checkpoints.save(weights, weights_hash)
+        elif is_required:
             raise _AbsentBlobError(
                 f"Checkpoint {path} is missing or corrupt. A running replica repairs it."
             )
-        checkpoints.save(weights, weights_hash)
+        else:
+            _warn_of_absent_checkpoint(weights_hash)
+
+
+def _warn_of_absent_checkpoint(weights_hash: str) -> None:
+    _logger.warning(
+        "The backup lacks checkpoint %s. Only undone versions need it, and the archive has its "
+        "only source.",
+        weights_hash,
+    )
 
 
 def _has_checkpoint(directory: DataDirectory, weights_hash: str) -> bool:

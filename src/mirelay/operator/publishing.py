@@ -103,7 +103,7 @@ class Publisher:
                 with contextlib.suppress(ValueError):
                     await self._verify_object(key, path, read_verified)
                     return
-            if version.version < self._archived_count:
+            if version.source_version < self._archived_count:
                 path.write_bytes(b"")
                 if (
                     await self._client.mirrors.fetch_file(key, path, size_bytes, read_verified)

@@ -19,6 +19,7 @@ from mirelay.protocol import tls_contexts
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls import get_expiry_s
 from mirelay.protocol.tls_connector import RevocationConnector
+from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.blobs.rebuilder import VersionRebuilder
@@ -95,7 +96,8 @@ async def run_replica(
         runtime = ReplicaRuntime(core, state_snapshots, counter, client_context)
         connector = RevocationConnector(core.peers.is_current, client_context)  # Quotas bound it.
         session = aiohttp.ClientSession(connector=connector)
-        repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session))
+        archive = ArchiveFallback(core, directory, blobs, session)
+        repair = BlobRepair(runtime, blobs, await stack.enter_async_context(session), archive)
         snapshots = SnapshotCache(directory.snapshot_directory, _SNAPSHOT_COUNT)
         replay_process = await stack.enter_async_context(aclosing(ReplayProcess()))
         rebuilder = VersionRebuilder(
@@ -136,6 +138,7 @@ async def run_replica(
             connections.close_expired_connections(),
             workers.run(public_handler),
             probes.run(),
+            archive.run(),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
         )

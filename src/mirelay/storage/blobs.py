@@ -26,6 +26,7 @@ from mirelay.storage.files import (
 from mirelay.storage.hashes import check_hash, is_hash, list_hash_names
 
 FORMAT_MARKER = b"mirelay blob store 1\n"
+_FORMAT_FILE = "format"
 _BLOB_DIRECTORY = "blobs"
 _READ_SIZE = 1 << 20
 
@@ -88,7 +89,9 @@ class BlobStore:
         self._unsynced_hashes: set[str] = set()
 
         create_directory(directory)
-        _check_format_marker(directory / "format")
+        if not check_format_marker(directory):
+            # This is safe, because every blob is verified by its hash.
+            write_file_atomically(directory / _FORMAT_FILE, FORMAT_MARKER)
         create_directory(self._blob_directory)
         create_directory(self._partial_directory)
         remove_temporary_files(self._partial_directory)
@@ -275,10 +278,12 @@ def _hash_file(path: Path) -> str:
     return hasher.hexdigest()
 
 
-def _check_format_marker(path: Path) -> None:
-    """Replace a damaged marker, which is safe because every blob is verified by its hash."""
+def check_format_marker(directory: Path) -> bool:
+    """Return False if the store's marker is absent or damaged. Raise for an unknown version."""
+    path = directory / _FORMAT_FILE
     marker = path.read_bytes() if path.exists() else b""
     if not re.fullmatch(rb"mirelay blob store \d+\n", marker):
-        write_file_atomically(path, FORMAT_MARKER)
-    elif marker != FORMAT_MARKER:
+        return False
+    if marker != FORMAT_MARKER:
         raise ValueError(f"{path} has format marker {marker[:80]!r}, expected {FORMAT_MARKER!r}")
+    return True

@@ -65,7 +65,8 @@ class CheckpointManager:
         state = self._core.get_applied_state().ledger_state
         if not state.archived_count:
             return None
-        if not self._is_stored(state.versions[state.archived_count]):
+        base = state.versions[state.archived_count]
+        if not self._is_stored(base) and not state.is_optional_checkpoint(base):
             return self._problem or f"the checkpoint of version {state.archived_count} is missing"
         return self._problem
 
@@ -136,7 +137,10 @@ class CheckpointManager:
                 if is_base:
                     self._base_change_times_ns[weights_hash] = self._get_change_time(weights_hash)
             except REBUILD_ERRORS as error:
-                first_error = first_error or error
+                if isinstance(error, _NoCopyError) and state.is_optional_checkpoint(version):
+                    _logger.warning("Undone version %d has no weights: %s", version.version, error)
+                else:
+                    first_error = first_error or error
         if first_error:
             raise first_error
         self._next_version = stop_version

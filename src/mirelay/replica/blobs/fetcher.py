@@ -14,6 +14,7 @@ from mirelay.client.transport import iterate_blocks
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.types import BlobReference
+from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from mirelay.replica.blobs.scrubber import verify_file
 from mirelay.replica.blobs.upload_feed import Uploads, poll_uploads
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
@@ -44,13 +45,18 @@ class _SlowPeerError(Exception):
 
 class BlobFetcher:
     def __init__(
-        self, runtime: ReplicaRuntime, store: BlobStore, session: aiohttp.ClientSession
+        self,
+        runtime: ReplicaRuntime,
+        store: BlobStore,
+        session: aiohttp.ClientSession,
+        archive: ArchiveFallback | None = None,
     ) -> None:
         self._fetch_error: str | None = None
         self._runtime = runtime
         self._core = runtime.core
         self._store = store
         self._session = session
+        self._archive = archive
         self._fetching_hashes: set[str] = set()
         self._leader_uploads: Uploads = ()
 
@@ -129,6 +135,9 @@ class BlobFetcher:
             if not self._core.is_blob_needed(blob):
                 return
             self._core.record_failed_fetch(blob)
+            if self._archive and await self._archive.fetch_blob(blob):
+                self._runtime.record_stored_blob(blob)
+                return
             message = f"no peer supplies blob {blob.hash}"
         except OSError as error:
             message = f"cannot store blob {blob.hash}: {error.strerror or error}"
@@ -179,9 +188,11 @@ class BlobFetcher:
             except _SlowPeerError:
                 has_slow_peer = True
             except RequestError as error:
-                release_index, now_ms = error.body.ledger_index, get_monotonic_ms()
+                release_index = error.body.ledger_index
                 if error.code is ErrorCode.STORAGE_UNAVAILABLE and release_index is not None:
-                    self._core.record_peer_release(peer_id, blob, release_index, now_ms)
+                    if self._archive:
+                        await self._archive.learn_url(url, release_index)
+                    self._core.record_peer_release(peer_id, blob, release_index, get_monotonic_ms())
                     self._runtime.schedule_advance()
                 if not self._core.is_blob_needed(blob):
                     return False

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import aiohttp
 
+from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from mirelay.replica.blobs.collector import collect_garbage
 from mirelay.replica.blobs.fetcher import BlobFetcher
 from mirelay.replica.blobs.scrubber import BlobScrubber
@@ -14,9 +15,13 @@ from mirelay.storage.blobs import BlobStore
 
 class BlobRepair:
     def __init__(
-        self, runtime: ReplicaRuntime, store: BlobStore, session: aiohttp.ClientSession
+        self,
+        runtime: ReplicaRuntime,
+        store: BlobStore,
+        session: aiohttp.ClientSession,
+        archive: ArchiveFallback | None = None,
     ) -> None:
-        self.fetcher = BlobFetcher(runtime, store, session)
+        self.fetcher = BlobFetcher(runtime, store, session, archive)
         self.scrubber = BlobScrubber(runtime, store)
         self._runtime = runtime
         self._store = store

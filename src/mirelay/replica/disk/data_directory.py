@@ -35,6 +35,10 @@ class DataDirectory:
         return self.root / "write-counter"
 
     @property
+    def archive_url_path(self) -> Path:
+        return self.root / "archive-url"
+
+    @property
     def blob_directory(self) -> Path:
         return self.root / "store"
 

@@ -1,0 +1,84 @@
+"""Reverts to archived versions, and logs that lack the entry which archived their versions."""
+
+import shutil
+
+import pytest
+
+from mirelay.client.mirrors import get_blob_key
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.transfers import download_weights
+from mirelay.consensus.log import HardState
+from mirelay.consensus.log_files import build_database, install_database, read_log
+from mirelay.operator.archiving import archive_versions
+from mirelay.operator.backup import create_backup, verify_backup
+from mirelay.operator.object_store import ObjectStore
+from mirelay.protocol.api import RecoveryState
+from mirelay.protocol.commands import RevertVersion
+from mirelay.replica.blobs.archive_fallback import ArchiveFallback
+from tests.end_to_end import test_archive
+from tests.end_to_end.test_archive import wait_for_files
+from tests.end_to_end.test_base_checkpoints import wait_for_state
+from tests.support.object_stores import serve_directory
+from tests.support.waiting import TIMEOUT_S
+
+network = test_archive.network
+
+
+async def test_undone_revert_without_weights_blocks_no_backup_or_archive(
+    network, tmp_path, monkeypatch
+):
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        arguments = (network.operator, ObjectStore(location), url, 1)
+        await archive_versions(*arguments)
+        await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
+        (tmp_path / "store" / get_blob_key(network.versions[1].segments[0].hash)).unlink()
+        await network.client.submit_request(network.operator.key, RevertVersion(2, "Unchecked"))
+        await network.operator.revert_version(1, "Test")
+        await wait_for_files(network, 0, (4, 5), checkpoints=(0, 4))
+        create_backup(network.replicas.configs[0], tmp_path / "backup")
+        verify_backup(tmp_path / "backup")
+        await network.replicas.replace_disk(0, tmp_path / "backup")
+        await wait_for_state(network, 0, RecoveryState.CURRENT)
+        holder = await network.add_contributor()
+        for _ in range(2):
+            await network.pay_turn(holder)
+        summary = await archive_versions(*arguments, is_loss_accepted=True)
+    assert (summary.version_count, len(summary.lost_keys)) == (8, 2)
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+@pytest.mark.parametrize("was_catching_up", [False, True])
+async def test_only_log_resumes_without_the_entry_that_archived_its_versions(
+    network, tmp_path, monkeypatch, was_catching_up
+):
+    last_index, replicas = (await network.synchronize()).ledger_index, network.replicas
+    await network.validator.stop_polling()
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        for replica_id in range(3):
+            await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
+        if was_catching_up:
+
+            async def ignore_applied_url(fallback):
+                pass
+
+            monkeypatch.setattr(ArchiveFallback, "run", ignore_applied_url)
+            await replicas.replace_disk(0)
+            await wait_for_state(network, 0, RecoveryState.CURRENT)
+        for replica_id in range(3):
+            await replicas.stop_replica(replica_id)
+            replicas.configs[replica_id].write_counter_file.unlink()
+        for replica_id in (1, 2):
+            shutil.rmtree(network.get_data_directory(replica_id).root)
+        with read_log(path := network.get_data_directory(0).log_path) as (hard_state, entries):
+            prefix = list(entries)[:last_index]
+        hard_state = HardState(hard_state.term, commit_index=last_index, release_index=last_index)
+        install_database(build_database(path, hard_state, prefix), path)
+        for replica_id in range(3):
+            replicas.start_replica(replica_id)
+        for replica_id in range(3):
+            await wait_for_state(network, replica_id, RecoveryState.CURRENT)
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        assert (await client.get_network()).archive is None
+        weights = await download_weights(client, network.versions[3], tmp_path / "weights")
+    assert weights.compute_hash() == network.versions[3].weights_hash
