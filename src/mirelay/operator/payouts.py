@@ -131,6 +131,7 @@ class _Exporter:
                 # A restore has removed the batch. It pays no further withdrawal of this ledger.
                 payments = archived
                 self._require_next_batch(book, current, payments)
+                self._require_stored_hash(current, payments)
                 await self._record_batch(
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
@@ -149,6 +150,8 @@ class _Exporter:
             book.record_payments(payments)
             if not (path := self._get_path(current)).exists():
                 create_directory(self._archive_directory)
+                file_hash = compute_file_hash(current, payments)
+                write_file_atomically(self._get_hash_path(current), file_hash.encode())
                 write_file_atomically(path, encode_payments(current, payments))
         return PayoutExport(number, is_new, payments)
 
@@ -177,6 +180,16 @@ class _Exporter:
                 f"{self._get_path(number)} is not batch {number} of this network: it has no "
                 f"payments, or a payment_id does not follow from network {self._client.network_id} "
                 "and the earlier batches. Replace it with the file that was exported for this one."
+            )
+
+    def _require_stored_hash(self, number: int, payments: list[Payment]) -> None:
+        """No `payment_id` covers the last rows, an account's last amount or a reference."""
+        hash_path, file_hash = self._get_hash_path(number), compute_file_hash(number, payments)
+        if hash_path.exists() and hash_path.read_bytes() != file_hash.encode():
+            raise PayoutError(
+                f"{self._get_path(number)} is not batch {number} as this directory exported it: "
+                f"its hash is not the one in {hash_path}. Replace it with the file that was paid. "
+                f"If it is that file, delete {hash_path}."
             )
 
     def _require_no_later_file(self, number: int) -> None:
@@ -213,6 +226,9 @@ class _Exporter:
     def _load_payments(self, number: int) -> list[Payment] | None:
         path = self._get_path(number)
         return decode_payments(number, path.read_bytes(), path) if path.exists() else None
+
+    def _get_hash_path(self, number: int) -> Path:
+        return self._get_path(number).with_suffix(".blake3")
 
     def _get_path(self, number: int) -> Path:
         return self._archive_directory / get_file_name(number)

@@ -1,5 +1,6 @@
 """Directories that appear complete or not at all."""
 
+import secrets
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,6 +17,17 @@ def require_empty_directory(output_directory: Path) -> None:
         raise FileExistsError(
             f"{output_directory} exists and is not an empty directory; it is never overwritten."
         )
+    if target.exists():
+        # Unlike `Path.is_mount`, a rename also detects a bind mount and a missing permission.
+        probe_path = target.with_name(f".{secrets.token_hex(8)}")
+        try:
+            target.rename(probe_path)
+        except OSError as error:
+            raise OSError(
+                f"{output_directory} cannot be replaced, like any mount point: {error.strerror}. "
+                f"Name a new directory inside it, such as {output_directory / 'mirelay'}."
+            ) from error
+        probe_path.rename(target)
 
 
 @contextmanager

@@ -96,9 +96,10 @@ async def write_payouts(
     yields the same file, and no credit is in two batches.
     """
     export = await export_payouts(operator, number, is_confirmed_unpaid=is_confirmed_unpaid)
-    if not export.payments:
-        return export, [f"Nothing is due, so batch {number} does not exist yet."]
     output = output or Path(get_file_name(number))
+    if not export.payments:
+        _require_no_stale_file(output, number)
+        return export, [f"Nothing is due, so batch {number} does not exist yet."]
     write_output(output, encode_payments(number, export.payments))
     total = sum(payment.amount for payment in export.payments)
     text = (
@@ -107,6 +108,15 @@ async def write_payouts(
     if not export.is_new:
         text += " It was exported before. Pay it only if you have not yet."
     return export, [text]
+
+
+def _require_no_stale_file(output: Path, number: int) -> None:
+    """A script would pay it as batch `number`. It stays, as it may be a lost batch's only copy."""
+    if output.is_file() and output.stat().st_size:
+        raise FileExistsError(
+            f"Nothing is due, so batch {number} does not exist yet. {output} is unchanged, and "
+            "holds earlier content. Do not pay it again."
+        )
 
 
 COMMANDS = (issue_vouchers, fund_pool, write_payouts)

@@ -1,0 +1,72 @@
+"""Mount points, new volumes and leftover files as the outputs of the operator's commands."""
+
+import errno
+import re
+from pathlib import Path
+from unittest.mock import AsyncMock
+
+import pytest
+
+from mirelay.cli.network import credits
+from mirelay.operator.administration import Operator
+from mirelay.operator.backup import create_backup, restore_backup, verify_backup
+from mirelay.operator.payout_files import Payment, encode_payments
+from mirelay.operator.payouts import PayoutExport
+from mirelay.operator.service_units import format_unit
+from mirelay.protocol.network import Role
+from mirelay.storage.directories import stage_directory
+from tests.operator import test_backup_files
+from tests.support.commands import get_error_message, run_mirelay
+
+backup = test_backup_files.backup
+
+
+def test_mount_point_is_refused_before_the_staged_work(tmp_path, monkeypatch):
+    (mount_point := tmp_path / "volume").mkdir()
+    rename = Path.rename
+
+    def rename_unless_mounted(source, target):
+        if mount_point in (source, target):
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return rename(source, target)
+
+    monkeypatch.setattr(Path, "rename", rename_unless_mounted)
+    with pytest.raises(OSError, match="directory inside it"), stage_directory(mount_point):
+        pytest.fail("The block may revoke a replica.")
+    with stage_directory(mount_point / "inner"):
+        pass
+    assert set(tmp_path.rglob("*")) == {mount_point, mount_point / "inner"}
+
+
+def test_new_volume_can_hold_a_backup(backup, tmp_path):
+    (tmp_path / "volume" / "lost+found").mkdir(parents=True)
+    create_backup(backup.config, tmp_path / "volume")
+    assert verify_backup(tmp_path / "volume").last_index == 2
+
+
+def test_blob_store_of_an_unknown_format_is_refused(backup, tmp_path):
+    for root in (backup.root, backup.config.data_directory):
+        (root / "store" / "format").write_bytes(b"mirelay blob store 2\n")
+    with pytest.raises(ValueError, match="format marker"):
+        create_backup(backup.config, tmp_path / "second")
+    with pytest.raises(ValueError, match="format marker"):
+        verify_backup(backup.root)
+    backup.config.data_directory.rename(tmp_path / "old")
+    with pytest.raises(ValueError, match="format marker"):
+        restore_backup(backup.root, backup.config)
+
+
+def test_payouts_fail_if_nothing_is_due_and_the_output_holds_a_batch(tmp_path, monkeypatch):
+    monkeypatch.setattr(Operator, "load", lambda directory: None)
+    export = AsyncMock(return_value=PayoutExport(2, False, []))
+    monkeypatch.setattr(credits, "export_payouts", export)
+    arguments = ("network", "payouts", 2, "--directory", tmp_path, "-o", path := tmp_path / "a.csv")
+    assert run_mirelay(*arguments).exit_code == 0
+    path.write_bytes(content := encode_payments(1, [Payment("pay-1", "a" * 64, 777, "")]))
+    assert "Do not pay it again" in get_error_message(*arguments)
+    assert path.read_bytes() == content
+
+
+def test_manual_moves_a_replacement_to_the_directory_of_its_unit():
+    directory = re.search(r"(\S+)/config\.toml", format_unit(Role.REPLICA, 2))[1]
+    assert f"`{directory}`" in (Path(__file__).parents[2] / "docs/recovery.md").read_text("utf-8")
