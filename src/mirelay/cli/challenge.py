@@ -51,7 +51,9 @@ def challenge(
     async def open_challenge() -> None:
         async with directory.create_client() as client:
             pending = PendingRequest(directory, "challenge", PendingChallenge, is_match)
-            bond = max_bond or (await client.get_parameters()).challenge_bond
+            turn = await client.get_turn(turn_id)
+            revision = turn.parameters_revision if turn.rules_version >= 3 else None
+            bond = max_bond or (await client.get_parameters(revision)).challenge_bond
             request = OpenChallenge(turn_id, bond, evidence)
             content = pending.content or PendingChallenge(request, max_bond)
             with pending.retain_content(content):

@@ -28,13 +28,14 @@ def report_audit(
     return [events.TurnAudited(turn.turn_id, audit)]
 
 
-def compute_bond(state: LedgerState) -> int:
-    """The bond doubles with each open challenge.
+def compute_bond(state: LedgerState, turn: Turn | None = None) -> int:
+    """The bond doubles with each open challenge. Without `turn`, it has the current terms.
 
     That bounds the backlog by the logarithm of the funded credits. A fixed number of slots would
     let a cheater fill them cheaply until the challenge window closes.
     """
-    return state.parameters.challenge_bond << len(state.open_challenges)
+    terms = state.get_terms(turn) if turn and turn.rules_version >= 3 else state.parameters
+    return terms.challenge_bond << len(state.open_challenges)
 
 
 def open_challenge(
@@ -48,7 +49,7 @@ def open_challenge(
             f"Turn {turn.turn_id} had window_end_ms={turn.window_end_ms}; "
             f"it is now {state.time_ms}.",
         )
-    bond = compute_bond(state)
+    bond = compute_bond(state, turn)
     if bond > request.max_bond:
         raise RequestError(
             ErrorCode.INSUFFICIENT_FUNDS,
