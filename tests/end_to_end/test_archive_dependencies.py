@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.mirrors import get_blob_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import download_weights
@@ -17,11 +18,20 @@ from mirelay.protocol.commands import RevertVersion
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
-from tests.end_to_end.test_base_checkpoints import wait_for_state
+from tests.end_to_end.test_base_checkpoints import archive_and_lose_versions, wait_for_state
 from tests.support.object_stores import serve_directory
 from tests.support.waiting import TIMEOUT_S
 
 network = test_archive.network
+
+
+async def test_revert_to_weights_that_no_replica_can_rebuild_is_refused(
+    network, tmp_path, monkeypatch
+):
+    await archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
+    with pytest.raises(NetworkUnavailableError, match="Nothing was reverted"):
+        await network.operator.revert_version(2, "Test")
+    assert (await network.synchronize()).version == 5
 
 
 async def test_undone_revert_without_weights_blocks_no_backup_or_archive(

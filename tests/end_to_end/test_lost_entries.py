@@ -7,6 +7,7 @@ import shutil
 import msgspec
 import pytest
 
+from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.administration import Operator
 from mirelay.operator.payout_files import PayoutError
@@ -64,7 +65,7 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
         )
         assert await replay_message(network, lost_messages[-1]) is None
 
-    for _ in range(2):  # Both restores of one backup append the same entry for their cold start.
+    for _ in range(2):
         await restore_network(network)
         assert await replay_message(network, lost_messages[0]) is ErrorCode.STATE_CONFLICT
         await operator.accept_restore()
@@ -79,6 +80,21 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
 
     export = await export_payouts(operator, 1, is_confirmed_unpaid=True)
     assert [(item.amount, item.payout_reference) for item in export.payments] == [(7, "new")]
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_request_from_the_first_restore_of_a_backup_is_not_replayed(
+    start_network, replica_count
+):
+    network = await start_network(replica_count)
+    key = (await network.add_contributor()).key
+    await back_up_network(network)
+    await restore_network(network)
+    message = await commit_request(network, key, commands.WithdrawCredits(5, "old"))
+    await restore_network(network)
+    async with NetworkClient(network.invite) as client:
+        with pytest.raises(HistoryDivergedError):
+            await client.submit_signed(message)
 
 
 async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_network):

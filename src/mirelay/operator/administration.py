@@ -36,6 +36,7 @@ from mirelay.operator.parameter_rules import (
     check_upload_time,
     compute_min_slack_ms,
 )
+from mirelay.operator.preconditions import require_common_history, require_restorable_weights
 from mirelay.operator.specification import derive_durations
 from mirelay.protocol.commands import (
     AcceptRestore,
@@ -176,6 +177,8 @@ class Operator:
 
     async def accept_restore(self) -> Restore | None:
         """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
+        async with self.create_client(uses_checkpoint=False) as client:
+            await require_common_history(client)
         restore = await detect_restore(self.invite, self._checkpoint_file, self.generation_file)
         # Also without `restore`, because another directory may have written the lost entries.
         await self._record_restore()
@@ -294,6 +297,8 @@ class Operator:
 
     async def revert_version(self, version: int, explanation: str) -> Receipt:
         """Append a version that restores the weights of the parent of `version`."""
+        async with self.connect() as client:
+            await require_restorable_weights(client, version - 1)
         return await self._submit_request(RevertVersion(version, explanation))
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:

@@ -6,11 +6,14 @@ without invalidating a recorded ledger, and simulations can explore unsafe value
 
 from collections.abc import Iterator
 
+from msgspec.structs import asdict
+
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import CLIENT_VERSION, Parameters
 
 _MIN_LEASE_MS = 1000  # Four heartbeats, each with a round trip to another continent.
 _MIN_GATE_TIMEOUT_MS = 2000  # For a job poll, the download of the segments and a commit.
+_MAX_DURATION_MS = 10**12  # 31 years. Deadlines are sums, and must stay exact in a double.
 _COMMIT_MS = 1000  # The least time for encoding, the self-check and the submission.
 
 
@@ -86,6 +89,9 @@ def _list_incentive_violations(parameters: Parameters) -> Iterator[str]:
 
 
 def _list_liveness_violations(parameters: Parameters) -> Iterator[str]:
+    for name, value in asdict(parameters).items():
+        if name.endswith("_ms") and value > _MAX_DURATION_MS:
+            yield f"Deadlines overflow: {name}={value} must be at most {_MAX_DURATION_MS}."
     if parameters.lease_ms < _MIN_LEASE_MS:
         yield (
             f"Honest turns expire: lease_ms={parameters.lease_ms} must be at least {_MIN_LEASE_MS}."

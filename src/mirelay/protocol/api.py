@@ -144,6 +144,7 @@ class ReplicaStatus(Message, frozen=True):
     validator_generations: dict[int, int] = field(default_factory=dict)  # Of certificates only.
     logged_keys: tuple[str, ...] = ()  # Of the newest replaced replicas, even before the commit.
     is_replacement_lost: bool = False  # Whether its ledger lacks its own generation.
+    has_history_conflict: bool = False  # With a leader's log. `repair_error` has the remedies.
 
 
 class ValidatorStatus(Message, frozen=True):

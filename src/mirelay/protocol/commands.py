@@ -311,6 +311,9 @@ class RecordDisruption(Message, frozen=True, tag="record_disruption"):
 class RecordColdStart(Message, frozen=True, tag="record_cold_start"):
     """The replicas resumed without a majority of confirmed disks, so entries may be lost."""
 
+    # From rules version 3 on, so that two restores of one backup have different hashes.
+    nonce: Identifier | msgspec.UnsetType = msgspec.UNSET
+
 
 class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
     account_id: PublicKey

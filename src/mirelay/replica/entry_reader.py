@@ -10,7 +10,7 @@ from mirelay.protocol.entries import ENTRY_HEADER_DECODER, GENESIS_INDEX, Ledger
 # These bytes are part of format 2: they never change, and all rules must give their events.
 _REJOIN_CONTENT = b'"commands":[],"events":[]'
 _COLD_START_CONTENT = (
-    b'"commands":[{"type":"record_cold_start"}],'
+    b'"commands":[{%s"type":"record_cold_start"}],'
     b'"events":[{"is_held":true,"type":"payout_hold_changed"}]'
 )
 _REJOIN_BODY = (
@@ -32,7 +32,10 @@ class EntryReader:
         self._replay = None
         if isinstance(payload, bytes):
             return decode_body(payload)
-        content = _COLD_START_CONTENT if _is_cold_start(entry) else _REJOIN_CONTENT
+        content = _REJOIN_CONTENT
+        if _is_cold_start(entry):
+            nonce_field = b'"nonce":"%d-%d",' % (entry.term, payload.boot_nonce)
+            content = _COLD_START_CONTENT % (nonce_field if previous.rules_version >= 3 else b"")
         values = (entry.index, previous.hash.encode(), previous.rules_version, previous.time_ms)
         return decode_body(_REJOIN_BODY % (content, *values))
 

@@ -1,0 +1,43 @@
+"""A newer backup appears after a disaster recovery from an older one."""
+
+import shutil
+
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.health import fetch_replica_health
+from mirelay.protocol.network import Role
+from tests.support.commands import run_mirelay_json, run_mirelay_process
+from tests.support.restores import back_up_network, restore_network
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
+    start_network, tmp_path
+):
+    network = await start_network(3)
+    cluster = network.cluster
+    await back_up_network(network)
+    receipts = [await network.operator.fund_pool(777) for _ in range(3)]
+    config_path = cluster.layout.get_config_path(Role.REPLICA, await cluster.wait_until_serving())
+    run_mirelay_json("backup", "create", config_path, tmp_path / "newer")
+    await restore_network(network)
+    cluster.kill_node(Role.REPLICA, 0)
+    shutil.rmtree(network.get_data_directory(0).root)
+    config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
+    run_mirelay_json("backup", "restore", tmp_path / "newer", config_path)
+    cluster.start_node(Role.REPLICA, 0)
+    await wait_until(
+        lambda: fetch_replica_health(network.client, [0]),
+        lambda replicas: replicas[0].status and replicas[0].status.has_history_conflict,
+    )
+    for command in ("status", "accept-restore"):
+        arguments = ("network", command, "--directory", network.operator.directory)
+        exit_code, *outputs = await run_mirelay_process(*arguments)
+        assert exit_code == 1 and "different histories" in "".join(outputs)
+
+    for replica_id in range(3):
+        cluster.kill_node(Role.REPLICA, replica_id)
+    for replica_id in (1, 2):
+        shutil.rmtree(network.get_data_directory(replica_id).root)
+    cluster.start_nodes(Role.REPLICA)
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        assert await client.get_receipt(receipts[-1].request_id) == receipts[-1]
