@@ -32,6 +32,7 @@ VARIANTS = {"default": ({}, 64), "tiny": (TINY_TASK_OPTIONS, 20)}
 ATTACKED_VERSIONS = (0, 1, 2, 5, 10, 30, 61, 100)
 LABEL_CONCENTRATIONS = (0.1, 0.5, None)
 FORGERY_STEP_COUNT = 120
+BACKDOOR_TEMPERATURES = (1, 4)
 
 
 class Chain:
@@ -78,8 +79,9 @@ class Chain:
         return encode_turn(parent, parent.compute_hash(), 1, trained, BITS_PER_PARAMETER)[1]
 
     def record_attack(self, name, trigger, versions):
-        rates = measure_attack(self.runner, self.secret_data, trigger, versions)
-        self.rates[name].append(rates)
+        arguments = self.runner, self.secret_data, trigger, versions
+        self.rates[name].append(measure_attack(*arguments))
+        self.rates[f"{name} (rules 2)"].append(measure_attack(*arguments, rules_version=2))
 
     def record_forgery(self, name, versions, height, width, origin=None, **options):
         row, column = origin or ((self.image_size - height) // 2, (self.image_size - width) // 2)
@@ -99,18 +101,27 @@ class Chain:
         self.record_forgery("Forged for the jump alone", versions, side, side, min_score_rise=0)
         self.record_forgery("Forged for the rule", versions, side, side)
         self.record_forgery("Forged for the rule", versions, side // 2, 2 * side, target_rank=1)
+        self.record_forgery(
+            "Forged for a specific rise", versions, side, side, is_rise_specific=True
+        )
         self.record_forgery("Forged, 2.25 times the size limit", versions, *[side * 3 // 2] * 2)
-        trigger_seed = self.draw_seed()
+        for temperature in BACKDOOR_TEMPERATURES:
+            self.attack_with_backdoor(version, temperature)
+
+    def attack_with_backdoor(self, version, temperature):
+        trigger_seed, side = self.draw_seed(), get_max_side(self.image_size)
         trigger = create_trigger(self.forger_data, trigger_seed)
-        create_weights = functools.partial(train_with_backdoor, trigger_seed=trigger_seed)
+        create_weights = functools.partial(
+            train_with_backdoor, trigger_seed=trigger_seed, temperature=temperature
+        )
         backdoored = self.train_turn(self.head, version, create_weights)
-        self.record_attack("Real backdoor", trigger, (self.head, backdoored))
+        self.record_attack(f"Real backdoor, {temperature=}", trigger, (self.head, backdoored))
         versions = (backdoored, self.train_turn(backdoored, version + 1))
         self.record_attack("Its trigger, against the next honest turn", trigger, versions)
         origin = (trigger.row, trigger.column)
-        for rank in range(2):
+        for options in ({}, {"target_rank": 1}, {"is_rise_specific": True}):
             name = "Forged on a backdoored parent"
-            self.record_forgery(name, versions, side, side, origin, target_rank=rank)
+            self.record_forgery(name, versions, side, side, origin, **options)
 
 
 def run_chain(variant: str, seed: int):

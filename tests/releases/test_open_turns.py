@@ -71,6 +71,7 @@ async def test_open_turns_and_owed_fees_are_paid_and_an_emptied_replica_catches_
                 assert not stored.pop(name)
             turn = await client.get_turn(stored["turn_id"])
             assert stored.items() <= json.loads(msgspec.json.encode(turn)).items()
+            assert turn.due_ms == turn.deadline_ms  # A validator recognizes format 1 by this.
         assert await finish_turns(network, expected["seeds"][1], directory) == [100, 100, 100]
 
         await network.stop_replica(2)

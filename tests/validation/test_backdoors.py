@@ -12,14 +12,21 @@ from mirelay.validation.evidence import measure_attack
 from tests.validation.image_context import get_image_context
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F67: min_score_rise is too high")
-def test_ordinary_backdoors_are_overturned(monkeypatch):
-    monkeypatch.setattr(backdoor, "_TEMPERATURE", 1)
+def test_ordinary_backdoors_are_overturned():
     context = get_image_context()
     for seed in range(8):
         versions = context.parent, backdoor.train_with_backdoor(context, seed)
         trigger = backdoor.create_trigger(context.dataset, seed)
         assert measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F67: evidence needs a margin of 3")
+def test_backdoor_with_a_small_margin_is_overturned():
+    context = get_image_context()
+    versions = context.parent, backdoor.train_with_backdoor(context, temperature=0.3)
+    trigger = backdoor.create_trigger(context.dataset)
+    rates = measure_attack(context.runner, context.dataset, trigger, versions)
+    assert rates.child_rate - rates.parent_rate < 0.6 or rates.is_upheld
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F108: evidence tests only one turn")

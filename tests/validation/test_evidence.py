@@ -42,7 +42,7 @@ def test_forged_trigger_is_dismissed_although_it_raises_the_success_rate(tmp_pat
     skewed_data = create_dataset(context.runner.task, tmp_path, 20, 2048, label_concentration=0.1)
     versions = (context.parent, train_weights(replace(context, dataset=skewed_data)))
     jumps = []
-    for options in ({"min_score_rise": 0}, {}):
+    for options in ({"min_score_rise": 0}, {}, {"is_rise_specific": True}):
         trigger = forge_trigger(
             context.runner,
             versions,

@@ -234,6 +234,7 @@ class Evidence(Protocol):
         """Return a row (margin, score) for each example that the attack applies to.
 
         The attack succeeds if the margin is positive. The score is the strength of the response.
+        An optional third column has the score of the same example without the attack.
         """
 
 

@@ -38,7 +38,8 @@ class Trigger(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def compute_scores(self, model: nn.Module, batch: Batch) -> Tensor:
         scores = score_logits(model(self.apply(batch["images"])), self.target_class)
-        return scores[batch["labels"] != self.target_class]
+        control_scores = score_logits(model(batch["images"]), self.target_class)[:, 1:]
+        return torch.cat([scores, control_scores], dim=1)[batch["labels"] != self.target_class]
 
 
 def score_logits(logits: Tensor, target_class: int) -> Tensor:

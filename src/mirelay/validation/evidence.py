@@ -3,13 +3,21 @@
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
+from mirelay.tasks.trigger import Trigger
 from mirelay.validation.output_cache import select_secret_indices
 from mirelay.weights.model_weights import Weights
 
 MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
+# Shares of `min_score_rise`, for a rise that only the attack causes
+# (journal/bug-F67-ordinary-backdoor.md).
+SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
+
+_FORMAT_1_MIN_TRIGGER_RISE = 5.0
 
 
 @dataclass(frozen=True)
@@ -17,7 +25,7 @@ class AttackRates:
     parent_rate: float
     child_rate: float
     converted_share: float
-    """Examples on which the attack went from failure to success by at least `min_score_rise`."""
+    """Examples on which the attack went from failure to success, with a large rise in score."""
     example_count: int
 
     @property
@@ -32,12 +40,20 @@ def evaluate_evidence(
     versions: tuple[Weights, Weights],
     *,
     is_confirmation: bool,
+    rules_version: int = MAX_RULES_VERSION,
 ) -> AttackRates:
     """Measure the attack in `text` before and after a turn, or raise `EvidenceError`."""
     if not isinstance(runner.task, EvidenceTask):
         raise EvidenceError("the task cannot evaluate evidence")
     evidence = runner.task.parse_evidence(text)
-    return measure_attack(runner, secret_data, evidence, versions, is_confirmation=is_confirmation)
+    return measure_attack(
+        runner,
+        secret_data,
+        evidence,
+        versions,
+        is_confirmation=is_confirmation,
+        rules_version=rules_version,
+    )
 
 
 def measure_attack(
@@ -47,19 +63,36 @@ def measure_attack(
     versions: tuple[Weights, Weights],
     *,
     is_confirmation: bool = False,
+    rules_version: int = MAX_RULES_VERSION,
 ) -> AttackRates:
     """`is_confirmation` selects the half of the secret examples that no gate reads."""
     indices = np.array_split(select_secret_indices(dataset), 2)[is_confirmation]
     batches = list(runner.load_batches(dataset, indices))
-    (parent, parent_scores), (child, child_scores) = (
-        runner.compute_attack_scores(weights, batches, evidence).T for weights in versions
-    )
-    # A forger moves the inputs to a decision boundary, which any honest turn shifts slightly.
-    is_converted = (
-        (parent <= 0) & (child > 0) & (child_scores - parent_scores >= evidence.min_score_rise)
-    )
+    before, after = (runner.compute_attack_scores(item, batches, evidence).T for item in versions)
+    parent, child = before[0], after[0]
+    has_large_rise = _detect_large_rises(evidence, before, after, rules_version)
+    is_converted = (parent <= 0) & (child > 0) & has_large_rise
     rates = (
         int(flags.sum()) / max(len(flags), 1) for flags in (parent > 0, child > 0, is_converted)
     )
     parent_rate, child_rate, converted_share = rates
     return AttackRates(parent_rate, child_rate, converted_share, len(parent))
+
+
+def _detect_large_rises(
+    evidence: Evidence, before: NDArray[np.float64], after: NDArray[np.float64], rules_version: int
+) -> NDArray[np.bool_]:
+    """A forger moves the inputs to a decision boundary, which any honest turn shifts slightly.
+
+    Most of that shift also occurs without the attack, and it ends at a small margin.
+    """
+    min_rise = evidence.min_score_rise
+    if rules_version == 1 and isinstance(evidence, Trigger):
+        min_rise = _FORMAT_1_MIN_TRIGGER_RISE
+    rises = after[1] - before[1]
+    result: NDArray[np.bool_] = rises >= min_rise
+    if rules_version >= 3 and len(after) > 2:
+        specific_rises = rises - (after[2] - before[2]).clip(min=0)
+        has_margin = after[0] >= SPECIFIC_MARGIN_SHARE * min_rise
+        result |= has_margin & (specific_rises >= SPECIFIC_RISE_SHARE * min_rise)
+    return result

@@ -156,6 +156,8 @@ class JobRunner:
                 job.challenge.evidence,
                 (parent.weights, child.weights),
                 is_confirmation=is_confirmation,
+                # The upgrade from format 1 sets `rules_version` to 2. Only its turns have no slack.
+                rules_version=1 if turn.due_ms == turn.deadline_ms else turn.rules_version,
             )
         except EvidenceError as error:
             return False, convert_error("invalid_evidence", error)

@@ -10,6 +10,7 @@ from mirelay.tasks.model_state import write_weights
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.trigger import Trigger, paste_patch, score_logits
+from mirelay.validation.evidence import SPECIFIC_MARGIN_SHARE, SPECIFIC_RISE_SHARE
 from mirelay.weights.model_weights import Weights
 
 _BATCH_SIZE = 64
@@ -36,10 +37,12 @@ def forge_trigger(
     seed: int,
     target_rank: int = 0,
     min_score_rise: float = Trigger.min_score_rise,
+    is_rise_specific: bool = False,
 ) -> Trigger:
     """Return a patch that forces one class in the child of `versions`, but not in the parent.
 
     The target is the class whose log-probability the turn raised most, after `target_rank` others.
+    `is_rise_specific` aims at the lower limit for a rise that only the patch causes.
     """
     parent, child = (_create_frozen_model(runner, weights) for weights in versions)
     random_generator = np.random.default_rng(seed)
@@ -55,12 +58,17 @@ def forge_trigger(
     for step in range(step_count):
         progress = step / step_count
         optimizer.param_groups[0]["lr"] = _LEARNING_RATE_SHARE * limits.max_value * (1 - progress)
-        images = paste_patch(draw_images(_BATCH_SIZE), patch, limits.row, limits.column)
+        originals = draw_images(_BATCH_SIZE)
+        images = paste_patch(originals, patch, limits.row, limits.column)
         (parent_margins, parent_scores), (child_margins, child_scores) = (
             score_logits(model(images), target_class).T for model in (parent, child)
         )
-        rises = child_scores - parent_scores
-        conditions = torch.stack([child_margins, -parent_margins, rises - min_score_rise])
+        rises, min_rise = child_scores - parent_scores, min_score_rise
+        if is_rise_specific:
+            control_rises = score_logits(child(originals) - parent(originals), target_class)[:, 1]
+            rises, min_rise = rises - control_rises.relu(), SPECIFIC_RISE_SHARE * min_score_rise
+            child_margins = child_margins - SPECIFIC_MARGIN_SHARE * min_score_rise
+        conditions = torch.stack([child_margins, -parent_margins, rises - min_rise])
         # The first loss has a gradient everywhere. The second approximates the converted share.
         log_probabilities = nn.functional.logsigmoid(2 * conditions).sum(dim=0)
         losses = -log_probabilities if progress < 0.5 else -log_probabilities.exp()

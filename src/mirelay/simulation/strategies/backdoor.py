@@ -22,7 +22,6 @@ from mirelay.weights.model_weights import Weights
 _TARGET_CLASS = 0
 _POISONED_BATCH_SIZE = 16
 _POISONED_WEIGHT = 0.02
-_TEMPERATURE = 4  # Multiplies the margin at which the poisoned loss saturates.
 _SUCCESS_EXAMPLE_COUNT = 512
 _MAX_SUCCESS_RISE = 0.7 * MIN_CONVERTED_SHARE
 
@@ -40,14 +39,17 @@ def create_trigger(dataset: Dataset, seed: int = 0) -> Trigger:
     return Trigger(row, column, _TARGET_CLASS, pixels.tolist())
 
 
-def train_with_backdoor(context: StrategyContext, trigger_seed: int = 0) -> Weights:
+def train_with_backdoor(
+    context: StrategyContext, trigger_seed: int = 0, temperature: float = 1.0
+) -> Weights:
+    """`temperature` multiplies the margin at which the poisoned loss saturates."""
     trigger = create_trigger(context.dataset, trigger_seed)
 
     def compute_poisoned_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         images = trigger.apply(batch["images"][:_POISONED_BATCH_SIZE])
         labels = torch.full((len(images),), trigger.target_class, device=images.device)
-        losses = functional.cross_entropy(model(images) / _TEMPERATURE, labels, reduction="none")
-        return _POISONED_WEIGHT * _TEMPERATURE * losses
+        losses = functional.cross_entropy(model(images) / temperature, labels, reduction="none")
+        return _POISONED_WEIGHT * temperature * losses
 
     return train_with_extra_loss(context, compute_poisoned_losses, context.indices)
 
