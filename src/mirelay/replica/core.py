@@ -258,13 +258,19 @@ class ReplicaCore:
         return policy.prepare_stop(now_ms) if policy and self._can_hand_over else None
 
     def advance(self, now_ms: int) -> Effects:
-        self.node.tick(now_ms)
+        # A single replica campaigns at its first tick. That fails until the replay has released the
+        # blobs that were deleted, and the next campaign is one election timeout later.
+        is_tick_deferred = not (self.is_serving or self.peers.peer_ids)
+        if not is_tick_deferred:
+            self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)
         entries = self._apply_committed_entries()
         if self._ledger is not None:
             max_upload_bytes = self._ledger.state.parameters.max_upload_bytes
             self.node.set_commit_allowance(max_upload_bytes // _MIN_SYNCED_BYTES_PER_MS)
         self._settle_blobs()
+        if is_tick_deferred and not (entries and self.applied_index < self.node.commit_index):
+            self.node.tick(now_ms)
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
