@@ -5,13 +5,16 @@ import contextlib
 import itertools
 import math
 import ssl
+import time
 from collections import Counter
 from collections.abc import Callable
-from typing import Self
+from dataclasses import replace
+from typing import NoReturn, Self
 
 from mirelay.client.calls import Call, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.connection_pool import ConnectionPool
+from mirelay.client.download_rates import DownloadRates
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.failover import (
     MAX_SILENCE_TIMEOUT_S,
@@ -27,6 +30,7 @@ from mirelay.client.mirrors import MirrorSet
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.client.transport import AttemptError, Transport
+from mirelay.client.upload_router import UploadRouter
 from mirelay.client.verification import verify_genesis
 from mirelay.protocol.api import (
     NetworkDescription,
@@ -91,6 +95,8 @@ class BaseClient:
             observer,
             self._check_replacement_count,
         )
+        self._download_rates = DownloadRates(self.replica_count)
+        self._upload_router = UploadRouter(self._transport, self._selector, self.link.uplink)
 
     async def __aenter__(self) -> Self:
         self._refresh_task = asyncio.create_task(self._refresh_members())
@@ -221,9 +227,22 @@ class BaseClient:
         return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
 
     async def _repeat_on_new_connections(self, call: Call[T], delay_s: float) -> T:
+        """If only the repetition succeeds, the other silent connections are presumed dead too."""
         await asyncio.sleep(delay_s)
+        start_time = time.monotonic()
         await self._transport.connections.discard_connections()
-        return await self._execute(call, math.inf)
+        result = await self._execute(call, math.inf)
+        self._transport.expire_silent_attempts(start_time)
+        return result
+
+    async def _repeat_during_checkpoint_writes(self, call: Call[T], interval_s: float) -> NoReturn:
+        """Keep a lease while a reply waits for the disk. No caller sees the further replies."""
+        heartbeat = replace(call, is_local=True)
+        while True:
+            await asyncio.sleep(interval_s)
+            if self._history.is_writing:
+                with contextlib.suppress(NetworkUnavailableError, RequestError):
+                    await self._execute(heartbeat, SILENCE_TIMEOUT_S)
 
     def _check_replacement_count(self, replacement_count: int) -> None:
         self._membership.record_announcement(replacement_count)

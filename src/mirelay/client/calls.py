@@ -37,7 +37,9 @@ class Call(Generic[T]):
     # client's index. Without this, heartbeats would starve every slow download.
     is_immutable: bool = False
     is_local: bool = False  # The response describes one replica, so no index applies.
-    is_download: bool = False
+    is_download: bool = False  # Any prefix of its body is a usable response.
+    # Ends a download early. It receives the replica id, and the size and duration of the prefix.
+    should_truncate: Callable[[int, int, float], bool] | None = None
     preferred_replica_id: int | None = None
     extra_retry_codes: frozenset[ErrorCode] = frozenset()
     max_response_bytes: int = MAX_RESPONSE_BYTES

@@ -44,7 +44,8 @@ class CallExecution(Generic[T]):
         self._probes: dict[asyncio.Task[ReplicaStatus], int] = {}
         self._failures: dict[int, str] = {}
         self._failure_count = 0
-        self._max_received_bytes = 0
+        self._max_received_bytes = 0  # Since the last failure.
+        self._progress_bytes = 0  # The longest body of any attempt.
         self._connection_failure_counts: Counter[int] = Counter()
         self._miss_counts: Counter[int] = Counter()  # Refusals that named no leader, by replica.
         self._shedding_ids: set[int] = set()
@@ -63,7 +64,7 @@ class CallExecution(Generic[T]):
         self._start_time = self._next_attempt_time = self._progress_time = time.monotonic()
 
     async def run(self, timeout_s: float) -> T:
-        """Return the first usable response. `timeout_s` counts from the last received data."""
+        """Return the first usable response. `timeout_s` counts from the last new byte."""
         try:
             if self._is_broadcast:
                 self._start_broadcast()
@@ -147,8 +148,15 @@ class CallExecution(Generic[T]):
         self._next_attempt_time = time.monotonic() + delay_s
 
     def _record_progress(self, replica_id: int, received_bytes: int) -> None:
-        self._progress_time = time.monotonic()
-        self._next_attempt_time = self._progress_time + 2 * HEDGE_DELAY_S
+        now = time.monotonic()
+        if received_bytes > self._progress_bytes:
+            self._progress_bytes, self._progress_time = received_bytes, now
+        if self._policy.priority_token is not None and not self._call.is_download:
+            # A slow replica must not delay a turn, and a second copy of such a body costs little.
+            if len(self._attempts) > 1:
+                self._next_attempt_time = now + 2 * HEDGE_DELAY_S
+            return
+        self._next_attempt_time = now + 2 * HEDGE_DELAY_S
         if received_bytes > self._max_received_bytes:
             self._max_received_bytes = received_bytes
             # Two copies of one body would share a slow link, so only the furthest continues.

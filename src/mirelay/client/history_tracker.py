@@ -1,5 +1,7 @@
 """What one client has seen of the ledger, which every later response must extend."""
 
+import asyncio
+
 from mirelay.client.checkpoint_file import CheckpointFile, is_newer_checkpoint
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.protocol.checkpoints import Checkpoint
@@ -10,7 +12,12 @@ class HistoryTracker:
     def __init__(self, min_index: int, checkpoint_file: CheckpointFile | None) -> None:
         self.index = min_index
         self._file = checkpoint_file
+        self._write_lock = asyncio.Lock()
         self.checkpoint = self._load_stored_checkpoint()
+
+    @property
+    def is_writing(self) -> bool:
+        return self._write_lock.locked()
 
     def load_checkpoints(self) -> set[Checkpoint]:
         """Return the checkpoint of this client, and that of the file if it differs.
@@ -19,11 +26,15 @@ class HistoryTracker:
         """
         return {item for item in (self.checkpoint, self._load_stored_checkpoint()) if item}
 
-    def record_checkpoint(self, checkpoint: Checkpoint) -> None:
+    async def record_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Call this before any caller sees the response that `checkpoint` came with."""
-        if is_newer_checkpoint(checkpoint, self.checkpoint):
+        if not is_newer_checkpoint(checkpoint, self.checkpoint):
+            return
+        async with self._write_lock:
+            if not is_newer_checkpoint(checkpoint, self.checkpoint):
+                return
             if self._file is not None:
-                self._file.advance_checkpoint(checkpoint)
+                await asyncio.to_thread(self._file.advance_checkpoint, checkpoint)
             self.checkpoint = checkpoint
             self.index = max(self.index, checkpoint.ledger_index)
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -175,9 +176,19 @@ class NetworkClient(BaseClient):
         return await self._read(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
 
     async def get_byte_range(
-        self, path: str, offset: int, byte_count: int, preferred_replica_id: int | None = None
+        self,
+        path: str,
+        offset: int,
+        byte_count: int,
+        preferred_replica_id: int | None = None,
+        *,
+        can_switch_replica: bool = False,
     ) -> ByteRange:
-        """Return unverified bytes of a blob or weights route. `client.transfers` verifies them."""
+        """Return unverified bytes of a blob or weights route. `client.transfers` verifies them.
+
+        The range is shorter if its connection was lost or, with `can_switch_replica`, was slow.
+        """
+        rates = self._download_rates
 
         def decode(response: Response) -> ByteRange:
             content_range = response.headers.get("Content-Range", "")
@@ -197,12 +208,27 @@ class NetworkClient(BaseClient):
             headers={"Range": f"bytes={offset}-{offset + byte_count - 1}"},
             is_immutable=True,
             is_download=True,
+            should_truncate=rates.should_switch_replica if can_switch_replica else None,
             preferred_replica_id=preferred_replica_id,
             # A replica that is repairing its disk lacks blobs that the others have.
             extra_retry_codes=frozenset({ErrorCode.NOT_FOUND}),
             max_response_bytes=max(byte_count, MAX_REQUEST_BYTES),
         )
-        return await self._execute(call)
+        start_time = time.perf_counter()
+        result = await self._execute(call)
+        bytes_per_s = len(result.data) / (time.perf_counter() - start_time)
+        if len(result.data) < byte_count:
+            rates.record_partial_range(result.replica_id, bytes_per_s)
+        else:
+            rates.record_complete_range(result.replica_id, bytes_per_s)
+        if preferred_replica_id is not None and preferred_replica_id != result.replica_id:
+            rates.record_failure(preferred_replica_id)
+        return result
+
+    def select_fastest_replica(self) -> int:
+        """Return the replica for the rest of a partial range. Later reads prefer it too."""
+        self._selector.nearest_id = self._download_rates.find_fastest_replica()
+        return self._selector.nearest_id
 
     async def submit_request(
         self, key: SigningKey, request: Request, *, timeout_s: float | None = None
@@ -270,6 +296,7 @@ class NetworkClient(BaseClient):
         executions = [self._execute(call, timeout_s)]
         if reconnect_delay_s is not None:
             executions.append(self._repeat_on_new_connections(call, reconnect_delay_s))
+            executions.append(self._repeat_during_checkpoint_writes(call, reconnect_delay_s))
         reply = await run_until_first_exit(*executions)
         self.retry_policy.record_presence_reply(reply)
         return reply
@@ -286,7 +313,7 @@ class NetworkClient(BaseClient):
             needs_leader=True,
             is_immutable=True,
         )
-        return await self._execute(call)
+        return await self._upload_router.send_chunk(call, self._execute)
 
     async def poll_job(
         self,

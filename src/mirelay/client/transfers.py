@@ -106,10 +106,12 @@ async def _download_file(
             await asyncio.to_thread(partial_path.replace, path)
             return result
     replica_id: int | None = None
-    failures = []
+    failures: list[str] = []
     # The first pass may only verify local bytes. Each later one starts at the next replica.
     for _ in range(client.replica_count + 1):
-        replica_id = await _append_chunks(client, url_path, partial_path, size_bytes, replica_id)
+        replica_id = await _append_chunks(
+            client, url_path, partial_path, size_bytes, replica_id, is_retry=bool(failures)
+        )
         try:
             result = await asyncio.to_thread(read_verified, partial_path)
         except ValueError as error:
@@ -124,11 +126,18 @@ async def _download_file(
 
 
 async def _append_chunks(
-    client: NetworkClient, url_path: str, path: Path, size_bytes: int, replica_id: int | None
+    client: NetworkClient,
+    url_path: str,
+    path: Path,
+    size_bytes: int,
+    replica_id: int | None,
+    *,
+    is_retry: bool,
 ) -> int | None:
     """Extend `path` to `size_bytes`, and return the replica that sent the last chunk.
 
-    The download stays with one replica while that responds, so a hash mismatch has one suspect.
+    A retry stays with one replica while that responds, so a hash mismatch has one suspect. So does
+    a download without a priority token, which every replica paces.
     """
     downlink = client.link.downlink
     with attribute_full_disk(path), await asyncio.to_thread(path.open, "ab") as file:
@@ -136,10 +145,14 @@ async def _append_chunks(
             byte_count = min(_get_download_chunk_bytes(downlink), size_bytes - offset)
             byte_count = downlink.limit_chunk_bytes(byte_count)
             start_time = await downlink.wait_for_allowance()
-            chunk = await client.get_byte_range(url_path, offset, byte_count, replica_id)
+            can_switch = not is_retry and client.retry_policy.priority_token is not None
+            chunk = await client.get_byte_range(
+                url_path, offset, byte_count, replica_id, can_switch_replica=can_switch
+            )
             downlink.charge_allowance(len(chunk.data), start_time)
             downlink.record_transfer(len(chunk.data), time.monotonic() - start_time)
-            replica_id = chunk.replica_id
+            is_switch = can_switch and len(chunk.data) < byte_count
+            replica_id = client.select_fastest_replica() if is_switch else chunk.replica_id
             await asyncio.to_thread(file.write, chunk.data)
             # Python 3.14 buffers 128 KiB, which on a slow link a crash would lose.
             await asyncio.to_thread(file.flush)

@@ -6,7 +6,9 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import replace
+from http import HTTPStatus
 
 import aiohttp
 import msgspec
@@ -62,10 +64,18 @@ class Transport:
         self._on_replacement_count = on_replacement_count
         self.connections = connections
         self.policy = policy
+        # Of each exchange in flight: when it started, or last received data.
+        self._activity_times: dict[asyncio.Timeout, float] = {}
 
     @property
     def index(self) -> int:
         return self._history.index
+
+    def expire_silent_attempts(self, start_time: float) -> None:
+        """Time out the attempts that have been waiting for data since before `start_time`."""
+        for timeout, activity_time in self._activity_times.items():
+            if activity_time < start_time and not timeout.expired():
+                timeout.reschedule(asyncio.get_running_loop().time())
 
     async def send_attempt(
         self,
@@ -106,10 +116,15 @@ class Transport:
             try:
                 if attempt.index is not None:
                     checkpoint = Checkpoint(attempt.index, response.headers[HASH_HEADER])
-                    self._history.record_checkpoint(checkpoint)
+                    await self._history.record_checkpoint(checkpoint)
             except OSError as error:
                 attempt.failure = str(error)  # The caller never sees this response.
                 raise
+            try:
+                self._check_index(call, attempt)  # A newer response may have passed meanwhile.
+            except InvalidResponseError as error:
+                attempt.failure = str(error)
+                raise AttemptError(attempt.failure) from error
             if isinstance(result, ErrorBody):
                 if result.code is ErrorCode.HISTORY_DIVERGED:
                     raise self._history.create_divergence_error(result.message)
@@ -122,6 +137,15 @@ class Transport:
             attempt.end_time = time.monotonic()
             if self._observer is not None:
                 self._observer(attempt)
+
+    @asynccontextmanager
+    async def _start_timeout(self, timeout_s: float) -> AsyncIterator[asyncio.Timeout]:
+        async with asyncio.timeout(timeout_s) as timeout:
+            self._activity_times[timeout] = time.monotonic()
+            try:
+                yield timeout
+            finally:
+                del self._activity_times[timeout]
 
     async def _exchange(
         self,
@@ -141,7 +165,7 @@ class Transport:
         url = self.urls[attempt.replica_id].rstrip("/") + call.path
         body = bytearray()
         async with (
-            asyncio.timeout(silence_timeout_s + len(data) / _MIN_UPLOAD_BYTES_PER_S) as timeout,
+            self._start_timeout(silence_timeout_s + len(data) / _MIN_UPLOAD_BYTES_PER_S) as timeout,
             self.connections.use_session() as session,
             session.request(
                 call.method,
@@ -160,14 +184,22 @@ class Transport:
                 index_text = response.headers.get(INDEX_HEADER)
                 attempt.index = msgspec.convert(index_text, Positive, strict=False)
             self._on_replacement_count(int(response.headers.get(REPLACEMENTS_HEADER, 0)))
-            async for block in iterate_blocks(response):
+            is_range = call.is_download and response.status == HTTPStatus.PARTIAL_CONTENT
+            header_time = self._activity_times[timeout] = time.monotonic()
+            async for block in (_iterate_prefix if is_range else iterate_blocks)(response):
                 body += block
+                now = self._activity_times[timeout] = time.monotonic()
                 if len(body) > call.max_response_bytes:
                     raise InvalidResponseError(f"body exceeds {call.max_response_bytes} bytes")
                 if not timeout.expired():
                     timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
                 if response.ok and not response.content.at_eof():
                     on_progress(len(body))
+                    if call.should_truncate and call.should_truncate(
+                        attempt.replica_id, len(body), now - header_time
+                    ):
+                        response.close()
+                        break
         return Response(attempt.replica_id, response.headers, bytes(body))
 
     def _decode_response(
@@ -175,16 +207,17 @@ class Transport:
     ) -> T | ErrorBody:
         if attempt.status not in (200, 206):
             attempt.error = _ERROR_DECODER.decode(response.body)
-            if attempt.index is not None and not attempt.error.code.is_retryable:
-                self._check_index(call, attempt)
+            self._check_index(call, attempt)
             return attempt.error
         result = call.decode(response)
         attempt.response = result
-        if not call.is_local:
-            self._check_index(call, attempt)
+        self._check_index(call, attempt)
         return result
 
     def _check_index(self, call: Call[T], attempt: Attempt) -> None:
+        error = attempt.error
+        if call.is_local or (error and (attempt.index is None or error.code.is_retryable)):
+            return
         required = attempt.min_index if call.is_immutable else max(attempt.min_index, self.index)
         if attempt.index is None:
             raise InvalidResponseError(f"response has no {HASH_HEADER} header")
@@ -205,6 +238,18 @@ def _describe_error(error: Exception) -> str:
     if cause.errno and not isinstance(cause, ssl.SSLError | socket.gaierror):
         return f"{prefix}: {os.strerror(cause.errno)}"
     return f"{prefix}: {str(cause) or type(cause).__name__}"
+
+
+async def _iterate_prefix(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+    """Like `iterate_blocks`, but a connection that is lost after the first block is no error."""
+    has_data = False
+    try:
+        async for block in iterate_blocks(response):
+            has_data = True
+            yield block
+    except (aiohttp.ClientError, OSError):
+        if not has_data:
+            raise
 
 
 async def iterate_blocks(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:

@@ -28,7 +28,7 @@ from mirelay.storage.files import (
 from mirelay.storage.keys import KeyFileError, load_key, save_key
 
 # Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
-_SEQUENCE_BLOCK_SIZE = 4096
+_SEQUENCE_BLOCK_SIZE = 2**30  # One block outlasts a process, so no later poll waits for an fsync.
 
 
 class StateError(ValueError):

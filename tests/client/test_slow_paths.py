@@ -1,0 +1,154 @@
+"""A turn's requests leave a slow replica or a dead connection, and outlast a slow disk."""
+
+import asyncio
+import itertools
+import random
+import threading
+
+import pytest
+from aiohttp import web
+
+from mirelay.client import failover
+from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.transfers import download_blob, upload_segment
+from mirelay.protocol import api
+from mirelay.protocol.checkpoints import HASH_HEADER
+from mirelay.protocol.commands import JoinQueue
+from mirelay.protocol.signing import SigningKey
+from mirelay.protocol.tokens import Invite
+from tests.client.mock_network import REPLICA_ID, create_json_response, withhold_response
+
+DATA = random.Random(0).randbytes(100_000)
+KEY = SigningKey(bytes(32))
+REPLY = api.PresenceReply(api.QueueState.CALLED, 1000, 0, 0, "", priority_token="token")
+TIMEOUT_S = 20  # Each fault would last for several minutes.
+
+
+def create_presence():
+    return api.Presence("laptop", 0)
+
+
+async def start_stream(mock, request, response):
+    headers = {**response.headers, api.INDEX_HEADER: "1", HASH_HEADER: mock.network_id}
+    stream = web.StreamResponse(status=response.status, headers=headers)
+    stream.content_length = len(response.body)
+    await stream.prepare(request)
+    return stream
+
+
+def limit_rate(mock):
+    async def send_slowly(request, handler):
+        response = await handler(request)
+        stream = await start_stream(mock, request, response)
+        for offset in range(len(response.body)):
+            await stream.write(response.body[offset : offset + 1])
+            await asyncio.sleep(0.1)
+        return stream
+
+    return send_slowly
+
+
+def truncate_bodies(mock, byte_count):
+    async def send_prefix(request, handler):
+        response = await handler(request)
+        stream = await start_stream(mock, request, response)
+        await stream.write(response.body[:byte_count])
+        await asyncio.sleep(0.05)
+        request.transport.close()
+        return stream
+
+    return send_prefix
+
+
+async def test_download_leaves_each_replica_that_becomes_slow(mock, client, tmp_path):
+    client.retry_policy.record_presence_reply(REPLY)
+    for index, fast_id in enumerate([0, 1, 2, 0]):
+        mock.intercept_all(limit_rate(mock))
+        del mock.interceptors[fast_id]
+        download = download_blob(client, mock.add_blob(DATA), tmp_path / str(index))
+        assert await asyncio.wait_for(download, TIMEOUT_S) == DATA
+
+
+async def test_read_of_a_called_device_leaves_a_slow_replica(mock, client):
+    client.retry_policy.record_presence_reply(REPLY)
+    mock.interceptors = {1: withhold_response, 2: withhold_response}
+    await client.get_versions(0)
+    mock.interceptors = {0: limit_rate(mock)}
+    assert len(await asyncio.wait_for(client.get_ledger(1), TIMEOUT_S)) == 1
+
+
+async def test_download_resumes_after_each_truncated_response(mock, client, tmp_path):
+    mock.intercept_all(truncate_bodies(mock, 30_000))
+    download = download_blob(client, mock.add_blob(DATA), tmp_path / "blob")
+    assert await asyncio.wait_for(download, TIMEOUT_S) == DATA
+
+
+async def test_read_whose_responses_are_always_truncated_times_out(mock):
+    mock.intercept_all(truncate_bodies(mock, 10))
+    async with mock.create_client(timeout_s=2) as client:
+        client.retry_policy.record_presence_reply(REPLY)  # Its backoff stays below `timeout_s`.
+        with pytest.raises(NetworkUnavailableError):
+            await asyncio.wait_for(client.get_ledger(1), TIMEOUT_S)
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_upload_leaves_a_stalled_connection(mock, monkeypatch, replica_count):
+    """With followers, every direct upload stalls. Without them, only the first one does."""
+    monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
+    upload_indices = itertools.count()
+
+    async def forward_or_stall(request, handler):
+        if request.method == "PUT" and request[REPLICA_ID] == 0:
+            if replica_count > 1 or next(upload_indices) == 0:
+                await withhold_response(request, handler)
+        elif request.headers.get(api.UNREACHABLE_HEADER) == "0":
+            request[REPLICA_ID] = 0
+        return await handler(request)
+
+    mock.intercept_all(forward_or_stall)
+    mock.invite = Invite(mock.network_id, "", mock.invite.urls[:replica_count])
+    async with mock.create_client() as client:
+        await client.submit_request(KEY, JoinQueue())  # A holder knows the leader.
+        await asyncio.wait_for(upload_segment(client, KEY, 1, DATA * 4), TIMEOUT_S)
+    assert mock.uploads[0] == DATA * 4
+
+
+async def test_poll_that_needs_a_new_connection_restarts_other_requests(mock, monkeypatch):
+    monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
+    is_request_stalled = asyncio.Event()
+
+    async def stall_first_requests(request, handler):
+        if len(mock.list_requests(request.path)) == 1:
+            is_request_stalled.set()
+            await withhold_response(request, handler)
+        return create_json_response(REPLY) if "presence" in request.path else await handler(request)
+
+    mock.intercept_all(stall_first_requests)
+    mock.invite = Invite(mock.network_id, "", mock.invite.urls[:1])
+    async with mock.create_client() as client:
+        submission = asyncio.create_task(client.submit_request(KEY, JoinQueue()))
+        await is_request_stalled.wait()
+        await client.send_presence(KEY, create_presence, reconnect_delay_s=0.5)
+        assert (await asyncio.wait_for(submission, TIMEOUT_S)).ledger_index == 2
+
+
+async def test_heartbeats_continue_while_a_reply_waits_for_its_checkpoint(mock, tmp_path):
+    has_heartbeats = threading.Event()
+
+    class SlowCheckpointFile(CheckpointFile):
+        def advance_checkpoint(self, checkpoint):
+            assert has_heartbeats.wait(TIMEOUT_S)
+            super().advance_checkpoint(checkpoint)
+
+    async def answer_poll(request, handler):
+        if len(mock.list_requests("presence")) >= 10:
+            has_heartbeats.set()
+        return create_json_response(REPLY)
+
+    mock.intercept_all(answer_poll)
+    mock.invite = Invite(mock.network_id, "", mock.invite.urls[:1])
+    checkpoint_file = SlowCheckpointFile(tmp_path, "accept")
+    async with mock.create_client(checkpoint_file=checkpoint_file) as client:
+        assert await client.send_presence(KEY, create_presence, reconnect_delay_s=0.05) == REPLY
+        assert checkpoint_file.load_checkpoint().ledger_index == 1
