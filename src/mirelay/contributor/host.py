@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import logging
 import math
 import time
@@ -20,7 +21,7 @@ from mirelay.contributor.check.link_probe import measure_uplink
 from mirelay.contributor.check.resources import require_resources
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
-from mirelay.contributor.pacing import TurnBudget, estimate_latency_ms
+from mirelay.contributor.pacing import TurnBudget, can_meet_deadline, estimate_latency_ms
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, join_queue
@@ -232,8 +233,28 @@ class Contributor(Worker):
         await self.load_trainer()
         if is_budget_suspect:
             await self.measure_practice_budget()
-        probe_bytes = self.practice_budget.byte_count // 2
-        await measure_uplink(self.client, self.client.leader_id or 0, probe_bytes)
+        await self._measure_uplink(self.client.leader_id or 0)
+        await self._wait_until_deadline_fits()
+
+    async def _measure_uplink(self, replica_id: int) -> None:
+        await measure_uplink(self.client, replica_id, self.practice_budget.byte_count // 2)
+
+    async def _wait_until_deadline_fits(self) -> None:
+        """The first repetition is immediate, because the first measurement includes imports."""
+        for attempt_index in itertools.count():
+            parameters = await self.client.get_parameters()
+            budget = self._add_measurements(self.practice_budget)
+            if self.core.turn is not None or can_meet_deadline(budget, parameters.slack_ms):
+                return
+            if attempt_index == 1:
+                _logger.warning(
+                    "This machine or its uplink is too slow for the deadline of a turn. It takes "
+                    "no turn, at no cost, until a later measurement fits. Run `mirelay check`."
+                )
+            if attempt_index:
+                await asyncio.sleep(parameters.turn_duration_ms / 1000)
+            await self.measure_practice_budget()
+            await self._measure_uplink(attempt_index % self.client.replica_count)
 
     def _estimate_latency_ms(self) -> int:
         return estimate_latency_ms(self._add_measurements(self.practice_budget))

@@ -50,6 +50,12 @@ def estimate_latency_ms(budget: TurnBudget) -> int:
     return math.ceil(startup_ms + download_ms + budget.step_ms + budget.encode_ms + upload_ms)
 
 
+def can_meet_deadline(budget: TurnBudget, slack_ms: int) -> bool:
+    """Return whether the shortest turn fits an empty pipeline, which admits any latency."""
+    required_ms = budget.startup_ms + budget.encode_ms + MIN_BYTE_SHARE * budget.upload_ms
+    return required_ms <= budget.interval_ms + slack_ms
+
+
 class Pacer:
     def __init__(self, budget: TurnBudget) -> None:
         self.budget = budget
@@ -91,5 +97,7 @@ class Pacer:
 
     def compute_byte_share(self, due_in_ms: float, slack_ms: float) -> float:
         min_upload_ms = _MIN_UPLOAD_SHARE * min(self.budget.interval_ms, slack_ms)
-        available_ms = max(due_in_ms - self.budget.encode_ms, min_upload_ms)
+        available_ms = due_in_ms - self.budget.encode_ms
+        max_upload_ms = (available_ms + slack_ms) / _DELIVERY_MARGIN  # It meets the deadline.
+        available_ms = max(available_ms, min(min_upload_ms, max_upload_ms))
         return min(max(available_ms / self.budget.upload_ms, MIN_BYTE_SHARE), 1.0)
