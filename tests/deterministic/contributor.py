@@ -199,7 +199,10 @@ class Contributor(Client):
             self._send_poll(effect)
         else:
             self._held_poll = effect
-            self._continue_effect(self.core.reply.poll_interval_ms, self._release_poll, effect)
+            hold_ms = self.core.reply.poll_interval_ms
+            if leader := self.world.find_leader():
+                hold_ms = leader.process.core.proposer.scheduler.compute_hold_ms(self.key)
+            self._continue_effect(hold_ms, self._release_poll, effect)
 
     def _observe_event(self, event):
         if self._held_poll is not None and isinstance(event, WAKING_EVENT_TYPES):

@@ -65,6 +65,7 @@ class Harness:
         assert self.state.receipts[message.compute_id()].refusal is None
 
     def poll_presence(self, account_id, *, has_head=True, device_id="laptop"):
+        self.scheduler.create_presence_reply(account_id)  # It ends the previous, held poll.
         turn = self.state.find_pending_turn(account_id)
         presence = Presence(
             device_id,

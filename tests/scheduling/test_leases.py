@@ -103,7 +103,7 @@ def test_new_leader_grants_a_full_lease_and_then_voids(harness):
     ("has_outage", "cause", "expected"),
     [
         (False, WithdrawalCause.OUT_OF_TIME, ("abandoned", 80)),
-        (True, WithdrawalCause.SELF_CHECK, ("abandoned", 10)),
+        (True, WithdrawalCause.SELF_CHECK, VOIDED),
         (True, WithdrawalCause.OUT_OF_TIME, VOIDED),
     ],
 )

@@ -136,6 +136,8 @@ class Proposer:
             self._fork = None
         self._is_replicating = self._is_clock_stopped = False
         batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
+        if self._inventory.missing_count:
+            self.scheduler.leases.detect_missing_versions(self._inventory.is_missing)
         # First, because a disruption lowers the fee of a withdrawal in the batch.
         disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
         disruptions += self._void_abandoned_turns()  # Before a verdict in the batch accepts one.

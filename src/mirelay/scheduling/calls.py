@@ -14,6 +14,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import DRAW_SIZE, Presence
 from mirelay.protocol.commands import AssignTurn, RequeueTicket
 from mirelay.protocol.records import Outcome, Turn
+from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.presence import PresenceTable
 
 _DRAW_INTERVAL_MS = 100
@@ -40,9 +41,12 @@ class _Call:
 
 
 class CallList:
-    def __init__(self, state: LedgerState, presence: PresenceTable, random: random.Random) -> None:
+    def __init__(
+        self, state: LedgerState, presence: PresenceTable, leases: LeaseTable, random: random.Random
+    ) -> None:
         self._state = state
         self._presence = presence
+        self._leases = leases
         self._random = random
         self._calls: dict[str, _Call] = {}  # In the order of the calls.
         # These four are as of the last update.
@@ -139,12 +143,19 @@ class CallList:
     def holds_head(self, account_id: str, time_ms: int) -> bool:
         return self._find_weights_hash(account_id, time_ms) == self._state.head.weights_hash
 
+    def has_polled_after_fault(self, account_id: str, time_ms: int) -> bool:
+        """A device that stops during a network fault cannot announce it."""
+        device = self._presence.find_online_device(account_id, time_ms)
+        return device is not None and device.has_polled_after(self._leases.get_fault_start_ms())
+
     def _create_assignment(self, account_id: str, time_ms: int) -> AssignTurn | None:
         """Return None unless the device holds the head, and is fast enough for its deadline."""
         head, presence = self._state.head, self._find_recent_presence(account_id, time_ms)
         if presence is None or presence.weights_hash != head.weights_hash:
             return None
         if presence.latency_ms > self._max_latency_ms:
+            return None
+        if not self.has_polled_after_fault(account_id, time_ms):
             return None
         return AssignTurn(account_id, head.version, presence.latency_ms)
 

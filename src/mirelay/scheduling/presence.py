@@ -26,6 +26,13 @@ class Device:
     def claims_call(self) -> bool:
         return bool(self.presence.seen_revision or self.presence.weights_hash)
 
+    def has_polled_after(self, time_ms: int) -> bool:
+        """An outage can delay a poll, so a long poll also has to acknowledge a later reply."""
+        presence = self.presence
+        if presence.seen_revision and 0 < presence.seen_time_ms <= time_ms:
+            return False
+        return self.last_poll_ms > time_ms
+
 
 @dataclass(slots=True)
 class _Deferral:

@@ -22,7 +22,7 @@ from mirelay.protocol.records import Turn
 from mirelay.scheduling.calls import CallList
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.jobs import JobTable
-from mirelay.scheduling.leases import LeaseTable
+from mirelay.scheduling.leases import SHORT_HOLD_MS, LeaseTable
 from mirelay.scheduling.presence import PresenceTable
 
 _MAX_POLL_INTERVAL_MS = 300_000
@@ -45,7 +45,7 @@ class Scheduler:
         self.presence = PresenceTable(state)
         self.leases = LeaseTable(state, clock)
         self.jobs = JobTable(state)
-        self.calls = CallList(state, self.presence, random)
+        self.calls = CallList(state, self.presence, self.leases, random)
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
         self._free_slot_start_ms: int | None = None
@@ -59,7 +59,7 @@ class Scheduler:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
         self.presence.record_poll(account_id, presence, time_ms)
-        self.leases.record_acknowledgment(presence.seen_time_ms)
+        self.leases.record_seen_time(account_id, presence.seen_time_ms)
         if turn := self._state.find_pending_turn(account_id):
             self.leases.record_member_poll(turn, presence.turn_id)
         if presence.is_available:
@@ -89,6 +89,11 @@ class Scheduler:
             if is_overloaded and position >= DRAW_SIZE:
                 interval_ms = min(_OVERLOAD_FACTOR * interval_ms, _MAX_POLL_INTERVAL_MS)
         self.presence.expect_poll(account_id, interval_ms)
+        # An idle account needs no deposit, so it counts only if no other device is called.
+        if queue_state is not QueueState.IDLE or (
+            len(state.pending_turns) + len(self.calls.account_ids) <= 1
+        ):
+            self.leases.record_reply(account_id)
         head = state.head
         reply = PresenceReply(
             queue_state, interval_ms, 0, head.version, head.weights_hash, position, turn
@@ -97,6 +102,14 @@ class Scheduler:
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
             reply = replace(reply, head=head, revision=revision)
         return replace(reply, time_ms=time_ms)
+
+    def compute_hold_ms(self, account_id: str) -> int:
+        """Return how long to hold the account's poll while its reply is unchanged."""
+        time_ms = self.clock.time_ms
+        hold_ms = self.leases.compute_hold_ms()
+        if not self.calls.has_polled_after_fault(account_id, time_ms):
+            hold_ms = min(hold_ms, SHORT_HOLD_MS)  # An assignment may be waiting for its next poll.
+        return min(hold_ms, self._state.parameters.heartbeat_interval_ms)
 
     def authorize_upload(self, account_id: str, declaration: UploadDeclaration) -> None:
         turn = get_own_training_turn(self._state, account_id, declaration.turn_id)

@@ -45,8 +45,9 @@ def withdraw_turn(
 ) -> list[Event]:
     turn = get_own_training_turn(state, account_id, request.turn_id)
     cause = Reason(f"withdrawn_{request.cause}")
-    if turn.is_disrupted and request.cause is WithdrawalCause.OUT_OF_TIME:
-        # A false cause gains nothing, because the expiry of this turn would void it too.
+    is_excusable = turn.rules_version >= 3 or request.cause is WithdrawalCause.OUT_OF_TIME
+    if turn.is_disrupted and is_excusable:
+        # The member gains nothing, because the expiry of this turn would void it too.
         reasons = (cause, Reason("network_fault"))
         return close_turn(state, turn, Outcome.VOIDED, "network_fault", reasons)
     return abandon_turn(state, turn, "withdrawn", (cause,), compute_fee(state, turn))

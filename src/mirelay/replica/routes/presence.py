@@ -102,11 +102,9 @@ class PresenceApi:
             return revision != reply.revision
 
         if reply.revision == presence.seen_revision:
-            interval_ms = self._core.get_ledger().state.parameters.heartbeat_interval_ms
+            hold_ms = self._scheduler.compute_hold_ms(account_id)
             with self._quotas.presence_polls.acquire(f"Account {account_id}"):
-                await wait_for_scheduler(
-                    self._runtime, is_reply_outdated, min(interval_ms, api.MAX_WAIT_MS)
-                )
+                await wait_for_scheduler(self._runtime, is_reply_outdated, hold_ms)
             reply = self._scheduler.create_presence_reply(account_id)
         return create_json_response(self._add_token(account_id, reply))
 

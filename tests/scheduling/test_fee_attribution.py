@@ -1,0 +1,45 @@
+"""Failures whose cause the leader attributes to the wrong side (docs/pipeline.md, Limits)."""
+
+import pytest
+
+from tests.scheduling.test_leases import VOIDED, TurnHarness
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@mark_open_bug("F110: a leader change excuses a dropout that preceded it")
+def test_dropout_before_a_leader_change_pays():
+    harness = TurnHarness()
+    harness.run_for(1500, [harness.other])
+    harness.change_leader()
+    harness.run_for(2000, [harness.other])
+    assert harness.outcome[0] == "abandoned"
+
+
+@mark_open_bug("F110: a gate timeout is free, even if the submission caused it")
+def test_submission_that_occupies_an_online_validator_until_the_timeout_pays():
+    harness = TurnHarness()
+    harness.submit_turn(harness.turn)
+    harness.run_for(2500, harness.accounts, has_validator=True)
+    assert harness.outcome[0] == "abandoned"
+
+
+@mark_open_bug("F110: an upload that delays the replicas' heartbeats excuses its sender")
+def test_holder_whose_upload_delays_the_quorum_pays_for_a_stall():
+    harness = TurnHarness()
+    harness.declare_upload("segment", 1000)
+    harness._contact_ms += 700
+    harness.run_for(6000, harness.accounts)
+    assert harness.outcome == ("abandoned", 100)
+
+
+@mark_open_bug("F271: low bandwidth at every replica looks like the holder's own slow link")
+def test_upload_that_every_replica_receives_slowly_costs_nothing():
+    harness = TurnHarness()
+    for _ in range(10):
+        harness.declare_upload("segment", 1000)
+        harness.run_for(500, harness.accounts)
+    harness.run_for(500, harness.accounts)
+    assert harness.outcome == VOIDED
