@@ -91,7 +91,7 @@ async def test_committed_hash_is_that_of_the_distributed_copy(network, tmp_path)
 async def test_used_examples_are_refused(network, tmp_path):
     second, unused = create_rows(1024, seed=3), create_rows(1024, seed=4)
     await rotate_rows(network, second)
-    for used in (np.load(tmp_path / "secret.npy"), second):
+    for used in (np.load(tmp_path / "secret.npy"), np.load(tmp_path / "training.npy"), second):
         await check_refusal(network, "already used", np.concatenate([unused, used[:200]]))
     await rotate_rows(network, unused)
 

@@ -163,8 +163,8 @@ def _check_validators(scheduler: SchedulerStatus, wall_time_s: float) -> Iterato
         if validator.is_online:
             continue
         if validator.problem is not None:
-            cause = f"{name} cannot load the network's task or secret data: {validator.problem}"
-            remedy = "Install that task or copy that dataset, and start it if it has exited."
+            cause = f"{name} takes no jobs: {validator.problem}"
+            remedy = "Correct that on its machine. Restart it if it has exited or hangs."
             yield Finding("validator_misconfigured", False, cause, remedy)
         else:
             remedy = "Start it. If it runs, its log names the cause, such as its certificate."

@@ -25,6 +25,7 @@ from mirelay.operator.parameter_rules import (
 )
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.operator.staged_inputs import pack_directory, stage_inputs
+from mirelay.operator.used_examples import TRAINING_RECORD_NAME, UsedExamples
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Genesis, Member, Parameters, Role, TaskSpecification
 from mirelay.protocol.node_config import Peer, ValidatorConfig
@@ -81,6 +82,9 @@ def initialize_network(
         config = load_config(layout.get_config_path(Role.VALIDATOR, 0), ValidatorConfig)
         specification = replace(specification, secret_data=config.secret_data)
         check_new_process(specification, model.weights, model.secret_data_hash)
+        used = UsedExamples(layout.operator_directory)
+        used.save_record(TRAINING_RECORD_NAME, task.load_dataset(specification.training_data))
+        used.save_record(model.secret_data_hash, task.load_dataset(secret_data))
     return model
 
 
