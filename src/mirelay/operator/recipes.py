@@ -47,6 +47,8 @@ async def change_recipe(
     """Change settings that need no new calibration. A value may be text."""
     async with operator.connect() as client:
         previous = await _fetch_revision(operator, client)
+        if previous.recipe.learning_rate is None and "learning_rate" in values:
+            previous = _resolve_task_rate(previous, await _load_task(operator, client))
     recipe = _replace_settings(previous.recipe, values)
     if recipe == previous.recipe:
         return Change(previous.number, recipe, recipe, None)
@@ -116,6 +118,17 @@ async def recalibrate_network(
     calibration_json = encode_calibration(result.calibration)
     change = await _record_revision(operator, previous, recipe, calibration_json, explanation)
     return msgspec.structs.replace(change, warnings=warnings)
+
+
+def _resolve_task_rate(revision: _Revision, task: Task) -> _Revision:
+    """Return an equivalent revision that names the highest rate of the task's own optimizer."""
+    parameters = [item for item in task.create_model().parameters() if item.requires_grad]
+    groups = task.recipe.create_optimizer(parameters).param_groups
+    rate = max(float(group["lr"]) for group in groups)
+    calibration = decode_calibration(revision.calibration_json)
+    calibration = msgspec.structs.replace(calibration, learning_rate=rate)
+    recipe = msgspec.structs.replace(revision.recipe, learning_rate=rate)
+    return revision._replace(recipe=recipe, calibration_json=encode_calibration(calibration))
 
 
 def _check_learning_rate(previous: _Revision, recipe: RecipeSettings) -> None:

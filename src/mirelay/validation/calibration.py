@@ -156,7 +156,7 @@ def _migrate_format_1(old: _Format1) -> Calibration:
             for name, interval in old.scale_change_ranges.items()
         },
         max_buffer_changes=_scale_values(old.max_buffer_changes, 2),
-        max_cosine=0.9,
+        max_cosine=MAX_COSINE_LIMIT,  # Format 1 did not measure it.
         refusal_limits=refusal_limits,
         forfeit_limits=refusal_limits.scale_limits(4),
         curvature_per_norm=0.0,
