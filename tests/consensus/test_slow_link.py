@@ -7,8 +7,9 @@ import ssl
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from msgspec.structs import replace
 
-from mirelay.consensus.messages import AppendRequest, Entry, TermNotice
+from mirelay.consensus.messages import AppendRequest, Entry, HealthReport, TermNotice
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.transport import CONSENSUS_PATH, PeerTransport
 from mirelay.protocol.node_config import Peer
@@ -16,6 +17,7 @@ from mirelay.protocol.tls import NodeIdentity
 from tests.support.waiting import TIMEOUT_S
 
 BYTES_PER_S = 50_000
+CONNECTION_COUNT = 2
 
 
 class Link:
@@ -67,17 +69,20 @@ async def link():
         await asyncio.wait([task])
 
 
-async def test_batch_that_takes_12_s_arrives_on_the_first_connection(link):
+async def test_batch_that_takes_12_s_arrives_and_delays_no_expedited_message(link):
     entries = (Entry(1, 1, bytes(12 * BYTES_PER_S)),)
     link.sender.send_message(request := AppendRequest(0, 1, 1, 1, (1, 2), 0, 0, 0, 0, entries))
-    assert await asyncio.wait_for(link.messages.get(), TIMEOUT_S) == request
-    assert link.connections.qsize() == 1
+    link.sender.send_message(heartbeat := replace(request, entries=(), is_expedited=True))
+    link.sender.send_message(report := HealthReport(0, 1, 1, 1, 0, None, 0, None, 0, 0))
+    for expected in (heartbeat, report, request):
+        assert await asyncio.wait_for(link.messages.get(), TIMEOUT_S) == expected
+    assert link.connections.qsize() == CONNECTION_COUNT
 
 
 async def test_connection_that_loses_the_senders_bytes_is_replaced(link):
     async with asyncio.timeout(TIMEOUT_S):
         for term in (1, 2):
-            reader = await link.connections.get()
+            readers = [await link.connections.get() for _ in range(CONNECTION_COUNT)]
             link.sender.send_message(notice := TermNotice(0, 1, term, 1))
             assert await link.messages.get() == notice
-            link.discarded_readers.add(reader)
+            link.discarded_readers.update(readers)

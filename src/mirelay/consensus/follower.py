@@ -11,6 +11,7 @@ class Follower:
     def __init__(self, state: NodeState, first_request: AppendRequest) -> None:
         self._state = state
         self._newest_request = first_request
+        self._ordered_sent_ms: int | None = None
         self._matched_index = 0
         self._leader_commit_index = 0
         self._rejection: Rejection | None = None
@@ -26,6 +27,8 @@ class Follower:
         self._reported_progress = None
         if request.sent_ms >= self._newest_request.sent_ms:
             self._newest_request = request
+        if not request.is_expedited:
+            self._ordered_sent_ms = max(request.sent_ms, self._ordered_sent_ms or request.sent_ms)
         previous_index, previous_term = request.previous_index, request.previous_term
         if log.has_entry(previous_index, previous_term):
             if request.previous_digest is not None and previous_index > self._matched_index:
@@ -66,6 +69,7 @@ class Follower:
             acknowledged_index=acknowledged_index,
             rejection=rejection,
             needs_rejoin=state.needs_rejoin,
+            ordered_sent_ms=self._ordered_sent_ms,
         )
 
     def _store_new_entries(self, entries: tuple[Entry, ...]) -> None:

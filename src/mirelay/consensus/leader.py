@@ -4,6 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from mirelay.consensus.errors import InvalidMessageError
 from mirelay.consensus.messages import (
     MAX_BATCH_ENTRIES,
@@ -96,13 +98,17 @@ class Leader:
                 entries = tuple(state.log.get_entries(start_index, stop_index))
                 progress.record_batch(entries, state.now_ms)
                 requests.append(self._create_request(peer_id, start_index - 1, entries))
+            is_expedited = progress.take_expedited_heartbeat(state.now_ms)
             if (
-                progress.heartbeat_due_ms is None
+                is_expedited
+                or progress.heartbeat_due_ms is None
                 or progress.heartbeat_due_ms <= state.now_ms
                 or progress.sent_commit_index < state.commit_index
                 or progress.sent_nonce_vector != state.nonce_vector
             ):
                 requests.append(self._create_request(peer_id, progress.matched_index, ()))
+                if is_expedited:  # Only the answer to the ordered copy reveals a lost batch.
+                    requests.append(replace(requests[-1], is_expedited=True))
         return requests
 
     def take_transfer_request(self) -> TransferRequest | None:

@@ -109,6 +109,7 @@ class AppendRequest(Request, frozen=True):
     entries: tuple[Entry, ...]
     # Of entry `previous_index`. Two histories of a restored ledger can share an index and a term.
     previous_digest: bytes | None = None
+    is_expedited: bool = False  # A heartbeat that the transport lets overtake queued batches.
 
     def __post_init__(self) -> None:
         minimum_term = self.previous_term
@@ -145,6 +146,7 @@ class AppendReply(Reply, frozen=True):
     disk_claim: DiskClaim | None = None
     fetched_bytes: Unsigned = 0  # Of blobs, since the sender started.
     needs_rejoin: bool = False  # Implied if the sender is not ACTIVE.
+    ordered_sent_ms: int | None = None  # Of the newest request that was not expedited.
 
 
 class TermNotice(Header, frozen=True):

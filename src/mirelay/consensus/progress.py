@@ -10,6 +10,8 @@ from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, Nonc
 MAX_WINDOW_BATCHES = 256
 MAX_WINDOW_BYTES = 8 * MAX_BATCH_BYTES
 MAX_BACKOFF_FACTOR = 8
+# Fewer bytes in flight do not delay a heartbeat on any usable link.
+_MIN_BLOCKING_BYTES = 8 * 1024
 
 
 class _Batch(NamedTuple):
@@ -39,6 +41,7 @@ class Progress:
         self._is_probing = True
         self._window: deque[_Batch] = deque()
         self._retry_interval_ms = retry_interval_ms
+        self._expedited_ms = 0
         self._backoff_factor = 1
 
     @property
@@ -53,6 +56,17 @@ class Progress:
             len(self._window) < MAX_WINDOW_BATCHES
             and sum(batch.payload_size for batch in self._window) < MAX_WINDOW_BYTES
         )
+
+    def take_expedited_heartbeat(self, now_ms: int) -> bool:
+        """Return True once per interval while ordinary heartbeats may be waiting behind batches."""
+        # The answer of a follower without `ordered_sent_ms` would make those batches overdue.
+        if self.reply is None or self.reply.ordered_sent_ms is None or not self._window:
+            return False
+        if now_ms - max(self._expedited_ms, self._window[0].sent_ms) < self._retry_interval_ms:
+            return False
+        self._expedited_ms = now_ms
+        batches = (batch for batch in self._window if batch.last_index > self.matched_index)
+        return sum(batch.payload_size for batch in batches) >= _MIN_BLOCKING_BYTES
 
     def record_batch(self, entries: Sequence[Entry], sent_ms: int) -> None:
         payload_size = sum(entry.payload_size for entry in entries)
@@ -72,7 +86,7 @@ class Progress:
             self._backoff_factor = 1
         if reply.rejection and reply.rejection.previous_index > reply.matched_index:
             self._handle_rejection(reply.rejection, log)
-        if self._is_batch_overdue(reply.request_sent_ms):
+        if self._is_batch_overdue(reply.ordered_sent_ms or reply.request_sent_ms):
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._rewind_window()
 

@@ -1,4 +1,4 @@
-"""Consensus messages over WebSockets with mutual TLS, one connection for each direction."""
+"""Consensus messages over WebSockets with mutual TLS, two connections for each direction."""
 
 import asyncio
 import contextlib
@@ -7,12 +7,20 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 import aiohttp
 from aiohttp import web
 
 from mirelay.consensus.errors import InvalidMessageError
-from mirelay.consensus.messages import MAX_MESSAGE_BYTES, Message, decode_message, encode_message
+from mirelay.consensus.messages import (
+    MAX_MESSAGE_BYTES,
+    AppendRequest,
+    HealthReport,
+    Message,
+    decode_message,
+    encode_message,
+)
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.node_config import Peer
@@ -29,6 +37,13 @@ _MAX_OUTBOX_LENGTH = 64  # Raft tolerates loss, so a slow peer loses the oldest 
 _logger = logging.getLogger(__name__)
 
 
+class _Channel(NamedTuple):
+    """One outgoing connection. Expedited messages never wait behind a batch of entries."""
+
+    peer_id: int
+    is_expedited: bool
+
+
 class PeerTransport:
     """Blobs use other connections, so they never queue ahead of a heartbeat."""
 
@@ -42,17 +57,24 @@ class PeerTransport:
         self._ssl_context = ssl_context
         self._deliver = deliver
         self._is_stopped = False
-        self._accepting_ids: set[int] = set()  # The peers to which a connection is open.
-        self._accepted_time = 0.0  # When the last such connection closed, or `run` started.
+        self._open_channels: set[_Channel] = set()
+        self._accepted_time = 0.0  # When the last of them closed, or `run` started.
         self._refusing_ids: set[int] = set()
-        self._outboxes: dict[int, deque[Message]] = {
-            peer_id: deque(maxlen=_MAX_OUTBOX_LENGTH) for peer_id in peers.peer_ids
+        self._outboxes: dict[_Channel, deque[Message]] = {
+            _Channel(peer_id, is_expedited): deque(maxlen=_MAX_OUTBOX_LENGTH)
+            for peer_id in peers.peer_ids
+            for is_expedited in (False, True)
         }
-        self._wakeups = {peer_id: asyncio.Event() for peer_id in peers.peer_ids}
+        self._wakeups = {channel: asyncio.Event() for channel in self._outboxes}
 
     def send_message(self, message: Message) -> None:
-        self._outboxes[message.target].append(message)
-        self._wakeups[message.target].set()
+        # A report that waited behind batches would make every busy leader look slow.
+        is_expedited = isinstance(message, HealthReport) or (
+            isinstance(message, AppendRequest) and message.is_expedited
+        )
+        channel = _Channel(message.target, is_expedited)
+        self._outboxes[channel].append(message)
+        self._wakeups[channel].set()
 
     async def run(self) -> None:
         """Keep a connection to every peer until cancelled, or until one refuses this replica."""
@@ -63,8 +85,8 @@ class PeerTransport:
                 aiohttp.ClientSession(connector=connector) as session,
                 asyncio.TaskGroup() as tasks,
             ):
-                for peer_id in self._outboxes:
-                    tasks.create_task(self._keep_connection(session, peer_id))
+                for channel in self._outboxes:
+                    tasks.create_task(self._keep_connection(session, channel))
         except ExceptionGroup as group:
             raise group.exceptions[0] from None
         finally:
@@ -73,7 +95,7 @@ class PeerTransport:
     async def accept_connection(
         self, request: web.Request, identity: NodeIdentity
     ) -> web.StreamResponse:
-        if not self._peers.is_current(identity) or identity.index not in self._outboxes:
+        if not self._peers.is_current(identity) or identity.index not in self._peers.peer_ids:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current peer.")
         # A replica with an empty disk and an old configuration learns of a replacement this way.
         if url := request.headers.get(_URL_HEADER):
@@ -121,7 +143,8 @@ class PeerTransport:
             )
         return message
 
-    async def _keep_connection(self, session: aiohttp.ClientSession, peer_id: int) -> None:
+    async def _keep_connection(self, session: aiohttp.ClientSession, channel: _Channel) -> None:
+        peer_id = channel.peer_id
         while True:
             peer = self._peers.get_peer(peer_id)
             try:
@@ -134,7 +157,7 @@ class PeerTransport:
                     )
                 self._refusing_ids.discard(peer_id)
                 async with socket:
-                    await self._use_connection(socket, peer_id, peer)
+                    await self._use_connection(socket, channel, peer)
             except (aiohttp.ClientError, OSError) as error:
                 self._check_refusal(error, peer_id)
                 _logger.debug("No connection to replica %d: %r", peer_id, error)
@@ -150,7 +173,8 @@ class PeerTransport:
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
             self._refusing_ids.add(peer_id)
             may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_TIMEOUT_S
-            if self._accepting_ids or (may_be_accepted and self._refusing_ids != {*self._outboxes}):
+            is_refused_by_all = self._refusing_ids == {*self._peers.peer_ids}
+            if self._open_channels or (may_be_accepted and not is_refused_by_all):
                 return
             raise RequestError(
                 code,
@@ -159,24 +183,24 @@ class PeerTransport:
             ) from error
 
     async def _use_connection(
-        self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer
+        self, socket: aiohttp.ClientWebSocketResponse, channel: _Channel, peer: Peer
     ) -> None:
-        sender = asyncio.create_task(self._send_outbox(socket, peer_id, peer))
-        self._accepting_ids.add(peer_id)
+        sender = asyncio.create_task(self._send_outbox(socket, channel, peer))
+        self._open_channels.add(channel)
         try:
             # The peer sends no data. This handles its pongs, and returns when the socket closes.
             await socket.receive()
         finally:
             sender.cancel()
-            self._accepting_ids.remove(peer_id)
+            self._open_channels.remove(channel)
             self._accepted_time = time.monotonic()
 
     async def _send_outbox(
-        self, socket: aiohttp.ClientWebSocketResponse, peer_id: int, peer: Peer
+        self, socket: aiohttp.ClientWebSocketResponse, channel: _Channel, peer: Peer
     ) -> None:
-        outbox, wakeup = self._outboxes[peer_id], self._wakeups[peer_id]
+        outbox, wakeup = self._outboxes[channel], self._wakeups[channel]
         with contextlib.suppress(aiohttp.ClientError, OSError):
-            while self._peers.get_peer(peer_id) == peer:
+            while self._peers.get_peer(channel.peer_id) == peer:
                 if outbox:
                     await socket.send_bytes(encode_message(outbox.popleft()))
                 else:
