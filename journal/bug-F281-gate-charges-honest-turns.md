@@ -1,0 +1,29 @@
+# F281: a running network charged every honest turn, and nothing noticed
+
+**Found by** an independent, model-run test of a custom 100-class task.
+
+**Symptom.** With plain SGD, the task's own training loss and very skewed collections, 655 of 655 honest turns were charged, and
+`simulate` exited with 0. From a trained checkpoint, about a third were. A reproduction used an MLP on 100 Gaussian classes, SGD at 0.02,
+label smoothing and `group_concentration = 0.03`. Commit 6b06b76 charged 151 of 190 turns, and exited with 0.
+
+**Cause.** The calibration's collections are less skewed than these, and nothing watched the rate of refusals.
+
+**Fix.** `ledger/rules/refusal_rates.py` waives the minimum fee after 12 consecutive refusals, or 32 of 128, from three or more
+accounts. The status reports `gate_refusals`. `simulate` fails if over a quarter of the honest submissions were refused.
+With the same version 0, the gate refused 190 of 190 turns, 11 paid a fee, `network status` reported the stall, and `simulate`
+exited with 1.
+
+Cheaters cannot stop the chain with it, because assignment continues. Only three consecutive refusals of an account count or are
+waived. So a waiver takes 11 fees and every submission in a row, from four accounts, and the next accepted turn ends it. Or it takes
+31 fees and a quarter of all submissions, and lasts only while they supply new accounts or turns that pass. Each waived refusal saves the minimum fee.
+
+**Rejected.**
+
+- Pausing the network, as the first release did. A few fees would stop it for everyone.
+- Refunding the earlier fees, which would make the trigger free.
+- Waiving the fee of a turn with a significant slope. In the stuck runs, sampled honest turns had only -1 to 3 standard errors.
+
+**Cost.** The waiver needs rules version 3. The first 11 to 31 refusals still pay, and so does a lower rate of refusals, or a withdrawal after
+a failed self-check. The gate still refuses these turns. Each status reads up to 512 turns.
+
+**Test.** `tests/ledger/test_refusal_rates.py` and `tests/simulation/test_exit_code.py`.
