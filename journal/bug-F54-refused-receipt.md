@@ -7,7 +7,7 @@
 **Cause.** Every open turn was described as payable.
 
 **Fix.** A refused turn's receipt has reward 0, and is released after the second test. A replica also fills in the fee.
-`contribute` has only the turn's record, so its text says "less a fee". The receipt of a void no longer promises priority for a second void in a row.
+`contribute` has only the turn's record, so its text says "less a fee".
 
 **Cost.** None.
 

@@ -7,6 +7,12 @@ from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, 
 from mirelay.protocol.summaries import summarize_turn
 from mirelay.protocol.types import MICROS_PER_UNIT, Message
 
+_VOID_TICKETS = {
+    True: "a ticket with priority",
+    False: "an ordinary ticket, because the previous turn was voided too",
+    None: "a ticket. Only the first void in a row gives a ticket with priority",
+}
+
 
 class TurnReceipt(Message, frozen=True):
     """Until `is_final`, the amounts and the time are those that apply if every check passes."""
@@ -42,9 +48,11 @@ class Statement(Message, frozen=True):
     recent_receipts: tuple[TurnReceipt, ...]  # Newest first.
 
 
-def create_turn_receipt(turn: Turn, pending_fee: int = 0) -> TurnReceipt:
-    """`pending_fee` is that of a refused turn. Only the ledger's state determines it."""
-    settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
+def create_turn_receipt(
+    turn: Turn, pending_fee: int = 0, *, is_first_void: bool | None = None
+) -> TurnReceipt:
+    """Only the ledger's state has a refused turn's fee, and a voided turn's predecessor."""
+    settlement, evidence = turn.settlement, tuple(_describe_evidence(turn, is_first_void))
     summary, advice = summarize_turn(turn)
     if settlement is None:
         return TurnReceipt(
@@ -98,7 +106,7 @@ def _describe_training_turn(turn: Turn) -> str:
     return f"The submission is due by ledger time {turn.deadline_ms / 1000:.1f} s."
 
 
-def _describe_evidence(turn: Turn) -> Iterator[str]:
+def _describe_evidence(turn: Turn, is_first_void: bool | None) -> Iterator[str]:
     if (submission := turn.submission) is not None:
         held_s = (submission.time_ms - turn.assigned_ms) / 1000
         yield (
@@ -122,7 +130,5 @@ def _describe_evidence(turn: Turn) -> Iterator[str]:
             settlement.outcome is Outcome.VOIDED
             and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
         ):
-            yield (
-                "That entry issued a ticket with priority, unless the account was excluded. "
-                "A second void in a row gives an ordinary ticket."
-            )
+            ticket = _VOID_TICKETS[is_first_void]
+            yield f"Unless the account was excluded, that entry issued {ticket}."
