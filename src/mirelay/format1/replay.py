@@ -34,6 +34,14 @@ class Replay:
             raise ValueError("The ledger has no entry of format 1 to upgrade from.")
         return upgrade.create_upgrade_body(self._state, self.index + 1, self._hash)
 
+    def append_fee_entry(self, body: bytes) -> bytes:
+        """Append a result of `create_upgrade_body` that keeps rules version 1, and return it."""
+        if self._state is None or body != self.create_upgrade_body():
+            raise ValueError(f"Entry {self.index + 1} is not the next entry of the upgrade.")
+        self.index, self._hash = self.index + 1, blake3(body).hexdigest()
+        upgrade.apply_fee_entry(self._state, self.index)
+        return body
+
     def _verify_signatures(self, commands: list[Json]) -> None:
         for command in commands:
             if self._state is None or command["type"] != "signed":

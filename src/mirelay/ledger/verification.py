@@ -150,6 +150,8 @@ def _check_format_1(replay: Replay, entry: LedgerEntry) -> None:
         raise LedgerVerificationError(
             f"The events of entry {entry.index} do not follow from its commands under format 1."
         )
+    if entry.format_version > 1 and entry.rules_version == 1:
+        replay.append_fee_entry(entry.body)
 
 
 def _apply_entry(ledger: Ledger | None, entry: LedgerEntry) -> Ledger:

@@ -27,9 +27,10 @@ class EntryReader:
 
     def read_entry(self, entry: Entry, previous: LedgerEntry) -> LedgerEntry:
         payload = entry.payload
-        if previous.format_version == 1 and (isinstance(payload, Rejoin) or _is_format_1(payload)):
+        if previous.rules_version == 1 and (isinstance(payload, Rejoin) or _is_format_1(payload)):
             return decode_body(_append_entry(self._replay_until(entry.index), entry))
-        self._replay = None
+        if previous.rules_version > 1:
+            self._replay = None
         if isinstance(payload, bytes):
             return decode_body(payload)
         content = _REJOIN_CONTENT
@@ -40,7 +41,7 @@ class EntryReader:
         return decode_body(_REJOIN_BODY % (content, *values))
 
     def create_upgrade_body(self, index: int) -> bytes:
-        """Return the body of entry `index`. Every earlier entry must have format 1."""
+        """Return the body of entry `index`. Every earlier entry must have rules version 1."""
         return self._replay_until(index).create_upgrade_body()
 
     def _replay_until(self, stop_index: int) -> Replay:
@@ -69,5 +70,6 @@ def _is_cold_start(entry: Entry) -> bool:
 
 def _append_entry(replay: Replay, entry: Entry) -> bytes:
     if isinstance(entry.payload, bytes):
-        return replay.append_proposal(entry.payload)
+        append = replay.append_proposal if _is_format_1(entry.payload) else replay.append_fee_entry
+        return append(entry.payload)
     return replay.append_rejoin(_is_cold_start(entry))

@@ -129,7 +129,7 @@ class Proposer:
         # Consensus appends each `Rejoin` itself, and the fork lacks it.
         if state.index < self._barrier_index or state.index + len(proposed) < self._node.last_index:
             return []
-        if (last := self._ledger.last_entry).format_version == 1:
+        if (last := self._ledger.last_entry).rules_version == 1:
             self._node.propose(self._entry_reader.create_upgrade_body(last.index + 1))
             return []
         if not proposed or self._node.last_index % _MAX_FORK_ENTRY_COUNT == 0:
