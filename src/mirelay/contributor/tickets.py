@@ -27,6 +27,12 @@ async def join_queue(client: NetworkClient, key: SigningKey, max_deposit: int) -
     return True
 
 
+async def can_cover_deposit(client: NetworkClient, key: SigningKey) -> bool:
+    """Return whether the credits suffice once the locked ones are refunded."""
+    statement = await client.get_statement(key.public_key)
+    return statement.balance + statement.locked >= (await client.get_parameters()).deposit
+
+
 async def _request_ticket(client: NetworkClient, key: SigningKey, max_deposit: int) -> None:
     try:
         await client.submit_request(key, JoinQueue(max_deposit, CLIENT_VERSION))
