@@ -68,6 +68,8 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
+        self._refusal_counts: Counter[str] = Counter()  # Consecutive ones, by account.
+        self._verdicts: list[tuple[int, str | None]] = []  # With the account of a counted refusal.
 
     def _check(self, name: str, condition: object, detail: object) -> None:
         self.check_counts[name] += 1
@@ -126,6 +128,8 @@ class LedgerChecker:
             case "fund_pool":
                 role = "operator"
                 self._expected_transfers["external", "reward_pool"] += request["amount"]
+            case "accept_restore":
+                role = "operator"
             case "redeem_voucher":
                 voucher = json.loads(request["voucher"]["payload"])
                 is_valid = voucher["serial"] not in self._redeemed_serials
@@ -166,6 +170,8 @@ class LedgerChecker:
                 self._check_settlement(event, entry, turn)
             case _:
                 self._apply_review_event(event, entry, turn)
+        if turn and event["type"] in ("version_accepted", "turn_refused"):
+            self._record_verdict(turn, is_refused=event["type"] == "turn_refused")
         is_verdict = event["type"] in ("version_accepted", "turn_refused", "turn_closed")
         if is_verdict and turn_id in self._pending_ids:
             if len(self._pending_ids) >= self._terms["pipeline_depth"]:
@@ -173,6 +179,17 @@ class LedgerChecker:
                 verdict = "revert" if is_revert else event.get("outcome", event["type"])
                 self.coverage[f"full pipeline: {verdict}"] += 1
             self._pending_ids.remove(turn_id)
+
+    def _record_verdict(self, turn: Json, *, is_refused: bool) -> None:
+        """Follow docs/stalls.md: many refusals of several accounts waive the minimum fee."""
+        turn_id, account_id, counts = turn["turn_id"], turn["account_id"], self._refusal_counts
+        counts[account_id] = counts[account_id] + 1 if is_refused else 0
+        is_counted = 1 <= counts[account_id] <= 3
+        self._verdicts.append((turn_id, account_id if is_counted else None))
+        for length, min_count in ((12, 12), (128, 32)):
+            ids = [item for key, item in self._verdicts[-length:] if item and key > turn_id - 512]
+            if is_counted and len(ids) >= min_count and len(set(ids)) >= 3:
+                turn["is_waived"] = True
 
     def _apply_review_event(self, event: Json, entry: Json, turn: Json) -> None:
         transfers = self._expected_transfers
@@ -274,7 +291,7 @@ class LedgerChecker:
 
     def _list_valid_fees(self, turn: Json, time_ms: int) -> list[int]:
         """Follow docs/pipeline.md. Without a successor, the fee also depends on the tickets."""
-        min_fee = turn["terms"]["withdrawal_fee"]
+        min_fee = 0 if "is_waived" in turn else turn["terms"]["withdrawal_fee"]
         if "promoted_ms" not in turn or "is_disrupted" in turn:
             return [min_fee]
         start_ms, deadline_ms = turn["promoted_ms"], turn["deadline_ms"]
