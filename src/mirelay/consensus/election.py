@@ -58,8 +58,11 @@ class Election:
 
     @property
     def has_active_majority(self) -> bool:
+        """A process that is ACTIVE only by the operator's override may have an old disk."""
         state = self._state
-        active_count = state.is_active + sum(reply.is_active for reply in self._grants.values())
+        active_count = (not state.needs_rejoin) + sum(
+            reply.is_active and not reply.needs_rejoin for reply in self._grants.values()
+        )
         return active_count > state.replica_count // 2
 
     def get_quorum_contact_ms(self) -> int | None:

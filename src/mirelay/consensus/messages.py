@@ -98,6 +98,7 @@ class VoteReply(Reply, frozen=True):
     # The voter's log may have lost entries after the candidate's last one.
     has_lost_entries: bool = False
     disk_claim: DiskClaim | None = None
+    needs_rejoin: bool = False  # As in `AppendReply`.
 
 
 class AppendRequest(Request, frozen=True):

@@ -444,6 +444,7 @@ class RaftNode:
             is_pre_vote=request.is_pre_vote,
             is_granted=self._can_grant_vote(request),
             has_lost_entries=state.has_lost_entries_after(request.last_index),
+            needs_rejoin=state.needs_rejoin,
         )
         if not reply.is_granted:
             self._outbox.append(reply)
