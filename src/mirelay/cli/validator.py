@@ -1,5 +1,6 @@
 """`mirelay validator`: run one validator."""
 
+import os
 from pathlib import Path
 
 import click
@@ -10,6 +11,7 @@ from mirelay.cli.service_logging import log_format_option, use_log_format
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.tasks.imports import freeze_imports
+from mirelay.tasks.thread_environment import create_thread_environment
 from mirelay.validator.metrics import serve_metrics
 
 
@@ -21,6 +23,8 @@ def validator(config: Path, log_format: str) -> None:
     """Run the validator that the TOML file CONFIG describes, until it is stopped."""
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ValidatorConfig)
+    if settings.thread_count:
+        os.environ.update(create_thread_environment(settings.thread_count))
     # Imported here, so that an invalid file is refused before torch loads.
     with freeze_imports():
         from mirelay.validator.process import run_validator
