@@ -1,0 +1,25 @@
+# F203: a repeated disaster recovery ignored the newer backup
+
+**Found by** an independent, model-run test of the operator's tools (the reproduction `newer_backup_loses_to_first_restore`).
+
+**How it showed.** The operator recovered from a daily backup, found an hourly one, and repeated the steps with the other disks
+kept. The older history served, `accept-restore` succeeded, and the replica with the newer backup exited with a traceback.
+
+**Cause.** The first recovery had committed entries of its own, so there were two committed histories. The manual said to keep
+every disk.
+
+**Fix.** This is a refusal: the newer backup does not win by itself. A replica whose committed entries conflict with a leader's
+keeps its disk, stops voting and serving, and reports both remedies in its log and status. `network accept-restore` refuses
+meanwhile. The manual says which disks to move aside.
+
+**Rejected.** To the replicas, this is the state of [F201](bug-F201-returning-lost-history.md), where the running history must
+win. Dropping a history that has only `Rejoin` entries would cover the reproduction, but no recovery that reached
+`accept-restore`. Stopping all replicas would let one old disk stop the ledger. An exit with a clear message is invisible to
+the operator's commands.
+
+**Limit.** A log does not know that its last write is committed. If only that write conflicts, the leader replaces it like any
+uncommitted entry. The backup still has it.
+
+**Cost.** One field in the status. The process keeps running, so monitoring must read `network status`.
+
+**Test.** `tests/end_to_end/test_history_conflicts.py`, which also follows the remedy.
