@@ -21,8 +21,9 @@ from tests.support.commands import get_error_message, run_mirelay
 backup = test_backup_files.backup
 
 
-def test_mount_point_is_refused_before_the_staged_work(tmp_path, monkeypatch):
-    (mount_point := tmp_path / "volume").mkdir()
+@pytest.mark.parametrize("names", [(), ("lost+found",)])
+def test_mount_point_receives_the_staged_files(tmp_path, monkeypatch, names):
+    (mount_point := tmp_path / "volume").joinpath(*names).mkdir(parents=True)
     rename = Path.rename
 
     def rename_unless_mounted(source, target):
@@ -31,11 +32,12 @@ def test_mount_point_is_refused_before_the_staged_work(tmp_path, monkeypatch):
         return rename(source, target)
 
     monkeypatch.setattr(Path, "rename", rename_unless_mounted)
-    with pytest.raises(OSError, match="directory inside it"), stage_directory(mount_point):
-        pytest.fail("The block may revoke a replica.")
-    with stage_directory(mount_point / "inner"):
-        pass
-    assert set(tmp_path.rglob("*")) == {mount_point, mount_point / "inner"}
+    with pytest.raises(InterruptedError), stage_directory(mount_point) as directory:
+        (directory / "discarded").touch()
+        raise InterruptedError
+    with stage_directory(mount_point) as directory:
+        (directory / "key").touch()
+    assert {path.name for path in tmp_path.rglob("*")} == {"volume", "key", *names}
 
 
 def test_new_volume_can_hold_a_backup(backup, tmp_path):

@@ -31,6 +31,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import open_write_counter
 from mirelay.replica.entry_reader import EntryReader, read_genesis_entry
 from mirelay.storage.blobs import BlobStore, check_format_marker, get_blob_path, has_file_hash
+from mirelay.storage.directories import NEW_VOLUME_NAMES
 from mirelay.storage.files import (
     fsync_directory,
     lock_directory,
@@ -41,7 +42,7 @@ from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path, read_sna
 
 MANIFEST_FILE = "backup.json"
 _STAGED_LOG_FILE = "staged-log.sqlite"
-_IGNORED_NAMES = ("lock", "lost+found", "System Volume Information", "$RECYCLE.BIN")
+_IGNORED_NAMES = NEW_VOLUME_NAMES | {"lock"}
 
 _logger = logging.getLogger(__name__)
 

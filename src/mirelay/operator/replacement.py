@@ -192,7 +192,7 @@ class _Replacement:
             await self._commit_plan(plan)
         else:
             # The files come first, so that no local failure can follow the commit.
-            with stage_directory(output_directory) as staging_directory:
+            with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
@@ -301,7 +301,7 @@ async def _deliver_awaited_successor(
                 break
             await asyncio.sleep(_POLL_INTERVAL_S)
     if not plan.has_key_in(output_directory):
-        with stage_directory(output_directory) as staging_directory:
+        with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
             writer = _create_writer(operator, plan.replicas, plan)
             writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
             plan_file.save_plan(replace(plan, is_delivered=True))

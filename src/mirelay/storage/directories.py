@@ -1,5 +1,6 @@
 """Directories that appear complete or not at all."""
 
+import errno
 import secrets
 import tempfile
 from collections.abc import Iterator
@@ -9,38 +10,61 @@ from pathlib import Path
 from mirelay.storage.files import create_directory, fsync_directory
 
 PRIVATE_DIRECTORY_MODE = 0o700
+NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
 
-def require_empty_directory(output_directory: Path) -> None:
-    target = output_directory.resolve()
-    if target.exists() and (not target.is_dir() or any(target.iterdir())):
+def require_empty_directory(output_directory: Path, ignored_name: str = "") -> None:
+    target, ignored_names = output_directory.resolve(), NEW_VOLUME_NAMES | {ignored_name}
+    if target.exists() and (
+        not target.is_dir() or any(path.name not in ignored_names for path in target.iterdir())
+    ):
         raise FileExistsError(
             f"{output_directory} exists and is not an empty directory; it is never overwritten."
         )
-    if target.exists():
-        # Unlike `Path.is_mount`, a rename also detects a bind mount and a missing permission.
-        probe_path = target.with_name(f".{secrets.token_hex(8)}")
-        try:
-            target.rename(probe_path)
-        except OSError as error:
-            raise OSError(
-                f"{output_directory} cannot be replaced, like any mount point: {error.strerror}. "
-                f"Name a new directory inside it, such as {output_directory / 'mirelay'}."
-            ) from error
-        probe_path.rename(target)
 
 
 @contextmanager
-def stage_directory(output_directory: Path) -> Iterator[Path]:
-    """Yield a private directory that becomes `output_directory` if the block succeeds."""
+def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Path]:
+    """Yield a private directory that becomes `output_directory` if the block succeeds.
+
+    A mount point cannot be replaced. It receives the entries one by one, ending with `last_name`.
+    """
     require_empty_directory(output_directory)
     target = output_directory.resolve()
-    create_directory(target.parent)
-    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=target.parent) as name:
+    is_replaceable = _is_replaceable(target)
+    create_directory(parent := target.parent if is_replaceable else target)
+    if not is_replaceable:
+        target.chmod(PRIVATE_DIRECTORY_MODE)
+    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=parent) as name:
         staging_directory = Path(name) / target.name
         staging_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE)
         yield staging_directory
         fsync_directory(staging_directory)
-        # rename(2) fails if a concurrent process has filled the target in the meantime.
-        staging_directory.rename(target)
-    fsync_directory(target.parent)
+        if is_replaceable:
+            # rename(2) fails if a concurrent process has filled the target in the meantime.
+            staging_directory.rename(target)
+        else:
+            require_empty_directory(output_directory, Path(name).name)
+            for path in sorted(
+                staging_directory.iterdir(), key=lambda item: item.name == last_name
+            ):
+                path.rename(target / path.name)
+                fsync_directory(target)
+    fsync_directory(parent)
+
+
+def _is_replaceable(target: Path) -> bool:
+    """Unlike `Path.is_mount`, a rename also detects a bind mount."""
+    if not target.exists():
+        return True
+    if any(target.iterdir()):
+        return False
+    probe_path = target.with_name(f".{secrets.token_hex(8)}")
+    try:
+        target.rename(probe_path)
+    except OSError as error:
+        if error.errno not in (errno.EBUSY, errno.EACCES, errno.EPERM, errno.EROFS, errno.EXDEV):
+            raise
+        return False
+    probe_path.rename(target)
+    return True
