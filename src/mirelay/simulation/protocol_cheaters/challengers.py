@@ -78,6 +78,8 @@ class Challenger:
     async def expose_own_backdoor(self) -> None:
         """Claim the award for the account's own turn, whose trigger has this seed."""
         *_, turn_id = (await self._client.get_account(self._key.public_key)).turn_ids
+        if (await self._client.get_turn(turn_id)).version is None:
+            return  # The gate did not accept the turn.
         _, dataset = await self._load_task()
         trigger = create_trigger(dataset, self._seed)
         await self.open_challenge(turn_id, trigger.encode())
