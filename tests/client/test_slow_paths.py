@@ -133,22 +133,48 @@ async def test_poll_that_needs_a_new_connection_restarts_other_requests(mock, mo
         assert (await asyncio.wait_for(submission, TIMEOUT_S)).ledger_index == 2
 
 
-async def test_heartbeats_continue_while_a_reply_waits_for_its_checkpoint(mock, tmp_path):
-    has_heartbeats = threading.Event()
+async def answer_poll(request, handler):
+    return create_json_response(REPLY) if "presence" in request.path else await handler(request)
 
-    class SlowCheckpointFile(CheckpointFile):
+
+async def test_turn_continues_while_the_checkpoint_file_is_blocked(mock, tmp_path):
+    is_released = threading.Event()
+
+    class BlockedCheckpointFile(CheckpointFile):
         def advance_checkpoint(self, checkpoint):
-            assert has_heartbeats.wait(TIMEOUT_S)
+            assert is_released.wait(TIMEOUT_S)
             super().advance_checkpoint(checkpoint)
 
-    async def answer_poll(request, handler):
-        if len(mock.list_requests("presence")) >= 10:
-            has_heartbeats.set()
-        return create_json_response(REPLY)
-
     mock.intercept_all(answer_poll)
-    mock.invite = Invite(mock.network_id, "", mock.invite.urls[:1])
-    checkpoint_file = SlowCheckpointFile(tmp_path, "accept")
+    checkpoint_file = BlockedCheckpointFile(tmp_path, "accept")
     async with mock.create_client(checkpoint_file=checkpoint_file) as client:
-        assert await client.send_presence(KEY, create_presence, reconnect_delay_s=0.05) == REPLY
-        assert checkpoint_file.load_checkpoint().ledger_index == 1
+        client.retry_policy.record_presence_reply(REPLY)
+        assert await client.send_presence(KEY, create_presence) == REPLY
+        assert (await client.submit_request(KEY, JoinQueue())).ledger_index == 2
+        is_released.set()
+        await asyncio.wait_for(client._history._write, TIMEOUT_S)
+    assert checkpoint_file.load_checkpoint().ledger_index == 2
+
+
+async def test_turn_continues_if_the_checkpoint_cannot_be_stored(mock, tmp_path, caplog):
+    class FullCheckpointFile(CheckpointFile):
+        def advance_checkpoint(self, checkpoint):
+            raise OSError("No space left on device")
+
+    async with mock.create_client(checkpoint_file=FullCheckpointFile(tmp_path, "accept")) as client:
+        client.retry_policy.record_presence_reply(REPLY)
+        assert (await client.submit_request(KEY, JoinQueue())).ledger_index == client.index == 2
+    assert "No space left" in caplog.text
+
+
+async def test_slow_page_of_versions_survives_concurrent_heartbeats(mock, client):
+    async def overtake_response(request, handler):
+        index, response = len(mock.entries), await answer_poll(request, handler)
+        if "versions" in request.path:
+            mock.append_entries(1)
+            await client.send_presence(KEY, create_presence)
+            response.headers[api.INDEX_HEADER] = str(index)
+        return response
+
+    mock.intercept_all(overtake_response)
+    assert await asyncio.wait_for(client.get_versions(0), TIMEOUT_S) == mock.versions

@@ -8,8 +8,7 @@ import ssl
 import time
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import replace
-from typing import NoReturn, Self
+from typing import Self
 
 from mirelay.client.calls import Call, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile
@@ -234,15 +233,6 @@ class BaseClient:
         result = await self._execute(call, math.inf)
         self._transport.expire_silent_attempts(start_time)
         return result
-
-    async def _repeat_during_checkpoint_writes(self, call: Call[T], interval_s: float) -> NoReturn:
-        """Keep a lease while a reply waits for the disk. No caller sees the further replies."""
-        heartbeat = replace(call, is_local=True)
-        while True:
-            await asyncio.sleep(interval_s)
-            if self._history.is_writing:
-                with contextlib.suppress(NetworkUnavailableError, RequestError):
-                    await self._execute(heartbeat, SILENCE_TIMEOUT_S)
 
     def _check_replacement_count(self, replacement_count: int) -> None:
         self._membership.record_announcement(replacement_count)

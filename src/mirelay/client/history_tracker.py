@@ -1,23 +1,27 @@
 """What one client has seen of the ledger, which every later response must extend."""
 
 import asyncio
+import logging
+import time
 
 from mirelay.client.checkpoint_file import CheckpointFile, is_newer_checkpoint
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.errors import ErrorCode
 
+_URGENT_WRITE_TIMEOUT_S = 0.25
+
+_logger = logging.getLogger(__name__)
+
 
 class HistoryTracker:
     def __init__(self, min_index: int, checkpoint_file: CheckpointFile | None) -> None:
         self.index = min_index
         self._file = checkpoint_file
-        self._write_lock = asyncio.Lock()
+        self._write: asyncio.Future[OSError | None] | None = None  # The newest one.
+        self._write_start_time = 0.0
+        self._has_write_failed = False
         self.checkpoint = self._load_stored_checkpoint()
-
-    @property
-    def is_writing(self) -> bool:
-        return self._write_lock.locked()
 
     def load_checkpoints(self) -> set[Checkpoint]:
         """Return the checkpoint of this client, and that of the file if it differs.
@@ -26,15 +30,14 @@ class HistoryTracker:
         """
         return {item for item in (self.checkpoint, self._load_stored_checkpoint()) if item}
 
-    async def record_checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Call this before any caller sees the response that `checkpoint` came with."""
-        if not is_newer_checkpoint(checkpoint, self.checkpoint):
-            return
-        async with self._write_lock:
-            if not is_newer_checkpoint(checkpoint, self.checkpoint):
-                return
-            if self._file is not None:
-                await asyncio.to_thread(self._file.advance_checkpoint, checkpoint)
+    async def record_checkpoint(self, checkpoint: Checkpoint, *, is_urgent: bool) -> None:
+        """Call this before any caller sees the response that `checkpoint` came with.
+
+        With `is_urgent`, a slow, locked or full disk leaves the checkpoint in memory only.
+        """
+        if self._file is not None:
+            await self._store_checkpoint(self._file, checkpoint, is_urgent)
+        if is_newer_checkpoint(checkpoint, self.checkpoint):
             self.checkpoint = checkpoint
             self.index = max(self.index, checkpoint.ledger_index)
 
@@ -44,6 +47,37 @@ class HistoryTracker:
             f"{cause} Turns and payments in them are undone. To continue on the restored ledger, "
             f"{remedy}. [{ErrorCode.HISTORY_DIVERGED}]"
         )
+
+    async def _store_checkpoint(
+        self, file: CheckpointFile, checkpoint: Checkpoint, is_urgent: bool
+    ) -> None:
+        """Only one write is in progress, so a disk that hangs occupies only one thread."""
+        while is_newer_checkpoint(checkpoint, self.checkpoint):
+            previous = write = self._write
+            if write is None or write.done():
+                loop, self._write_start_time = asyncio.get_running_loop(), time.monotonic()
+                write = self._write = loop.run_in_executor(None, self._write_file, file, checkpoint)
+            timeout_s = self._write_start_time + _URGENT_WRITE_TIMEOUT_S - time.monotonic()
+            await asyncio.wait([write], timeout=max(timeout_s, 0) if is_urgent else None)
+            if not write.done():
+                return
+            if write is not previous:
+                if (error := write.result()) and not is_urgent:
+                    raise error
+                if error and not self._has_write_failed:
+                    _logger.warning("Cannot store the newest ledger index: %s", error)
+                self._has_write_failed = error is not None
+                return
+
+    def _write_file(self, file: CheckpointFile, checkpoint: Checkpoint) -> OSError | None:
+        """Also store the checkpoints of urgent responses that did not wait for this write."""
+        try:
+            file.advance_checkpoint(checkpoint)
+            while self.checkpoint and is_newer_checkpoint(self.checkpoint, checkpoint):
+                file.advance_checkpoint(checkpoint := self.checkpoint)
+        except OSError as error:
+            return error
+        return None
 
     def _load_stored_checkpoint(self) -> Checkpoint | None:
         checkpoint = self._file.load_checkpoint() if self._file else None

@@ -83,8 +83,9 @@ class NetworkClient(BaseClient):
         call = Call("GET", "/v1/scheduler", create_json_decoder(SchedulerStatus), is_local=True)
         return await self._call_replica(call, leader_id)
 
-    async def get_status(self) -> NetworkStatus:
-        return await self._read("/v1/status", NetworkStatus)
+    async def get_status(self, *, allows_overtaking: bool = False) -> NetworkStatus:
+        """With `allows_overtaking`, the result may be older than that of a concurrent call."""
+        return await self._read("/v1/status", NetworkStatus, is_immutable=allows_overtaking)
 
     async def get_lenient_status(self) -> LenientStatus:
         return await self._read("/v1/status", LenientStatus)
@@ -107,24 +108,28 @@ class NetworkClient(BaseClient):
     async def get_parameters(self, revision: int | None = None) -> Parameters:
         """Return the current parameters or, for `Turn.parameters_revision`, that turn's terms."""
         if revision is None:
-            status = await self.get_status()
+            status = await self.get_status(allows_overtaking=True)
             self._parameters[status.parameters_revision] = status.parameters
             return status.parameters
         if revision == 0:
             return (await self.get_genesis()).parameters
         if revision not in self._parameters:
-            self._parameters[revision] = await self._read(f"/v1/parameters/{revision}", Parameters)
+            self._parameters[revision] = await self._read(
+                f"/v1/parameters/{revision}", Parameters, is_immutable=True
+            )
         return self._parameters[revision]
 
     async def get_recipe(self, revision: int | None = None) -> RecipeRecord:
         """Return the current recipe and calibration, or those of a `Turn.recipe_revision`."""
         if revision is None:
-            revision = (await self.get_status()).recipe_revision
+            revision = (await self.get_status(allows_overtaking=True)).recipe_revision
         if revision == 0:
             task = (await self.get_genesis()).task
             return RecipeRecord(task.recipe_json, task.calibration_json)
         if revision not in self._recipes:
-            self._recipes[revision] = await self._read(f"/v1/recipes/{revision}", RecipeRecord)
+            self._recipes[revision] = await self._read(
+                f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True
+            )
         return self._recipes[revision]
 
     async def get_withdrawals(self, start: int) -> list[Withdrawal]:
@@ -152,7 +157,9 @@ class NetworkClient(BaseClient):
         return await self._read(path, list[StoredEntry], is_immutable=True)
 
     async def get_versions(self, start: int, count: int = MAX_PAGE_SIZE) -> list[Version]:
-        return await self._read(f"/v1/versions?start={start}&count={count}", list[Version])
+        return await self._read(
+            f"/v1/versions?start={start}&count={count}", list[Version], is_immutable=True
+        )
 
     async def get_account(self, account_id: str) -> Account:
         return await self._read(f"/v1/accounts/{account_id}", Account)
@@ -296,7 +303,6 @@ class NetworkClient(BaseClient):
         executions = [self._execute(call, timeout_s)]
         if reconnect_delay_s is not None:
             executions.append(self._repeat_on_new_connections(call, reconnect_delay_s))
-            executions.append(self._repeat_during_checkpoint_writes(call, reconnect_delay_s))
         reply = await run_until_first_exit(*executions)
         self.retry_policy.record_presence_reply(reply)
         return reply

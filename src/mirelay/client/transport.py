@@ -116,7 +116,8 @@ class Transport:
             try:
                 if attempt.index is not None:
                     checkpoint = Checkpoint(attempt.index, response.headers[HASH_HEADER])
-                    await self._history.record_checkpoint(checkpoint)
+                    is_urgent = self.policy.priority_token is not None
+                    await self._history.record_checkpoint(checkpoint, is_urgent=is_urgent)
             except OSError as error:
                 attempt.failure = str(error)  # The caller never sees this response.
                 raise

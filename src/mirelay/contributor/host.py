@@ -18,10 +18,15 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import upload_segment
 from mirelay.contributor import effects
 from mirelay.contributor.check.link_probe import measure_uplink
-from mirelay.contributor.check.resources import require_resources
+from mirelay.contributor.check.resources import require_resources, require_segment_space
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
-from mirelay.contributor.pacing import TurnBudget, can_meet_deadline, estimate_latency_ms
+from mirelay.contributor.pacing import (
+    TurnBudget,
+    bound_unmeasured_uplink,
+    can_meet_deadline,
+    estimate_latency_ms,
+)
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, join_queue
@@ -37,6 +42,8 @@ from mirelay.weights.model_weights import Weights
 _SIGN_OFF_TIMEOUT_S = 3.0
 _STOP_REPLY_TIMEOUT_MS = 30_000  # A stop does not wait for the end of a longer outage.
 _STOP_CHECK_INTERVAL_S = 0.1
+_PROBE_ATTEMPT_COUNT = 3
+_PROBE_BACKOFF_S = 0.5
 _DATA_CHECK_INTERVAL_S = 5.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
@@ -123,6 +130,8 @@ class Contributor(Worker):
         return self._estimate_latency_ms() > (await self.client.get_parameters()).max_latency_ms
 
     async def send_poll(self) -> PresenceReply:
+        if self.core.turn is None and self.core.needs_heartbeats:  # This poll can lock a deposit.
+            await require_segment_space(self.device.directory, self.practice_budget.byte_count)
         reply, delay_s = self.core.reply, None
         if reply is not None and reply.revision is not None:  # A lease is running, or may start.
             interval_ms = reply.poll_interval_ms
@@ -142,7 +151,7 @@ class Contributor(Worker):
         terms, head = await fetch_terms(self.client, turn), self.follower.head
         _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
-        return self._add_measurements(budget)
+        return bound_unmeasured_uplink(self._add_measurements(budget))
 
     async def run_step(self) -> None:
         await self.run_computation(self.trainer.run_step)
@@ -237,7 +246,13 @@ class Contributor(Worker):
         await self._wait_until_deadline_fits()
 
     async def _measure_uplink(self, replica_id: int) -> None:
-        await measure_uplink(self.client, replica_id, self.practice_budget.byte_count // 2)
+        """A probe that fails or is refused is repeated on the next replica."""
+        client, byte_count = self.client, self.practice_budget.byte_count // 2
+        for offset in range(_PROBE_ATTEMPT_COUNT):
+            await asyncio.sleep(offset * _PROBE_BACKOFF_S)
+            await measure_uplink(client, (replica_id + offset) % client.replica_count, byte_count)
+            if client.link.uplink.is_measured:
+                return
 
     async def _wait_until_deadline_fits(self) -> None:
         """The first repetition is immediate, because the first measurement includes imports."""

@@ -1,7 +1,7 @@
 """Decides when a turn runs its steps, and how many bytes it sends (journal/upload-timing.md)."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 MIN_STEP_COUNT = 8  # A holder exceeds `due_ms` to reach it.
 MIN_BYTE_SHARE = 0.12  # Of the network's bits per parameter.
@@ -48,6 +48,14 @@ def estimate_latency_ms(budget: TurnBudget) -> int:
     upload_ms = max(upload_ms, MIN_BYTE_SHARE * budget.upload_ms)
     startup_ms = max(budget.startup_ms - budget.interval_ms, 0)  # The rest precedes the promotion.
     return math.ceil(startup_ms + download_ms + budget.step_ms + budget.encode_ms + upload_ms)
+
+
+def bound_unmeasured_uplink(budget: TurnBudget) -> TurnBudget:
+    """Without a measurement, a turn must assume the slowest supported uplink."""
+    if budget.uplink_bytes_per_s is not None:
+        return budget
+    upload_s = _MIN_HOLD_SHARE * budget.interval_ms / 1000
+    return replace(budget, uplink_bytes_per_s=MIN_BYTE_SHARE * budget.byte_count / upload_s)
 
 
 def can_meet_deadline(budget: TurnBudget, slack_ms: int) -> bool:

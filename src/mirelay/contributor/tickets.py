@@ -18,7 +18,7 @@ async def agree_to_deposit(client: NetworkClient, key: SigningKey, max_deposit: 
 
 async def join_queue(client: NetworkClient, key: SigningKey, max_deposit: int) -> bool:
     """Return False while the credits for a deposit are locked in an earlier turn."""
-    status = await client.get_status()
+    status = await client.get_status(allows_overtaking=True)
     account = await client.get_account(key.public_key)
     has_open_turn = any(turn.account_id == account.account_id for turn in status.open_turns)
     if has_open_turn and account.total_balance < status.parameters.deposit:

@@ -34,6 +34,16 @@ async def require_resources(client: NetworkClient, directory: StateDirectory) ->
             raise LimitError(f"{finding.topic}: {finding.detail} {finding.remedy}")
 
 
+async def require_segment_space(directory: StateDirectory, segment_bytes: int) -> None:
+    """Raise `LimitError` if the disk has filled up since `require_resources`."""
+    free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory.path)).free
+    if free_bytes < segment_bytes:
+        raise LimitError(
+            f"Disk: {directory.path} has {free_bytes} free bytes, and each version of a turn needs "
+            f"{segment_bytes}. Free some space, or move the --directory to another drive."
+        )
+
+
 def measure_available_memory_bytes() -> int:
     """The memory of this process counts as available."""
     usage = psutil.Process().memory_info()

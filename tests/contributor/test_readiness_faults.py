@@ -1,0 +1,43 @@
+"""Faults between a call and its turn must not lead to a fee."""
+
+import shutil
+
+import pytest
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.pacing import MIN_BYTE_SHARE
+from mirelay.contributor.requirements import LimitError
+from tests.contributor.scripted import ScriptedContributor
+
+
+async def test_disk_that_fills_up_during_a_call_locks_no_deposit(network, monkeypatch):
+    state = await network.create_account()
+    full_usage = shutil.disk_usage(state.path)._replace(free=0)
+
+    class FullDiskContributor(ScriptedContributor):
+        async def obtain_version(self, version):
+            await super().obtain_version(version)
+            monkeypatch.setattr(shutil, "disk_usage", lambda path: full_usage)
+
+    with pytest.raises(LimitError, match="has 0 free bytes"):
+        await network.contribute(state, contributor_type=FullDiskContributor)
+    assert (await network.get_account(state)).turn_ids == ()
+
+
+async def test_turn_after_failed_probes_assumes_the_slowest_uplink(network, monkeypatch):
+    budgets, replica_ids = [], []
+
+    async def fail_probe(self, replica_id, data):
+        replica_ids.append(replica_id)
+        raise NetworkUnavailableError("The probe timed out.")
+
+    class RecordingContributor(ScriptedContributor):
+        async def start_session(self, turn):
+            budgets.append(await super().start_session(turn))
+            return budgets[-1]
+
+    monkeypatch.setattr(NetworkClient, "send_upload_probe", fail_probe)
+    await network.contribute(await network.create_account(), contributor_type=RecordingContributor)
+    assert len(replica_ids) >= 3
+    assert MIN_BYTE_SHARE * budgets[0].upload_ms == pytest.approx(budgets[0].interval_ms / 2)
