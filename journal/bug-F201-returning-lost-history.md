@@ -29,4 +29,5 @@ one entry for each batch. If the lost disk returns at a reboot of all machines, 
 
 **Tests.** `tests/consensus/test_restored_histories.py`, and
 `tests/replica/test_unfit_replicas.py::test_log_of_another_network_is_refused_before_it_can_vote`. Both simulators give their
-nodes a wall clock, with a different offset for each process in the deterministic one.
+nodes a wall clock, with a different offset for each process in the deterministic one. From seed 2,010,000, the consensus
+simulator passed 2,000 mixed seeds and 500 of each of its six schedules, and the deterministic one 1,200 and 300 of each of five.

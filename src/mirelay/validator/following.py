@@ -1,10 +1,13 @@
 """Replays each version once, for the head's weights and for the tests for copies."""
 
 import asyncio
+import logging
 from collections import OrderedDict
 from itertools import pairwise
 from typing import NamedTuple
 
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger.lineage import is_checkpoint
 from mirelay.protocol.records import Turn, Version
 from mirelay.validation import copies, undone
 from mirelay.validation.calibration import Calibration
@@ -15,6 +18,8 @@ from mirelay.validator.versions import VersionReader
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _SPARE_VERSION_COUNT = 64  # Audits lag behind the head, and a revert moves it back.
+
+_logger = logging.getLogger(__name__)
 
 
 class _SampledAncestry(NamedTuple):
@@ -59,6 +64,7 @@ class ChainFollower:
         self._version = self._max_sampled_version = -1
         self._samples: OrderedDict[str, FloatArray] = OrderedDict()  # The last used comes last.
         self._cosines: dict[int, float] = {}  # Of each version with its ancestors.
+        self._lost_versions: set[int] = set()  # Undone ones that the archive cannot supply.
         self._lock = asyncio.Lock()
 
     async def advance_to(self, version: int) -> None:
@@ -134,9 +140,33 @@ class ChainFollower:
         return await asyncio.to_thread(detector.compute_last_cosine)
 
     async def _load_samples(self, ancestry: Ancestry) -> _SampledAncestry:
-        records = ancestry.list_versions()
-        samples = {item.weights_hash: await self._get_sample(item) for item in records}
-        return _SampledAncestry(ancestry, samples)
+        undone_versions, samples = {item.child.version for item in ancestry.undone}, {}
+        for record in ancestry.list_versions():
+            if record.version not in undone_versions:
+                samples[record.weights_hash] = await self._get_sample(record)
+            elif (sample := await self._find_undone_sample(record)) is not None:
+                samples[record.weights_hash] = sample
+        available = [
+            item
+            for item in ancestry.undone
+            if item.parent.weights_hash in samples and item.child.weights_hash in samples
+        ]
+        return _SampledAncestry(ancestry._replace(undone=available), samples)
+
+    async def _find_undone_sample(self, record: Version) -> FloatArray | None:
+        """Return None if the archive has lost it. Waiting would stop the chain for good."""
+        lost = self._lost_versions
+        if record.version - 1 in lost and not is_checkpoint(record):
+            lost.add(record.version)
+        if record.version not in lost:
+            try:
+                return await self._get_sample(record)
+            except NetworkUnavailableError as error:
+                if not await self._history.is_version_lost(record):
+                    raise
+                _logger.warning("Skipping the undone version %d: %s", record.version, error)
+                lost.add(record.version)
+        return None
 
     async def _get_sample(self, record: Version) -> FloatArray:
         if (key := record.weights_hash) not in self._samples:

@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from mirelay.client.errors import InvalidResponseError
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
+from mirelay.client.mirrors import get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import get_base_version
 from mirelay.protocol.records import Turn, Version
@@ -82,6 +83,16 @@ class HistoryReader:
         if turn_id not in self._turns:
             self._turns[turn_id] = await self._client.get_turn(turn_id)
         return self._turns[turn_id]
+
+    async def is_version_lost(self, record: Version) -> bool:
+        """Return whether `record` is archived, and no replica can rebuild it."""
+        archive = (await self._client.get_network()).archive
+        if archive is not None and record.version < archive.version_count:
+            try:
+                await self._client.wait_for_file(f"/{get_weights_key(record)}")
+            except NetworkUnavailableError:
+                return True
+        return False
 
     def discard_records_before(self, version: int) -> None:
         self._versions = {key: item for key, item in self._versions.items() if key >= version}
