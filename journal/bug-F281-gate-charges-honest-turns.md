@@ -11,7 +11,8 @@ label smoothing and `group_concentration = 0.03`. Commit 6b06b76 charged 151 of 
 **Fix.** `ledger/rules/refusal_rates.py` waives the minimum fee after 12 consecutive refusals, or 32 of 128, from three or more
 accounts. The status reports `gate_refusals`. `simulate` fails if over a quarter of the honest submissions were refused.
 With the same version 0, the gate refused 190 of 190 turns, 11 paid a fee, `network status` reported the stall, and `simulate`
-exited with 1.
+exited with 1. From a trained checkpoint with a concentration of 0.0005, it refused 82 of 190, 31 paid, and the exit code was 1.
+With 0.006, it refused 12 of 190, which is below both thresholds, so all 12 paid.
 
 Cheaters cannot stop the chain with it, because assignment continues. Only three consecutive refusals of an account count or are
 waived. So a waiver takes 11 fees and every submission in a row, from four accounts, and the next accepted turn ends it. Or it takes
