@@ -31,7 +31,6 @@ def run_alternating_turns(name):
     return results
 
 
-@expect_failure("F63: a majority of negligible deltas lowers the scale of scores and of pay")
 def test_majority_of_negligible_deltas_earns_at_most_the_minimum():
     chain, generator, results = GrowingChain(12), np.random.default_rng(0), []
     deltas = [train_honest_delta(chain) for _ in range(8)]

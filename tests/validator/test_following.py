@@ -58,10 +58,11 @@ class RandomChain:
         self.driver.report_audit(turn.turn_id, 0)
         self.driver.advance_time(WINDOW_MS)
 
-    def append_versions(self, count):
+    def append_versions(self, count, has_new_accounts=False):
         deltas = [self.draw_delta() for _ in range(count)]
         for delta in deltas:
-            self.accept_turn(self.submit_delta(self.author, delta))
+            key = self.driver.add_account() if has_new_accounts else self.author
+            self.accept_turn(self.submit_delta(key, delta))
         return deltas
 
     def revert_version(self, version):
@@ -79,6 +80,7 @@ class RandomChain:
             return "refused"
         self.accept_turn(turn)
         is_repeated = await follower.repeats_undone_turns(turn, CALIBRATION, self.state.head, self)
+        is_repeated |= await follower.repeats_ancestors(turn, CALIBRATION, self.state.head)
         return "unpaid" if is_repeated else "paid"
 
 
@@ -147,16 +149,54 @@ async def test_refusals_raise_the_limit_of_a_validator_that_starts_after_them(ch
         )
         for _ in range(4)
     ]
-    assert results == ["refused", "refused", "refused", "paid"]
+    assert results == ["refused", "refused", "refused", "unpaid"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F64: refusals raise the limit")
-async def test_refusals_of_one_account_do_not_get_reused_examples_paid(chain):
-    deltas, follower = chain.append_versions(34), await chain.start_follower()
+@pytest.mark.parametrize(
+    "has_new_accounts",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="F291: one of two accounts moves the limit",
+            ),
+        ),
+    ],
+)
+async def test_refusals_of_one_account_do_not_get_reused_examples_paid(chain, has_new_accounts):
+    deltas, follower = chain.append_versions(34, has_new_accounts), await chain.start_follower()
     for _ in range(3):
         await chain.judge_delta(follower, chain.other, deltas[-1])
     reused = [0.4 * delta + chain.draw_delta() for delta in deltas[:24]]
     assert "paid" not in {await chain.judge_delta(follower, chain.other, item) for item in reused}
+
+
+async def test_four_accounts_with_most_turns_do_not_get_reused_examples_paid(chain):
+    deltas = chain.append_versions(64, has_new_accounts=True)
+    follower, keys = (
+        await chain.start_follower(),
+        [chain.driver.add_account(10_000) for _ in "abcd"],
+    )
+    for key in keys[:3]:
+        await chain.judge_delta(follower, key, deltas[-1])
+    for key, delta in zip(keys * 16, deltas, strict=True):
+        assert await chain.judge_delta(follower, key, 0.4 * delta + chain.draw_delta()) != "paid"
+    assert await chain.judge_delta(follower, chain.author, chain.draw_delta()) == "paid"
+
+
+async def test_account_with_most_turns_does_not_lower_the_limit(chain):
+    follower, gradient = await chain.start_follower(), chain.draw_delta()
+
+    async def run_honest_turn():
+        delta = 0.4 * gradient + chain.draw_delta()
+        return await chain.judge_delta(follower, chain.driver.add_account(), delta)
+
+    assert {await run_honest_turn() for _ in range(24)} == {"paid"}
+    chain.append_versions(40)
+    assert await run_honest_turn() == "paid"
 
 
 async def test_limit_does_not_use_the_cosines_of_another_recipe(chain):

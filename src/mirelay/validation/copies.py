@@ -4,7 +4,7 @@ import copy
 import math
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import Self
 
@@ -36,9 +36,12 @@ class CopyDetector:
     def __init__(self, parameter_count: int, random_generator: np.random.Generator) -> None:
         count = min(parameter_count, _COORDINATE_COUNT)
         self._coordinates = np.sort(random_generator.choice(parameter_count, count, replace=False))
+        self._norm_factor = math.sqrt(parameter_count / count)
         self._samples: dict[str, FloatArray] = {}
         self._recent_cosines: deque[float] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._consecutive_refusal_count = 0
+        # Of recent submissions, with a quota per account. Only a validator knows the accounts.
+        self.balanced_cosines: Sequence[float] = ()
 
     def sample_weights(self, weights: Weights) -> FloatArray:
         return weights.parameters[self._coordinates]
@@ -47,7 +50,7 @@ class CopyDetector:
         """Return a detector with these coordinates, the versions of `samples` and no cosines."""
         result = copy.copy(self)
         result._samples, result._consecutive_refusal_count = samples, 0
-        result._recent_cosines = deque(maxlen=MAX_HISTORY_LENGTH)
+        result._recent_cosines, result.balanced_cosines = deque(maxlen=MAX_HISTORY_LENGTH), ()
         return result
 
     def record_version(self, weights_hash: str, weights: Weights) -> None:
@@ -75,18 +78,31 @@ class CopyDetector:
         samples = list(self._samples.values())[-version_count:]
         return _compute_max_cosine(samples, self.sample_weights(parent), self.sample_weights(child))
 
-    def compute_last_cosine(self) -> float:
+    def compute_last_cosine(self, version_count: int = VERSION_COUNT) -> float:
         """Return the result of `compute_max_cosine` for the last version, at its own gate."""
-        *samples, last = self._samples.values()
+        *samples, last = list(self._samples.values())[-version_count:]
         return _compute_max_cosine(samples, samples[-1], last)
 
     def compute_limit(self, calibration: Calibration, parent: Weights, child: Weights) -> float:
-        if len(self._recent_cosines) < _MIN_HISTORY_LENGTH:
-            return calibration.max_cosine
+        """Return the gate's limit. A few accounts can raise it, but cannot lower it."""
         norm = compute_delta_norm(parent, child)
-        factor = max(1.0, _SMALL_NORM_SHARE * calibration.typical_norm / (norm or 1))
-        median = statistics.median(self._recent_cosines)
-        return min(calibration.max_cosine, factor * (_LIMIT_OFFSET + _LIMIT_FACTOR * median))
+        histories = self._recent_cosines, self.balanced_cosines or self._recent_cosines
+        return max(_derive_limit(calibration, cosines, norm) for cosines in histories)
+
+    def compute_pay_limit(self, calibration: Calibration, sampled_delta: FloatArray) -> float:
+        """Return the audit's limit, which only half of the recent accounts can move."""
+        norm = self._norm_factor * float(np.linalg.norm(sampled_delta))
+        return _derive_limit(calibration, self.balanced_cosines, norm)
+
+    def exceeds_pay_limit(self, calibration: Calibration, child_sample: FloatArray) -> bool:
+        """`child_sample` is that of a child of the last version."""
+        samples = list(self._samples.values())
+        delta = child_sample - samples[-1]
+        cosine = max(
+            _compute_max_cosine(samples, samples[-1], child_sample),
+            self._compute_rollback_cosine(delta) / _ROLLBACK_LIMIT_SHARE,
+        )
+        return cosine > self.compute_pay_limit(calibration, delta)
 
     def find_copy(
         self, calibration: Calibration, parent: Weights, child: Weights, limit_share: float = 1.0
@@ -94,9 +110,10 @@ class CopyDetector:
         """Return a finding if the delta repeats or undoes turns, or trains on their examples."""
         limit = self.compute_limit(calibration, parent, child)
         max_cosine = self.compute_max_cosine(child, parent)
+        delta = self.sample_weights(child) - self.sample_weights(parent)
         for cosine, share in (
             (max_cosine, 1.0),
-            (self._compute_rollback_cosine(parent, child), _ROLLBACK_LIMIT_SHARE),
+            (self._compute_rollback_cosine(delta), _ROLLBACK_LIMIT_SHARE),
         ):
             if cosine > limit_share * share * limit:
                 newest_cosine = self.compute_max_cosine(child, parent, _NEWEST_VERSION_COUNT)
@@ -108,12 +125,19 @@ class CopyDetector:
                 )
         return None
 
-    def _compute_rollback_cosine(self, parent: Weights, child: Weights) -> float:
+    def _compute_rollback_cosine(self, delta: FloatArray) -> float:
         """Return the largest signed cosine with the way back from one version to an older one."""
         samples = list(self._samples.values())
         pairs = ((samples[-_ROLLBACK_ORIGIN_LAG], item) for item in samples[:-_MIN_ROLLBACK_LAG])
-        delta = child.parameters[self._coordinates] - parent.parameters[self._coordinates]
         return max(_compute_cosines(pairs, delta), default=0.0)
+
+
+def _derive_limit(calibration: Calibration, cosines: Sequence[float], delta_norm: float) -> float:
+    if len(cosines) < _MIN_HISTORY_LENGTH:
+        return calibration.max_cosine
+    factor = max(1.0, _SMALL_NORM_SHARE * calibration.typical_norm / (delta_norm or 1))
+    median = statistics.median(cosines)
+    return min(calibration.max_cosine, factor * (_LIMIT_OFFSET + _LIMIT_FACTOR * median))
 
 
 def _compute_max_cosine(samples: list[FloatArray], origin: FloatArray, child: FloatArray) -> float:

@@ -86,6 +86,16 @@ def check_comparisons(
     return None
 
 
+def compute_calibrated_curvature(
+    calibration: Calibration, delta_norm: float, comparison: Comparison
+) -> float:
+    """Return the warm-up's lowest curvature at `delta_norm`, scaled to the parent's gradient."""
+    curvature = calibration.curvature_per_norm * delta_norm
+    if comparison.gradient_size < calibration.gradient_size:
+        curvature *= comparison.gradient_size / calibration.gradient_size
+    return curvature
+
+
 def _check_midpoint(
     cache: OutputCache, parent: HashedWeights, child: HashedWeights, offsets: range
 ) -> Finding | None:
@@ -112,9 +122,7 @@ def _compute_min_slope(
     Any other delta up to `typical_norm` may have a slightly negative slope, as some honest turns
     do. Earlier turns can only lower the limit, by reducing the parent's gradient.
     """
-    curvature = calibration.curvature_per_norm * delta_norm
-    if comparison.gradient_size < calibration.gradient_size:
-        curvature *= comparison.gradient_size / calibration.gradient_size
+    curvature = compute_calibrated_curvature(calibration, delta_norm, comparison)
     # Below `typical_norm`, the curvature of a trained delta can fall with its squared norm.
     norm_ratio = delta_norm / calibration.typical_norm
     threshold = _MAX_NOISE_CURVATURE_RATIO * curvature * min(norm_ratio, 1)

@@ -17,6 +17,7 @@ from mirelay.validation.comparison import (
     compute_standard_error,
     remove_scale_effect,
 )
+from mirelay.validation.gate import compute_calibrated_curvature
 from mirelay.validation.harm import compute_overshoot_allowance
 from mirelay.validation.output_cache import STACK_LENGTH, OutputCache
 from mirelay.validation.outputs import Outputs
@@ -27,6 +28,9 @@ __all__ = ["STACK_LENGTH", "measure_benefit", "score_turn"]
 # Both are shares of the median curvature between consecutive versions.
 _RIDGE = 0.02
 _CURVATURE_FLOOR = 0.25  # Without it, a delta would score the same at any scale.
+# Shares of the calibrated curvature, which no account can move (journal/bug-F63-scale-of-pay.md).
+_MIN_MEDIAN_CURVATURE_SHARE = 0.5
+_NEGLIGIBLE_CURVATURE_SHARE = 0.01
 
 _MEAN_VERSION_COUNT = 8
 # A turn that overfits raises its parent's loss. Its score falls to zero between these two values.
@@ -37,6 +41,7 @@ _MIN_SCORE_STANDARD_ERRORS = 2
 # A score is a power of the square root of 2, which bounds what it reveals about the secret dataset.
 _LEVELS_PER_DOUBLING = 2
 _MIN_SCORE = 2.0**-16
+_NEGLIGIBLE_SCORE = 2.0**-18  # It earns the minimum reward at any `full_pay_score`.
 _MAX_SCORE = 16.0
 
 
@@ -45,7 +50,6 @@ def score_turn(
 ) -> float:
     """`lineage_hashes` is oldest first and ends with the turn's version. All must be cached."""
     hashes = cache.extend_lineage(calibration, lineage_hashes)
-    benefit = measure_benefit(cache, hashes, calibration.score_example_count)
     comparison = compare_outputs(
         cache, hashes[-2], hashes[-1], range(calibration.score_example_count)
     )
@@ -53,16 +57,25 @@ def score_turn(
     limit = _HARM_LIMIT * float(comparison.slopes.std()) + compute_overshoot_allowance(comparison)
     if harm >= limit:
         return 0.0
+    min_slope = _MIN_SCORE_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
+    improves_parent = comparison.slopes.mean() > min_slope
+    curvature = compute_calibrated_curvature(calibration, calibration.typical_norm, comparison)
+    if abs(comparison.curvature) < _NEGLIGIBLE_CURVATURE_SHARE * curvature:
+        return _NEGLIGIBLE_SCORE if improves_parent else 0.0
+    benefit = measure_benefit(
+        cache, hashes, calibration.score_example_count, _MIN_MEDIAN_CURVATURE_SHARE * curvature
+    )
     benefit *= min(1.0, (1 - harm / limit) / (1 - _FREE_HARM_SHARE)) if harm > 0 else 1.0
     score = min(benefit / calibration.reference_score, _MAX_SCORE)
     if not score >= _MIN_SCORE:
         # The stack cannot resolve a small turn on a classifier, but the parent alone usually can.
-        min_slope = _MIN_SCORE_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
-        return _MIN_SCORE if comparison.slopes.mean() > min_slope else 0.0
+        return _MIN_SCORE if improves_parent else 0.0
     return math.exp2(round(_LEVELS_PER_DOUBLING * math.log2(score)) / _LEVELS_PER_DOUBLING)
 
 
-def measure_benefit(cache: OutputCache, hashes: Sequence[str], example_count: int) -> float:
+def measure_benefit(
+    cache: OutputCache, hashes: Sequence[str], example_count: int, min_median_curvature: float = 0.0
+) -> float:
     """Return the smaller decrease in loss from adding the last version to the stack or the mean.
 
     The gradient of a combination of outputs is taken to be that combination of their gradients.
@@ -88,9 +101,8 @@ def measure_benefit(cache: OutputCache, hashes: Sequence[str], example_count: in
 
     def compute_gain(slope: float, change: Matrix) -> float:
         curvature = max(0.0, float(change @ hessian @ change))
-        return float(
-            max(0.0, slope) ** 2 / (2 * (curvature + _CURVATURE_FLOOR * typical_curvature))
-        )
+        floor = _CURVATURE_FLOOR * max(typical_curvature, min_median_curvature)
+        return float(max(0.0, slope) ** 2 / (2 * (curvature + floor)))
 
     return min(
         compute_gain(remove_scale_effect(*stack_slopes).mean(), direction),

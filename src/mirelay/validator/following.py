@@ -7,13 +7,14 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.ledger.balanced_history import select_balanced_turns
 from mirelay.ledger.lineage import is_checkpoint
 from mirelay.protocol.records import Turn, Version
 from mirelay.validation import copies, undone
 from mirelay.validation.calibration import Calibration
 from mirelay.validation.findings import Finding
 from mirelay.validator.findings import decode_refused_cosine
-from mirelay.validator.history import Ancestry, HistoryReader
+from mirelay.validator.history import MIN_ANCESTOR_COUNT, Ancestry, HistoryReader
 from mirelay.validator.versions import VersionReader
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -63,8 +64,8 @@ class ChainFollower:
         self._empty_detector = empty_detector
         self._version = self._max_sampled_version = -1
         self._samples: OrderedDict[str, FloatArray] = OrderedDict()  # The last used comes last.
-        self._cosines: dict[int, float] = {}  # Of each version with its ancestors.
         self._lost_versions: set[int] = set()  # Undone ones that the archive cannot supply.
+        self._cosines: dict[tuple[int, int], float] = {}  # By version and `version_count`.
         self._lock = asyncio.Lock()
 
     async def advance_to(self, version: int) -> None:
@@ -79,19 +80,32 @@ class ChainFollower:
             self._history.discard_records_before(ancestry.lineage[0].version - _SPARE_VERSION_COUNT)
             for key in [key for key in self._samples if key not in samples][:-_SPARE_VERSION_COUNT]:
                 del self._samples[key]
+            oldest = ancestry.lineage[0].version
+            self._cosines = {key: item for key, item in self._cosines.items() if key[0] >= oldest}
 
     async def create_detector(self, turn: Turn) -> copies.CopyDetector:
         """Return a detector for one gate, with the limit that the ledger's verdicts imply."""
         sampled = await self._load_samples(await self._history.fetch_ancestry(turn.parent_version))
         detector = self._empty_detector.with_samples(sampled.select_samples(turn.parent_version))
-        cosines: dict[int, float] = {}
-        for item in await self._history.list_submissions(turn, sampled.ancestry.lineage):
+        lineage = sampled.ancestry.lineage
+        submissions = await self._history.list_submissions(turn, lineage)
+        # The first version has no earlier delta.
+        submissions = [
+            item
+            for item in submissions
+            if item.refusal or item.parent_hash != lineage[0].weights_hash
+        ]
+        for item in submissions[-copies.MAX_HISTORY_LENGTH :]:
             if item.refusal is not None:
                 detector.record_refusal(*decode_refused_cosine(item.refusal.finding))
-            elif item.version and item.parent_hash != sampled.ancestry.lineage[0].weights_hash:
-                cosines[item.version] = await self._get_cosine(sampled, item.version)
-                detector.record_acceptance(cosines[item.version])
-        self._cosines = cosines
+            else:
+                detector.record_acceptance(
+                    await self._get_cosine(sampled, item, copies.VERSION_COUNT)
+                )
+        detector.balanced_cosines = [
+            await self._get_cosine(sampled, item, MIN_ANCESTOR_COUNT)
+            for item in select_balanced_turns(reversed(submissions), copies.MAX_HISTORY_LENGTH)
+        ]
         return detector
 
     async def find_undone_copy(
@@ -122,22 +136,34 @@ class ChainFollower:
         if not ancestry.undone:
             return False
         sampled, detector = await self._load_samples(ancestry), await self.create_detector(turn)
-        _, parent = await reader.get_weights(turn.parent_version, turn.parent_hash)
         _, child = await reader.get_weights(version.version, version.weights_hash)
+        delta = detector.sample_weights(child) - sampled.samples[turn.parent_hash]
         return await asyncio.to_thread(
             lambda: undone.repeats_undone_deltas(
-                detector.sample_weights(child) - sampled.samples[turn.parent_hash],
+                delta,
                 list(sampled.compute_undone_deltas().values()),
                 sampled.compute_ancestor_deltas(),
-                detector.compute_limit(calibration, parent, child),
+                detector.compute_pay_limit(calibration, delta),
             )
         )
 
-    async def _get_cosine(self, sampled: _SampledAncestry, version: int) -> float:
-        if version in self._cosines:
-            return self._cosines[version]
-        detector = self._empty_detector.with_samples(sampled.select_samples(version))
-        return await asyncio.to_thread(detector.compute_last_cosine)
+    async def repeats_ancestors(
+        self, turn: Turn, calibration: Calibration, version: Version
+    ) -> bool:
+        """Return whether `version`, that of `turn`, passed the gate only under a raised limit."""
+        detector = await self.create_detector(turn)
+        sample = await self._get_sample(version)
+        return await asyncio.to_thread(detector.exceeds_pay_limit, calibration, sample)
+
+    async def _get_cosine(self, sampled: _SampledAncestry, turn: Turn, version_count: int) -> float:
+        if turn.refusal is not None:
+            return decode_refused_cosine(turn.refusal.finding)[0]
+        version = turn.parent_version + 1
+        if (cosine := self._cosines.get(key := (version, min(version_count, version + 1)))) is None:
+            detector = self._empty_detector.with_samples(sampled.select_samples(version))
+            cosine = await asyncio.to_thread(detector.compute_last_cosine, version_count)
+            self._cosines[key] = cosine
+        return cosine
 
     async def _load_samples(self, ancestry: Ancestry) -> _SampledAncestry:
         undone_versions, samples = {item.child.version for item in ancestry.undone}, {}

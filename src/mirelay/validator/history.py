@@ -14,6 +14,8 @@ from mirelay.validation.undone import MAX_UNDONE_COUNT
 # The limit on cosines compares each of the newest versions with its own ancestors.
 _LINEAGE_LENGTH = VERSION_COUNT + MAX_HISTORY_LENGTH
 _SEARCHED_TURN_COUNT = 256  # For refusals.
+_BALANCED_VERSION_COUNT = 128  # Searched for the turns of further accounts.
+MIN_ANCESTOR_COUNT = _LINEAGE_LENGTH - _BALANCED_VERSION_COUNT  # Of each of those versions.
 _PAGE_SIZE = 64
 
 
@@ -66,12 +68,16 @@ class HistoryReader:
         They are oldest first. All have its recipe, on which the cosines of honest turns depend.
         """
         hashes = {record.weights_hash for record in lineage}
-        accepted_ids = {record.turn_id for record in lineage if record.turn_id is not None}
+        accepted_ids = {
+            record.turn_id
+            for record in lineage[-_BALANCED_VERSION_COUNT:]
+            if record.turn_id is not None
+        }
         recent_ids = range(max(turn.turn_id - _SEARCHED_TURN_COUNT, 1), turn.turn_id)
         result: list[Turn] = []
         for turn_id in sorted(accepted_ids.union(recent_ids), reverse=True):
             item = await self.get_judged_turn(turn_id)
-            if item.recipe_revision != turn.recipe_revision or len(result) == MAX_HISTORY_LENGTH:
+            if item.recipe_revision != turn.recipe_revision:
                 break
             is_copy = item.refusal and item.refusal.finding.code == ReasonCode.COPIED_DELTA
             if turn_id in accepted_ids or (is_copy and item.parent_hash in hashes):

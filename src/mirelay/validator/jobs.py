@@ -124,6 +124,8 @@ class JobRunner:
         lineage = await self._reader.list_lineage(version, MAX_STACK_LENGTH + 1)
         if await self._follower.repeats_undone_turns(turn, calibration, lineage[-1], self._reader):
             return 0.0
+        if await self._follower.repeats_ancestors(turn, calibration, lineage[-1]):
+            return 0.0
         versions = {record.weights_hash: record.version for record in lineage}
         while True:
             cache = worker.cache  # A gate may replace it.

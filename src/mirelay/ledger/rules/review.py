@@ -3,6 +3,7 @@
 from mirelay.ledger import books
 from mirelay.ledger.rules.credits import require_free_balance
 from mirelay.ledger.rules.eligibility import require_included_account
+from mirelay.ledger.rules.pay_history import list_reference_scores
 from mirelay.ledger.rules.rewards import compute_reward
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
@@ -22,7 +23,7 @@ def report_audit(
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
     reward = compute_reward(
-        state.get_terms(turn), state.get_recent_scores(turn), report.score_micros
+        state.get_terms(turn), list_reference_scores(state, turn), report.score_micros
     )
     audit = Audit(validator_index, reward, report.score_micros)
     return [events.TurnAudited(turn.turn_id, audit)]
