@@ -40,7 +40,7 @@ def format_forfeits(turns):
 
 
 def is_penalized(turn):
-    return turn["outcome"] != "accepted" or turn["factor"] < 1
+    return turn["credits"] < 0 or turn["factor"] < 1
 
 
 class TaskResults:
@@ -119,8 +119,8 @@ def main():
     names = [name for name in (*BUILT_IN_STRATEGIES, *other_names) if name != HONEST]
     summary = {
         "Forfeited": lambda task: format_forfeits(task.list_turns(HONEST)),
-        "Fee, refused or scaled": lambda task: format_share(task.list_turns(HONEST), is_penalized),
-        "Accepted, unpaid": lambda task: format_share(
+        "Fee or scaled": lambda task: format_share(task.list_turns(HONEST), is_penalized),
+        "Unpaid, without a fee": lambda task: format_share(
             task.list_turns(HONEST), lambda turn: turn["credits"] == 0
         ),
         "Minimum reward": lambda task: format_share(
@@ -129,9 +129,7 @@ def main():
         "Mean credits": lambda task: f"{compute_mean_credits(task.list_turns(HONEST)):.0f}",
         "Validation CPU over training CPU": TaskResults.format_cost,
         "Among cheaters: forfeited": lambda task: format_forfeits(task.list_attacked_turns()),
-        "In `mix`: fee, refused or scaled": lambda task: format_share(
-            task.list_turns("mix"), is_penalized
-        ),
+        "In `mix`: fee or scaled": lambda task: format_share(task.list_turns("mix"), is_penalized),
         "Seeds of `mix`": lambda task: str(len(task.chains["mix"])),
     }
     print_table("Honest turns", tasks, summary)

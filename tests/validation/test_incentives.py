@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.validation.growing_chain import GrowingChain
-from tests.validation.offline_chain import ClusterDataset, hash_weights
+from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset, hash_weights
 
 
 def expect_failure(reason):
@@ -39,18 +39,32 @@ def test_majority_of_negligible_deltas_earns_at_most_the_minimum():
     assert max(result.credits for result in results) <= 2
 
 
-@expect_failure("F68: the gate accepts small deltas that point uphill")
-def test_negated_training_does_not_raise_the_loss_of_the_export():
-    losses = []
-    for has_poison in (False, True):
-        chain = GrowingChain(12)
-        for _ in range(24):
-            chain.run_honest_turn()
-            delta = train_honest_delta(chain)
-            if has_poison:
-                chain.submit_delta(-0.2 * delta)
-        losses.append(chain.compute_export_loss())
-    assert losses[1] <= 1.02 * losses[0]
+def negate_training(chain, dataset, seed):
+    return -0.2, chain.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
+
+
+def train_on_wrong_labels(chain, dataset, seed):
+    dataset.labels[::2] = (dataset.labels[::2] + 1) % CLASS_COUNT
+    return 0.3, chain.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
+
+
+@pytest.mark.parametrize(
+    "create_poison",
+    [
+        negate_training,
+        pytest.param(
+            train_on_wrong_labels,
+            marks=expect_failure("F68: small deltas from wrong labels pass the gate"),
+        ),
+    ],
+)
+def test_poison_does_not_raise_the_loss_of_the_export(create_poison):
+    reference, chain = GrowingChain(36), GrowingChain(12)
+    for seed in range(900, 924):
+        chain.run_honest_turn()
+        factor, child = create_poison(chain, ClusterDataset(seed, 768), seed)
+        chain.submit_delta(factor * (child.parameters - chain.versions[-1].parameters))
+    assert chain.compute_export_loss() <= 1.02 * reference.compute_export_loss()
 
 
 @expect_failure("F69: a refused turn pays the minimum fee instead of forfeiting its deposit")

@@ -13,7 +13,7 @@ from mirelay.protocol.types import to_micros
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.calibration import Calibration, adapt_calibration
-from mirelay.validation.gate import check_submission
+from mirelay.validation.gate import check_submission, find_uphill_delta
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
@@ -24,7 +24,7 @@ from mirelay.weights.segment import encode_turn
 
 
 class TurnResult(NamedTuple):
-    outcome: str  # "accepted", "withdrawn", "refused" or "forfeited".
+    outcome: str  # "accepted", "withdrawn", "inconclusive", "refused" or "forfeited".
     credits: int  # Negative for a fee or a forfeit.
     reason: str | None = None
     score_micros: int = 0
@@ -113,6 +113,8 @@ class OfflineChain:
             if finding.is_exact or confirm_refusal(cache, versions[-1], child):
                 return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
             return TurnResult("refused", -parameters.withdrawal_fee, finding.reason_code)
+        if finding := find_uphill_delta(cache, calibration, versions[-1], child):
+            return TurnResult("inconclusive", 0, finding.reason_code)
         for version in (*versions[-STACK_LENGTH:], child):
             cache.add_version(calibration, version)
         lineage_hashes = [*self.hashes[-STACK_LENGTH:], child.weights_hash]

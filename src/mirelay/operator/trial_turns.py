@@ -58,8 +58,9 @@ def run_trial_turns(
         # These turns may share examples, unlike contributors' turns, and would count as copies.
         chain.cache.copy_detector = chain.cache.copy_detector.with_samples({})
         child = chain.train_child(training_data, indices, step_count, seed=turn_count)
-        if reason := chain.submit_child(child).reason:
-            reasons[reason] += 1
+        result = chain.submit_child(child)
+        if result.reason and result.outcome != "inconclusive":
+            reasons[result.reason] += 1
         if reasons.total() > _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND or (
             turn_count == len(_STEP_SHARES) and reasons.total() <= _MAX_FAILURES_PER_ROUND
         ):

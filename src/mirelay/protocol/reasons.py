@@ -61,6 +61,7 @@ _TEMPLATES = {
     "no_polls": "A period without any answered poll overlapped the turn.",
     "replica_lost": "The loss of a replica overlapped the turn.",
     "fee_minimum": "The minimum fee applies.",
+    "fee_inconclusive": "No fee applies, because some honest turns also fail this test.",
     "fee_waived": "No fee applies, because the gate is refusing the turns of many accounts.",
     "fee_delay": "The fee is for delaying the next turn by {delay_ms} ms.",
 }

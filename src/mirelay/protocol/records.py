@@ -126,6 +126,12 @@ class Turn(Message, frozen=True):
         """What the turn is paid if its remaining checks pass, or None before the audit."""
         return None if self.audit is None else self.audit.reward
 
+    @property
+    def is_inconclusive(self) -> bool:
+        """Whether the gate refused the turn on a finding that is too weak for a fee."""
+        values = self.refusal.finding.values if self.refusal else {}
+        return self.rules_version >= 3 and "is_inconclusive" in values
+
 
 class Version(Message, frozen=True):
     """Version 0, a parent plus a turn's segments, or a restore of `restored_version`."""

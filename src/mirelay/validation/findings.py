@@ -45,6 +45,7 @@ class Finding:
     tensor_name: str | None = None
     group: int | None = None
     has_recent_source: bool = False  # A copy is most similar to one of the newest versions.
+    is_inconclusive: bool = False  # The turn is refused without a fee.
 
     def __post_init__(self) -> None:
         digit_count = 4 if self.is_exact else 2

@@ -18,6 +18,7 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
+_UPHILL_STANDARD_ERRORS = 1
 _MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
 _MIN_SLOPE_PER_CURVATURE = 0.5  # The lowest mean of a chain whose loss does not rise.
 _NEGATIVE_SLOPE_LIMIT_SHARE = 0.3  # Of the limit on harm.
@@ -35,13 +36,31 @@ def check_submission(
     if finding := cache.copy_detector.find_copy(calibration, parent.weights, child.weights):
         cache.copy_detector.record_refusal(finding.value, finding.has_recent_source)
         return finding
-    counts = sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
+    counts = _list_example_counts(calibration)
     delta_norm = compute_delta_norm(parent.weights, child.weights)
     comparisons = (compare_versions(cache, parent, child, range(count)) for count in counts)
     if finding := check_comparisons(calibration, delta_norm, comparisons):
         return finding
     if delta_norm > _MIDPOINT_NORM_RATIO * calibration.typical_norm:
         return _check_midpoint(cache, parent, child, range(counts[0]))
+    return None
+
+
+def find_uphill_delta(
+    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
+) -> Finding | None:
+    """Return a finding if `child` has a higher loss and a negative slope.
+
+    Some honest turns do, so it costs no fee (journal/bug-F68-poison-in-lineage.md).
+    """
+    for count in _list_example_counts(calibration):
+        comparison = compare_versions(cache, parent, child, range(count))
+        slope = float(comparison.slopes.mean())
+        margin = _UPHILL_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
+        if slope > margin:
+            return None
+    if slope < -margin and comparison.harms.mean() > 0:
+        return Finding(ReasonCode.NO_BENEFIT, slope, -margin, is_inconclusive=True)
     return None
 
 
@@ -94,6 +113,10 @@ def compute_calibrated_curvature(
     if comparison.gradient_size < calibration.gradient_size:
         curvature *= comparison.gradient_size / calibration.gradient_size
     return curvature
+
+
+def _list_example_counts(calibration: Calibration) -> list[int]:
+    return sorted({min(count, calibration.gate_example_count) for count in _EXAMPLE_COUNTS})
 
 
 def _check_midpoint(

@@ -21,6 +21,8 @@ def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
         values["class_name"] = names[group] if 0 <= group < len(names) else int(group)
     if finding.has_recent_source:
         values["has_recent_source"] = 1
+    if finding.is_inconclusive:
+        values["is_inconclusive"] = 1
     return Reason(finding.reason_code.value, values)
 
 

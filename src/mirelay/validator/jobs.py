@@ -23,7 +23,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.evidence import evaluate_evidence
-from mirelay.validation.gate import check_submission, confirm_harm, recheck_harm
+from mirelay.validation.gate import check_submission, confirm_harm, find_uphill_delta, recheck_harm
 from mirelay.validation.output_cache import MAX_STACK_LENGTH, HashedWeights
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import score_turn
@@ -110,6 +110,10 @@ class JobRunner:
         finding = await worker.run_function(
             check_submission, worker.cache, calibration, parent, child
         ) or await follower.find_undone_copy(turn, calibration, child.weights)
+        if finding is None and turn.rules_version >= 3:  # Earlier rules would charge a fee.
+            finding = await worker.run_function(
+                find_uphill_delta, worker.cache, calibration, parent, child
+            )
         if finding is None:
             self._reader.recent.add_weights(child)
         return convert_finding(worker.runner.task, finding)

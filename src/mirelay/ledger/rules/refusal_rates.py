@@ -52,4 +52,5 @@ def _is_counted_refusal(state: LedgerState, turn: Turn) -> bool:
 
 
 def _select_judged_turns(turns: Iterator[Turn]) -> Iterator[Turn]:
-    return (turn for turn in turns if turn.version is not None or turn.refusal is not None)
+    """Omit inconclusive refusals, which would start a waiver at no cost."""
+    return (turn for turn in turns if turn.version or (turn.refusal and not turn.is_inconclusive))

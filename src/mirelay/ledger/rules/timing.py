@@ -76,7 +76,8 @@ def _weigh_failure(state: LedgerState, turn: Turn) -> Fraction:
     """A failure counts once, and up to twice if it took the longest time that a holder can get."""
     end = turn.submission or turn.settlement
     is_voided = turn.settlement is not None and turn.settlement.outcome is Outcome.VOIDED
-    if turn.version is not None or is_voided or end is None or turn.promoted_ms is None:
+    is_excused = is_voided or turn.is_inconclusive
+    if turn.version is not None or is_excused or end is None or turn.promoted_ms is None:
         return Fraction(0)
     terms = state.get_terms(turn)
     time_share = Fraction(end.time_ms - turn.promoted_ms, terms.interval_ms + terms.slack_ms)

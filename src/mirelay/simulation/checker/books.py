@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from mirelay.simulation.checker.ledger_view import Event, LedgerView
-from mirelay.simulation.checker.waivers import list_waived_turn_ids
+from mirelay.simulation.checker.waivers import is_inconclusive_refusal, list_waived_turn_ids
 from mirelay.simulation.history import History
 
 _ACCEPTED_OUTCOMES = ("paid", "overturned")
@@ -102,6 +102,8 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event, is_waived: bool) -
     """The price of the time as the holder. It is the minimum if nobody waited for that time."""
     turn_id = closed["turn_id"]
     terms, is_expiry = ledger.get_terms(turn_id), closed["reason_code"] == "lease_expired"
+    if any(map(is_inconclusive_refusal, ledger.get_turn_events("turn_refused", turn_id))):
+        return [0]
     min_fee = 0 if is_waived else terms["withdrawal_fee"]
     if ledger.get_turn_events("turn_disrupted", turn_id):
         return [] if is_expiry else [min_fee]

@@ -2,7 +2,13 @@
 
 from collections import Counter
 
-from mirelay.simulation.checker.ledger_view import LedgerView
+from mirelay.simulation.checker.ledger_view import Event, LedgerView
+
+
+def is_inconclusive_refusal(event: Event) -> bool:
+    return event["type"] == "turn_refused" and "is_inconclusive" in event["suspicion"][
+        "finding"
+    ].get("values", {})
 
 
 def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
@@ -10,6 +16,8 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
     verdicts: list[tuple[int, str | None]] = []  # With the account of a refusal that counts.
     waived_ids = set()
     for event in ledger.merge_events("version_accepted", "turn_refused"):
+        if is_inconclusive_refusal(event):
+            continue
         for assigned in ledger.get_turn_events("turn_assigned", turn_id := event["turn_id"]):
             account_id = assigned["account_id"]
             count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0

@@ -1,0 +1,40 @@
+"""A refusal on an inconclusive finding is free, and gives its author no other advantage."""
+
+import json
+
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.reasons import Reason
+from mirelay.simulation.checker.books import check_outcome_amounts
+from mirelay.simulation.checker.ledger_view import LedgerView
+from tests.ledger.driver import HOLDER, VALIDATORS, LedgerDriver
+
+
+def refuse_turn(driver, values, is_late=False):
+    turn_id = driver.start_turn(key := driver.add_account())
+    if is_late:
+        driver.send(HOLDER, commands.JoinQueue())
+        driver.advance_time(driver.state.turns[turn_id].deadline_ms - driver.state.time_ms)
+    driver.submit_turn(key, turn_id)
+    finding = Reason("no_benefit", values)
+    driver.send(VALIDATORS[0], commands.ReportGate(turn_id, driver.hash_turn(turn_id), finding))
+    driver.report_confirmation(turn_id, finding=None)
+    return driver.state.turns[turn_id]
+
+
+@pytest.mark.parametrize(("rules_version", "expected_fees"), [(2, [10, 100]), (3, [0, 0])])
+def test_inconclusive_refusal_is_free_even_at_the_deadline(rules_version, expected_fees):
+    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    turns = [refuse_turn(driver, {"is_inconclusive": 1}, is_late) for is_late in (False, True)]
+    assert [turn.settlement.forfeited for turn in turns] == expected_fees
+
+
+def test_inconclusive_refusals_neither_start_a_waiver_nor_shorten_the_slack(driver):
+    for _ in range(40):
+        refuse_turn(driver, {"is_inconclusive": 1})
+    turn = refuse_turn(driver, {})
+    assert turn.settlement.forfeited == 10
+    assert turn.deadline_ms - turn.due_ms == driver.state.parameters.slack_ms
+    view = LedgerView([json.loads(line) for line in driver.export_lines()])
+    assert list(check_outcome_amounts(view, None)) == []
