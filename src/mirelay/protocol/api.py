@@ -88,7 +88,7 @@ class NetworkStatus(Message, frozen=True):
     open_turns: tuple[Turn, ...]
     books: Books
     secret_data_hash: str
-    challenge_bond: int  # Of the next challenge.
+    challenge_bond: int  # Of the next challenge of a turn that has the current `parameters`.
     open_challenge_count: int
     pause_reason: str | None
     close_reason: str | None

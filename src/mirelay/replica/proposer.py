@@ -2,7 +2,7 @@
 
 import random
 from collections import deque
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from mirelay.consensus.messages import MAX_PAYLOAD_BYTES, Entry
 from mirelay.consensus.node import RaftNode
@@ -10,7 +10,7 @@ from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.deadlines import has_expired_deadline
 from mirelay.protocol import events
-from mirelay.protocol.commands import LeaderCommand, VoidTurn
+from mirelay.protocol.commands import REQUEST_DECODER, LeaderCommand, OpenChallenge, VoidTurn
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.reasons import Reason
@@ -32,9 +32,10 @@ _BATCH_INTERVAL_MS = 40  # Before a shorter batch, unless the log is committed o
 _MAX_FORK_ENTRY_COUNT = 128  # A fork keeps all its changes in memory, so it is replaced.
 # Ledger time stops while a proposal has been uncommitted for longer than this.
 _COMMIT_STALL_MS = 1000
-# While turns are open, ledger time is recorded this many times per window. A new leader resumes
-# from the last record, so frequent elections cannot keep a window open for ever.
+# A new leader resumes from the last entry. While turns are open, the unrecorded ledger time stays
+# below the window, and below the duration of this term, each divided by this.
 _TICKS_PER_WINDOW = 8
+_MIN_TERM_DURATION_MS = 8000  # A shorter term has the tick interval of this duration.
 
 # The scheduler can plan while these are uncommitted: they change no turn, version or setting.
 _ACCOUNT_EVENTS = {
@@ -80,8 +81,10 @@ class Proposer:
         self._inventory = inventory
         self._entry_reader = entry_reader
         self._clock = LedgerClock(state.time_ms, node.quorum_contact_ms)
+        self._start_ms = state.time_ms
         self.scheduler = Scheduler(state, self._clock, random)
         self._queue: dict[str, SignedMessage] = {}
+        self._challenge_deadlines_ms: dict[str, int] = {}  # Of timely requests in the queue, by id.
         self._fork: Ledger | None = None
         self._proposed_entries: deque[_ProposedEntry] = deque()  # Those that are not yet applied.
         self._proposed_ids: dict[str, str] = {}  # Of their requests, by signer.
@@ -103,8 +106,11 @@ class Proposer:
         request_id = message.compute_id()
         if self._proposed_ids.get(message.signer) == request_id:
             return
+        operation = decode_operation(message.payload)
         if self._state.index < self._barrier_index:
-            self._is_clock_stopped |= decode_operation(message.payload).type == "submit_turn"
+            self._is_clock_stopped |= operation.type == "submit_turn"
+        if operation.type == "open_challenge":
+            self._record_challenge(request_id, message)
         if self._has_priority(message.signer):
             self._queue = {request_id: message, **self._queue}
         elif len(self._queue) < MAX_QUEUE_LENGTH:
@@ -147,6 +153,16 @@ class Proposer:
             self._propose_entry(_ProposedEntry(entry, batch, now_ms))
         return refusals
 
+    def _record_challenge(self, request_id: str, message: SignedMessage) -> None:
+        """Ledger time stays within the window until a timely challenge has left the queue.
+
+        One that arrives during that stop does not extend it, so the queue's length bounds it.
+        """
+        request = cast(OpenChallenge, REQUEST_DECODER.decode(message.payload))
+        deadline_ms = (self._state.turns[request.turn_id].window_end_ms or 0) - 1
+        if self._clock.time_ms < deadline_ms:
+            self._challenge_deadlines_ms[request_id] = deadline_ms
+
     def _void_abandoned_turns(self) -> list[VoidTurn]:
         """A leader lacks the segment of a pending turn only after a `BlobAbandonment`."""
         inventory = self._inventory
@@ -166,10 +182,18 @@ class Proposer:
         elif self._state.index == self._node.last_index or self._progress_ms is None:
             self._progress_ms = now_ms
         can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
-        if self._is_clock_stopped:
+        if is_unreachable := self.scheduler.is_unreachable:
+            self._clock.record_disruption()
+        if self._is_clock_stopped or is_unreachable:
             self._clock.skip_until(now_ms)
+        deadlines_ms = self._challenge_deadlines_ms
+        for request_id in [item for item in deadlines_ms if item not in self._queue]:
+            del deadlines_ms[request_id]
         self._clock.advance(
-            self._node.quorum_contact_ms, can_commit=can_commit, is_replicating=self._is_replicating
+            self._node.quorum_contact_ms,
+            can_commit=can_commit,
+            is_replicating=self._is_replicating,
+            max_time_ms=min(deadlines_ms.values(), default=None),
         )
 
     def _decide_entry(
@@ -280,5 +304,7 @@ class Proposer:
 
     def _is_tick_due(self) -> bool:
         state, time_ms = (self._fork or self._ledger).state, self._clock.time_ms
-        is_stale = time_ms - state.time_ms > state.parameters.window_ms // _TICKS_PER_WINDOW
+        term_ms = max(time_ms - self._start_ms, _MIN_TERM_DURATION_MS)
+        interval_ms = min(state.parameters.window_ms, term_ms) // _TICKS_PER_WINDOW
+        is_stale = time_ms - state.time_ms > interval_ms
         return bool(state.open_turns) and (is_stale or has_expired_deadline(state, time_ms))

@@ -49,6 +49,7 @@ from mirelay.replica.serving.listeners import (
     serve_internal_port,
     serve_public_port,
 )
+from mirelay.replica.serving.public_probe import PublicProbe
 from mirelay.replica.serving.quotas import Quotas
 from mirelay.replica.workers.pool import WorkerPool
 from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
@@ -138,6 +139,7 @@ async def run_replica(
             connections.close_expired_connections(),
             workers.run(public_handler),
             probes.run(),
+            PublicProbe(core, session).run_probes(),
             archive.run(),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),

@@ -27,12 +27,17 @@ class LedgerClock:
         self._skipped_until_ms = now_ms
 
     def advance(
-        self, quorum_contact_ms: int, *, can_commit: bool, is_replicating: bool = False
+        self,
+        quorum_contact_ms: int,
+        *,
+        can_commit: bool,
+        is_replicating: bool = False,
+        max_time_ms: int | None = None,
     ) -> None:
         """`is_replicating` says that the uncommitted proposal names segments.
 
         Waiting for them stops the clock, but is no disruption: heartbeats still arrive, and the
-        submitter could cause it at will (journal/stalling.md).
+        submitter could cause it at will (journal/stalling.md). Neither is a stop at `max_time_ms`.
         """
         elapsed_ms = quorum_contact_ms - self._contact_ms
         if elapsed_ms <= 0:
@@ -42,7 +47,8 @@ class LedgerClock:
             self.record_disruption()
         elif can_commit:
             unskipped_ms = max(quorum_contact_ms - self._skipped_until_ms, 0)
-            self.time_ms += min(elapsed_ms, unskipped_ms, MAX_STEP_MS)
+            allowed_ms = MAX_STEP_MS if max_time_ms is None else max(max_time_ms - self.time_ms, 0)
+            self.time_ms += min(elapsed_ms, unskipped_ms, allowed_ms, MAX_STEP_MS)
 
     def record_disruption(self) -> None:
         """Note that the network failed its holders at the current time."""

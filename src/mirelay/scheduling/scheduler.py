@@ -11,6 +11,7 @@ from mirelay.ledger.rules.turns import get_own_training_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import (
     DRAW_SIZE,
+    MAX_WAIT_MS,
     Presence,
     PresenceReply,
     QueueState,
@@ -26,6 +27,8 @@ from mirelay.scheduling.leases import SHORT_HOLD_MS, LeaseTable
 from mirelay.scheduling.presence import PresenceTable
 
 _MAX_POLL_INTERVAL_MS = 300_000
+_PROBE_DELAY_MS = 500  # After the newest poll.
+_MAX_POLL_GAP_MS = MAX_WAIT_MS + 1000  # Of a called device, whose poll the leader holds.
 _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and cause a retry.
 
 
@@ -46,6 +49,8 @@ class Scheduler:
         self.leases = LeaseTable(state, clock)
         self.jobs = JobTable(state)
         self.calls = CallList(state, self.presence, self.leases, random)
+        self.is_public_probe_failing = False
+        self._last_poll_ms = clock.time_ms
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
         self._free_slot_start_ms: int | None = None
@@ -55,9 +60,20 @@ class Scheduler:
         """Differs whenever soft state has changed that a held poll waits for."""
         return self._upload_count, self.calls.account_ids, self._assigning_id
 
+    @property
+    def is_public_probe_due(self) -> bool:
+        return self.clock.time_ms - self._last_poll_ms > _PROBE_DELAY_MS
+
+    @property
+    def is_unreachable(self) -> bool:
+        """Whether no probe and no poll arrives, so that a challenge could not arrive either."""
+        has_recent_poll = self.clock.time_ms - self._last_poll_ms <= _MAX_POLL_GAP_MS
+        return self.is_public_probe_failing and not has_recent_poll
+
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
+        self._last_poll_ms = time_ms
         self.presence.record_poll(account_id, presence, time_ms)
         self.leases.record_seen_time(account_id, presence.seen_time_ms)
         if turn := self._state.find_pending_turn(account_id):

@@ -1,0 +1,43 @@
+"""The probe of the public ports, against a server that can drop its connections."""
+
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import test_utils, web
+from msgspec.structs import replace
+
+from mirelay.protocol.network import Role
+from mirelay.replica.serving import public_probe
+from tests.deterministic.simulator import skip_signature_checks
+from tests.replica.test_core import Network
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_count, monkeypatch):
+    async def answer_probe(request):
+        if int(request.path.split("/")[1]) not in ports.reachable_ids:
+            request.transport.abort()
+        return web.Response()
+
+    async def is_probe_failing(*reachable_ids):
+        ports.reachable_ids = reachable_ids
+        await probe.update_reachability()
+        return core.proposer.scheduler.is_public_probe_failing
+
+    monkeypatch.setattr(public_probe, "_TIMEOUT", aiohttp.ClientTimeout(total=60))
+    with skip_signature_checks():
+        network = Network(replica_count)
+        network.run_for(3000)
+    core, ports = network.leader.process.core, SimpleNamespace()
+    members = core.get_ledger().state.members
+    async with test_utils.RawTestServer(answer_probe) as server, aiohttp.ClientSession() as session:
+        for key in ((Role.REPLICA, index) for index in range(replica_count)):
+            members[key] = replace(members[key], url=str(server.make_url(f"/{key[1]}")))
+        probe = public_probe.PublicProbe(core, session)
+        own_id = core.peers.replica_id
+        assert not await is_probe_failing()
+        assert not await is_probe_failing(*range(replica_count))
+        assert await is_probe_failing()
+        assert await is_probe_failing(own_id) == (replica_count > 1)
+        assert not await is_probe_failing((own_id + 1) % replica_count)
