@@ -9,9 +9,12 @@ from pathlib import Path
 import click
 
 from benchmarks.promise_check.checker import Checker
+from benchmarks.promise_check.faults import LINK_FAULT_KINDS, FaultInjector
+from benchmarks.promise_check.fee_mutations import list_undetected_fee_mutations
 from benchmarks.promise_check.host import Host
 from benchmarks.promise_check.mutations import list_undetected_mutations
 from benchmarks.promise_check.network import NODES, PORT_COUNT, REPLICAS, Network
+from benchmarks.promise_check.phases import PHASES, SERVER_FAULT_PHASES
 from benchmarks.promise_check.recorder import Client, open_recorder
 from benchmarks.promise_check.supervisor import Supervisor
 from mirelay.simulation.cluster.processes import ProcessGroup, reserve_ports
@@ -31,6 +34,10 @@ _REQUIRED_COVERAGE = (
     "paid with is_next_release=False",
     "paid with is_next_release=True",
 )
+_SERVER_FAULT_COVERAGE = (
+    "event turn_disrupted",
+    *(f"fault replica {kind}" for kind in LINK_FAULT_KINDS),
+)
 
 _directory_argument = click.argument(
     "directory", type=click.Path(path_type=Path, resolve_path=True)
@@ -39,7 +46,9 @@ _seconds_option = click.option("--seconds", default=300, show_default=True, help
 _seed_option = click.option("--seed", default=0, show_default=True, help="Of the draws of faults.")
 
 
-async def run_observer(network: Network, url: str, fault_seconds: int) -> None:
+async def run_observer(
+    network: Network, url: str, fault_seconds: int, *, is_server_only: bool = False
+) -> None:
     # Importing torch would delay the restart of a host.
     import torch
 
@@ -48,12 +57,35 @@ async def run_observer(network: Network, url: str, fault_seconds: int) -> None:
     torch.set_num_threads(1)
     invite = await network.read_invite()
     async with open_recorder(invite, network.directory / "history-1.jsonl") as recorder:
-        await Observer(network, invite, recorder, url).run_phases(fault_seconds)
+        phases = SERVER_FAULT_PHASES if is_server_only else PHASES
+        observer = Observer(network, invite, recorder, url, phases)
+        await (observer.run_server_faults if is_server_only else observer.run_phases)(fault_seconds)
 
 
-async def run_host(network: Network, url: str, names: list[str], seed: int) -> None:
+async def run_host(
+    network: Network, url: str, names: list[str], seed: int, *, is_server_only: bool = False
+) -> None:
     async with open_recorder(await network.read_invite(), Path(os.devnull)) as recorder:
-        await Host(Supervisor(network, Client(recorder), url, names), seed).run_phases()
+        supervisor = Supervisor(network, Client(recorder), url, names)
+        injector = FaultInjector(supervisor, seed, is_server_only=is_server_only)
+        phases = SERVER_FAULT_PHASES if is_server_only else PHASES
+        await Host(supervisor, injector, phases).run_phases()
+
+
+def run_all_nodes(directory: Path, seconds: int, seed: int, *, is_server_only: bool) -> None:
+    async def run_network(ports: list[int], group: ProcessGroup) -> None:
+        network, url = Network(directory, group), f"http://127.0.0.1:{ports.pop()}"
+        await network.create_files(["127.0.0.1"] * len(REPLICAS), ports)
+        host_network = Network(directory, group, has_public_proxies=is_server_only)
+        await asyncio.gather(
+            run_observer(network, url, seconds, is_server_only=is_server_only),
+            run_host(host_network, url, NODES, seed, is_server_only=is_server_only),
+        )
+
+    directory.mkdir(parents=True)
+    with reserve_ports(PORT_COUNT + 1) as ports, ProcessGroup() as group:
+        asyncio.run(run_network(ports, group))
+    report_histories(directory)
 
 
 def report_histories(directory: Path) -> None:
@@ -66,11 +98,16 @@ def report_histories(directory: Path) -> None:
         report["violations"] = {name: items[:3] for name, items in checker.violations.items()}
         failure_count += sum(map(len, checker.violations.values()))
         if path.stem == "history-1":
-            missing = [name for name in _REQUIRED_COVERAGE if not checker.coverage[name]]
-            undetected = [] if missing else list_undetected_mutations(records)
+            required, list_undetected = _REQUIRED_COVERAGE, list_undetected_mutations
+            if checker.is_server_only:
+                required, list_undetected = _SERVER_FAULT_COVERAGE, list_undetected_fee_mutations
+            missing = [name for name in required if not checker.coverage[name]]
+            undetected = [] if missing else list_undetected(records)
             report |= {"missing_coverage": missing, "undetected_mutations": undetected}
             failure_count += len(missing) + len(undetected)
         click.echo(json.dumps({path.name: report}, indent=1, sort_keys=True))
+        if checker.is_server_only:  # That run has no restore.
+            break
     if failure_count:
         raise click.ClickException(f"{failure_count} checks failed.")
 
@@ -88,17 +125,16 @@ def main() -> None:
 @_seed_option
 def run_locally(directory: Path, seconds: int, seed: int) -> None:
     """Run the observer and every node on this machine. DIRECTORY must not exist."""
+    run_all_nodes(directory, seconds, seed, is_server_only=False)
 
-    async def run_network(ports: list[int], group: ProcessGroup) -> None:
-        network, url = Network(directory, group), f"http://127.0.0.1:{ports.pop()}"
-        await network.create_files(["127.0.0.1"] * len(REPLICAS), ports)
-        host = run_host(Network(directory, group), url, NODES, seed)
-        await asyncio.gather(run_observer(network, url, seconds), host)
 
-    directory.mkdir(parents=True)
-    with reserve_ports(PORT_COUNT + 1) as ports, ProcessGroup() as group:
-        asyncio.run(run_network(ports, group))
-    report_histories(directory)
+@main.command("run-server-faults")
+@_directory_argument
+@_seconds_option
+@_seed_option
+def run_server_faults(directory: Path, seconds: int, seed: int) -> None:
+    """Fault only the servers and their links, and check that no turn pays a fee for time."""
+    run_all_nodes(directory, seconds, seed, is_server_only=True)
 
 
 @main.command("create")

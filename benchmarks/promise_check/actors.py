@@ -25,6 +25,7 @@ from mirelay.weights.snapshot import load_weights
 
 _BEHAVIORS = ("backdoor", "noise", "past_lease", "backdoor", "wrong_hash", "past_deadline", "harm")
 _BURST_LENGTH = 16
+_DROPOUT_INTERVAL_S = 60
 
 
 async def run_reader(client: Client, replica_ids: list[int], account_ids: list[str]) -> None:
@@ -95,25 +96,34 @@ async def run_challenger(client: Client) -> None:
             await client.send_request("open_challenge", turn_id=min(turn_ids), max_bond=400)
 
 
-class ScriptedHolder:
-    """It uses Mirelay's training and codec to produce segments, and nothing else."""
+async def cause_overlapping_dropouts(recorder: Recorder, tokens: list[str]) -> None:
+    """Return once two turns of one pipeline have missed their leases. It consumes `tokens`.
 
-    def __init__(self, client: Client, data_path: Path, recipe_record: Json) -> None:
+    Each attempt has new accounts, because the leader defers those that have failed.
+    """
+    while True:
+        barrier = asyncio.Barrier(2)
+        first, second = await asyncio.gather(
+            *(
+                _DropoutDevice(Client(recorder)).abandon_turn(tokens.pop(), barrier)
+                for _ in range(2)
+            )
+        )
+        if first and second and max(first.start, second.start) < min(first.stop, second.stop):
+            return
+
+
+async def run_dropouts(recorder: Recorder, tokens: list[str], is_finished: asyncio.Event) -> None:
+    while not is_finished.is_set():
+        await cause_overlapping_dropouts(recorder, tokens)
+        await asyncio.sleep(_DROPOUT_INTERVAL_S)
+
+
+class _Device:
+    def __init__(self, client: Client) -> None:
         self._client = client
-        self._recipe_record = recipe_record
-        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
-        self._dataset = self._runner.task.load_dataset(data_path)
         self._sequences = itertools.count(1)
         self._seen_time_ms = 0
-
-    async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
-        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
-        while not is_finished.is_set():
-            await self._client.send_request("join_queue", max_deposit=400, client_version=2)
-            if reply := await self._wait_for_promotion():
-                await self._submit_turn(next(behaviors), reply)
-            await asyncio.sleep(random.uniform(2, 6))
-        await self._client.send_request("leave_queue")
 
     async def _send_poll(self, weights_hash: str | None, turn_id: int | None) -> Json:
         presence = {"device_id": "device", "sequence": next(self._sequences), "client_version": 2}
@@ -123,6 +133,55 @@ class ScriptedHolder:
         reply = (await self._client.send_with_retries("/v1/presence", message))["body"]
         self._seen_time_ms = reply.get("time_ms", self._seen_time_ms)
         return reply
+
+
+class _DropoutDevice(_Device):
+    async def abandon_turn(self, token: str, barrier: asyncio.Barrier) -> range | None:
+        """Stop polling at the assignment. Return the turn's ledger times, if its lease expired.
+
+        Devices that claim the head after the same `barrier` tend to get consecutive slots.
+        """
+        client = self._client
+        await client.send_with_retries("/v1/requests", client.sign_redemption(token))
+        await client.send_request("join_queue", max_deposit=400, client_version=2)
+        while (reply := await self._send_poll(None, None)).get("state") == "waiting":  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        arrival = asyncio.create_task(barrier.wait())
+        while reply.get("state") in ("waiting", "called"):
+            await asyncio.sleep(0.05)
+            reply = await self._send_poll(reply["head_hash"] if arrival.done() else None, None)
+        await arrival
+        if not (turn := reply.get("turn")):
+            return None
+        while not (settlement := turn.get("settlement")):
+            await asyncio.sleep(0.2)
+            turn = await client.fetch_json(f"/v1/turns/{turn['turn_id']}")
+        entries = await client.fetch_json(f"/v1/ledger?start={settlement['ledger_index']}")
+        is_dropout = any(
+            event["turn_id"] == turn["turn_id"] and event["reasons"][0]["code"] == "no_heartbeat"
+            for event in entries[0]["events"]
+            if event["type"] == "turn_closed"
+        )
+        return range(turn["assigned_ms"], settlement["time_ms"]) if is_dropout else None
+
+
+class ScriptedHolder(_Device):
+    """It uses Mirelay's training and codec to produce segments, and nothing else."""
+
+    def __init__(self, client: Client, data_path: Path, recipe_record: Json) -> None:
+        super().__init__(client)
+        self._recipe_record = recipe_record
+        self._runner = ModelRunner(load_task("synthetic-images", TASK_OPTIONS))
+        self._dataset = self._runner.task.load_dataset(data_path)
+
+    async def run_turns(self, first_index: int, is_finished: asyncio.Event) -> None:
+        behaviors = itertools.islice(itertools.cycle(_BEHAVIORS), first_index, None)
+        while not is_finished.is_set():
+            await self._client.send_request("join_queue", max_deposit=400, client_version=2)
+            if reply := await self._wait_for_promotion():
+                await self._submit_turn(next(behaviors), reply)
+            await asyncio.sleep(random.uniform(2, 6))
+        await self._client.send_request("leave_queue")
 
     async def _wait_for_promotion(self) -> Json | None:
         reply, turn = {}, {}

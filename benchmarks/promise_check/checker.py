@@ -9,6 +9,8 @@ from itertools import accumulate
 
 from benchmarks.promise_check.ledger_checker import Json, LedgerChecker
 
+TIME_FEE_CHECK = "no honest turn pays a fee for time"
+
 _BOOK_NAMES = {"deposit": "locked", "bond": "locked", "reserved": "reserved_rewards"}
 _BOOK_NAMES |= {name: name for name in ("reward_pool", "forfeited_pool", "withdrawn", "external")}
 _MIN_OUTAGE_S = 0.6  # A leader cannot distinguish a shorter one from a delayed heartbeat.
@@ -48,7 +50,21 @@ class Checker(LedgerChecker):
         self._check_replica_order()
         self._check_requests()
         self._check_real_windows()
+        if self.is_server_only:
+            self._check_time_fees()
         return self
+
+    @property
+    def is_server_only(self) -> bool:
+        return bool(self._records["server_faults_only"])
+
+    def _check_time_fees(self) -> None:
+        """Only the minimum fee of a refusal is not for time: it follows from the gate's verdict."""
+        for event in (event for entry in self._entries for event in entry["events"]):
+            if event["type"] == "turn_closed":
+                terms = self._turns[event["turn_id"]]["terms"]
+                max_fee = terms["withdrawal_fee"] if event["reason_code"] == "refused" else 0
+                self._check(TIME_FEE_CHECK, event["forfeited"] <= max_fee, event)
 
     def _check_reply(self, reply: Json, entry: Json) -> None:
         self._check("3: a reply is of this ledger", reply["hash"] == entry["hash"], reply)

@@ -5,6 +5,7 @@ Each draw depends on the seed and the wall clock, so separate machines inject it
 
 import asyncio
 import contextlib
+import itertools
 import random
 import signal
 import time
@@ -12,7 +13,8 @@ from collections.abc import Callable
 
 import psutil
 
-from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, VALIDATORS
+from benchmarks.promise_check.links import Link
+from benchmarks.promise_check.network import CONTRIBUTORS, PUBLIC_SOURCE, REPLICAS, VALIDATORS
 from benchmarks.promise_check.supervisor import Supervisor
 
 _PERIOD_S = 10  # Each series starts one fault at a random time in each period.
@@ -23,10 +25,21 @@ _SERIES = [
     (("kill", "pause"), VALIDATORS, (1, 1, 2)),
     (("kill", "pause", "stop"), CONTRIBUTORS, (1, 2, 3, 4)),
 ]
+# At most two faults of a series overlap, so one public link always has its full bandwidth.
+_LINK_SERIES = [
+    (("peer_link_delay", "peer_link_rate"), REPLICAS, (1, 2, 3)),
+    (("public_link_delay", "public_link_rate"), REPLICAS, (1, 1, 2)),
+    (("public_link_outage", "public_link_flapping"), REPLICAS, (1, 3, 5)),
+]
+LINK_FAULT_KINDS = [kind for kinds, _, _ in _LINK_SERIES for kind in kinds]
+_SERVER_SERIES = [series for series in _SERIES if series[1] != CONTRIBUTORS] + _LINK_SERIES
+_RECOVERY_S = 3  # Between separate faults, so that the next one meets new turns.
+_MIN_DEGRADATION_S = 5  # Longer than the lease and the slack.
 
 
 class FaultInjector:
-    def __init__(self, supervisor: Supervisor, seed: int) -> None:
+    def __init__(self, supervisor: Supervisor, seed: int, *, is_server_only: bool) -> None:
+        self._series = _SERVER_SERIES if is_server_only else _SERIES
         self._supervisor = supervisor
         self._network = supervisor.network
         self._seed = seed
@@ -37,11 +50,23 @@ class FaultInjector:
             while True:
                 await asyncio.sleep(_PERIOD_S - time.time() % _PERIOD_S)
                 period_index = round(time.time() / _PERIOD_S)
-                for kinds, candidates, counts in _SERIES:
+                for kinds, candidates, counts in self._series:
                     generator = random.Random(f"{self._seed} {period_index} {kinds}")
                     kind = kinds[period_index % len(kinds)]
                     names = generator.sample(candidates, counts[period_index % len(counts)])
                     group.create_task(self._inject_fault(kind, names, generator, is_enabled))
+
+    async def inject_separate_link_faults(self) -> None:
+        """Overlapping faults excuse each other's fees, so each kind also occurs alone."""
+        client, generator = self._supervisor.client, random.Random(self._seed)
+        for kinds, _, counts in _LINK_SERIES:
+            for kind, selection in itertools.product(
+                kinds, (slice(1), slice(1, 3), slice(max(counts)))
+            ):
+                leader_id = (await client.fetch_json("/v1/replica")).get("leader_id") or 0
+                names = (REPLICAS[leader_id:] + REPLICAS[:leader_id])[selection]
+                await self._degrade_links(kind, names, generator.uniform(2, 5), generator)
+                await asyncio.sleep(_RECOVERY_S)
 
     async def _inject_fault(
         self, kind: str, names: list[str], generator: random.Random, is_enabled: Callable[[], bool]
@@ -58,6 +83,9 @@ class FaultInjector:
         if kind.endswith("partition"):
             await self._block_links(kind, names, duration_s)
             return
+        if kind in LINK_FAULT_KINDS:
+            await self._degrade_links(kind, names, duration_s, generator)
+            return
         locks = self._supervisor.locks
         names = [name for name in names if name in locks and not locks[name].locked()]
         await asyncio.gather(*(self._fault_node(kind, name, duration_s) for name in names))
@@ -65,9 +93,31 @@ class FaultInjector:
     async def _block_links(self, kind: str, names: list[str], duration_s: float) -> None:
         links = [(name, peer) for name in names for peer in REPLICAS if peer not in names]
         links += [link[::-1] for link in links if kind == "partition"]
-        self._network.blocked_links.update(links)
-        await asyncio.sleep(duration_s)
-        self._network.blocked_links.subtract(links)
+        await _block_temporarily([self._network.links[link] for link in links], duration_s)
+        await self._report_link_fault(kind, names)
+
+    async def _degrade_links(
+        self, kind: str, names: list[str], duration_s: float, generator: random.Random
+    ) -> None:
+        keys = [key for key in itertools.permutations(REPLICAS, 2) if set(key) & set(names)]
+        if kind.startswith("public"):
+            keys = [(PUBLIC_SOURCE, name) for name in names]
+        links, long_s = [self._network.links[key] for key in keys], _MIN_DEGRADATION_S + duration_s
+        if kind.endswith("outage"):
+            await _block_temporarily(links, duration_s)
+        elif kind.endswith("flapping"):
+            for _ in range(int(long_s)):
+                await _block_temporarily(links, generator.uniform(0.6, 1.2))
+                await asyncio.sleep(generator.uniform(0.1, 0.4))
+        elif kind.endswith("delay"):
+            delay_s = generator.uniform(0.05, 1)
+            await _append_temporarily([link.delays_s for link in links], delay_s, long_s)
+        else:
+            rate = 10 ** generator.uniform(4, 5.5)
+            await _append_temporarily([link.rates_bytes_per_s for link in links], rate, long_s)
+        await self._report_link_fault(kind, names)
+
+    async def _report_link_fault(self, kind: str, names: list[str]) -> None:
         for name in self._supervisor.locks.keys() & names:
             await self._supervisor.send_fault(kind, name)
 
@@ -116,3 +166,19 @@ class FaultInjector:
             for child in psutil.Process(self._network.processes[name].pid).children():
                 with contextlib.suppress(psutil.NoSuchProcess):
                     child.send_signal(signal_number)
+
+
+async def _block_temporarily(links: list[Link], duration_s: float) -> None:
+    for link in links:
+        link.block_count += 1
+    await asyncio.sleep(duration_s)
+    for link in links:
+        link.block_count -= 1
+
+
+async def _append_temporarily(lists: list[list[float]], value: float, duration_s: float) -> None:
+    for values in lists:
+        values.append(value)
+    await asyncio.sleep(duration_s)
+    for values in lists:
+        values.remove(value)

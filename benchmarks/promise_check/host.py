@@ -5,21 +5,25 @@ import signal
 
 from benchmarks.promise_check.faults import FaultInjector
 from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, SERVERS, VALIDATORS
-from benchmarks.promise_check.phases import BACKUP_REPLICA, PHASES, Phase
+from benchmarks.promise_check.phases import BACKUP_REPLICA, Phase
 from benchmarks.promise_check.supervisor import Supervisor
 
 _FAULT_PHASES = ("faults", "upgrade")
 
 
 class Host:
-    def __init__(self, supervisor: Supervisor, seed: int) -> None:
+    def __init__(
+        self, supervisor: Supervisor, injector: FaultInjector, phases: list[Phase]
+    ) -> None:
         self._supervisor = supervisor
         self._network = supervisor.network
-        self._injector = FaultInjector(supervisor, seed)
-        self._phase = PHASES[0]
+        self._injector = injector
+        self._phases = phases
+        self._phase = phases[0]
         self._handlers = {
             "start": self._start_server,
             "contribute": self._start_contributor,
+            "separate_link_faults": lambda _: injector.inject_separate_link_faults(),
             "upgrade": self._upgrade_server,
             "heal": supervisor.wait_until_current,
             "await_deletion": self._wait_for_deletion,
@@ -37,25 +41,25 @@ class Host:
         names = supervisor.locks.keys()
         await asyncio.gather(*map(self._network.configure_server, names & SERVERS))
         first_index = max(await supervisor.call_observer("/phase"), 0)
-        if PHASES[first_index].name in (*_FAULT_PHASES, "heal"):
+        if self._phases[first_index].name in (*_FAULT_PHASES, "heal"):
             for name in names:
-                await self._resume_node(name, PHASES[: first_index + 1])
+                await self._resume_node(name, self._phases[: first_index + 1])
         async with asyncio.TaskGroup() as group:
             injection = self._injector.inject_while(lambda: self._phase.name in _FAULT_PHASES)
             tasks = list(map(group.create_task, (injection, supervisor.restart_exited_nodes())))
-            for index, phase in list(enumerate(PHASES))[first_index:]:
+            for index, phase in list(enumerate(self._phases))[first_index:]:
                 while await supervisor.call_observer("/phase") < index:  # noqa: ASYNC110
                     await asyncio.sleep(0.2)
                 self._phase = phase
                 await asyncio.gather(*(self._run_phase(index, n) for n in names & phase.nodes))
-                if not any(names & later.nodes for later in PHASES[index + 1 :]):
+                if not any(names & later.nodes for later in self._phases[index + 1 :]):
                     break
             for task in tasks:
                 task.cancel()
 
     async def _run_phase(self, index: int, name: str) -> None:
         async with self._supervisor.locks[name]:
-            if handler := self._handlers.get(PHASES[index].name):
+            if handler := self._handlers.get(self._phases[index].name):
                 await handler(name)
         await self._supervisor.send_record("completion", phase_index=index, node=name)
 
@@ -109,13 +113,15 @@ class Host:
 
     async def _isolate_replica(self, name: str) -> None:
         """Without peers and cached weights, it must rebuild each version from its own blobs."""
-        self._network.blocked_links.update((peer, name) for peer in REPLICAS)
+        for peer in REPLICAS:
+            self._network.links[peer, name].block_count += 1
         for path in (self._network.root / name).glob("data/snapshots/*.safetensors"):
             path.unlink(missing_ok=True)
 
     async def _restore_backup(self, name: str) -> None:
         network = self._network
-        network.blocked_links.subtract((peer, name) for peer in REPLICAS)
+        for peer in REPLICAS:
+            network.links[peer, name].block_count -= 1
         network.erase_disk(name)
         if name == BACKUP_REPLICA:
             await network.run_command("backup", "restore", "backup", network.get_config_path(name))

@@ -1,7 +1,6 @@
 """Runs a network through the `mirelay` command, with a proxy on each link between two replicas."""
 
 import asyncio
-import contextlib
 import json
 import os
 import re
@@ -9,11 +8,12 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
+from benchmarks.promise_check.links import Link
 from benchmarks.rolling_upgrade import NEXT_RELEASE_EDITS, create_release
 from mirelay.simulation.cluster.processes import ProcessGroup
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
@@ -23,11 +23,13 @@ VALIDATORS = [f"validator-{index}" for index in range(3)]
 CONTRIBUTORS = [f"contributor-{index}" for index in range(6)]
 SERVERS = REPLICAS + VALIDATORS
 NODES = SERVERS + CONTRIBUTORS
+PUBLIC_SOURCE = "clients"  # The source of each link to a public port.
 # The weights exceed 1 MiB, from which a replica rebuilds them in a child process.
 TASK_OPTIONS = {**TINY_TASK_OPTIONS, "hidden_size": 576}
 PORT_COUNT = len(REPLICAS) * (2 + len(REPLICAS))
 
 _PROXY_PORTS_FILE = "proxy-ports.json"
+_PORT_PATTERN = re.compile(r"^port = (\d+)", re.MULTILINE)
 _SPECIFICATION = """name = "promise-check"
 task = "synthetic-images"
 training_data = "training.json"
@@ -43,13 +45,16 @@ replicas = [{replicas}]
 
 
 class Network:
-    def __init__(self, directory: Path, group: ProcessGroup) -> None:
+    def __init__(
+        self, directory: Path, group: ProcessGroup, *, has_public_proxies: bool = False
+    ) -> None:
         self.directory = directory
         self.root = directory / "network"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.blocked_links: Counter[tuple[str, str]] = Counter()
+        self.links: dict[tuple[str, str], Link] = defaultdict(Link)  # By source and target.
         self.upgraded_names: set[str] = set()  # Of nodes, and "operator" for `run_command`.
         self._group = group
+        self._has_public_proxies = has_public_proxies
 
     def _get_environment(self, name: str) -> dict[str, str]:
         paths = [str(self.directory / "next-release")] if name in self.upgraded_names else []
@@ -111,29 +116,15 @@ class Network:
             addresses = dict(zip(REPLICAS, re.findall(r'//([^:]+):(\d+)"', text), strict=True))
             host, port = addresses.pop(name)
             for peer, (_, peer_port) in addresses.items():
-                handler = partial(self._relay_connection, (peer, name), (host, int(port)))
+                handler = partial(self.links[peer, name].relay_connection, (host, int(port)))
                 await asyncio.start_server(handler, host, proxy_ports[name][peer])
                 text = text.replace(f':{peer_port}"', f':{proxy_ports[peer][name]}"')
+            if self._has_public_proxies:
+                [public_port], port = _PORT_PATTERN.findall(text), proxy_ports[name][name]
+                handler = partial(self.links[PUBLIC_SOURCE, name].relay_connection, (host, port))
+                await asyncio.start_server(handler, host, int(public_port))
+                text = _PORT_PATTERN.sub(f"port = {port}", text)
         self.get_config_path(name).write_text(text)
-
-    async def _relay_connection(
-        self,
-        link: tuple[str, str],
-        address: tuple[str, int],
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-    ) -> None:
-        async def copy_stream(source: asyncio.StreamReader, target: asyncio.StreamWriter) -> None:
-            with contextlib.closing(target), contextlib.suppress(OSError):
-                while data := await source.read(1 << 18):
-                    while self.blocked_links[link]:  # noqa: ASYNC110
-                        await asyncio.sleep(0.05)
-                    target.write(data)
-                    await target.drain()
-
-        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            peer_reader, peer_writer = await asyncio.open_connection(*address)
-            await asyncio.gather(copy_stream(reader, peer_writer), copy_stream(peer_reader, writer))
 
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"

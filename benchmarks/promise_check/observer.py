@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from benchmarks.promise_check import actors
 from benchmarks.promise_check.ledger_checker import Json
 from benchmarks.promise_check.network import CONTRIBUTORS, Network
+from benchmarks.promise_check.phases import Phase
 from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_hash, open_recorder
 from benchmarks.promise_check.server import ObserverServer
 
@@ -19,11 +20,13 @@ _logger = logging.getLogger(__name__)
 
 
 class Observer:
-    def __init__(self, network: Network, invite: str, recorder: Recorder, url: str) -> None:
+    def __init__(
+        self, network: Network, invite: str, recorder: Recorder, url: str, phases: list[Phase]
+    ) -> None:
         """`url` is the address at which the hosts reach this process."""
         self.network = network
         self.client = Client(recorder)
-        self._server = ObserverServer(recorder, network.directory / "archive")
+        self._server = ObserverServer(recorder, network.directory / "archive", phases)
         self._url = url
         self._invite = invite
         self._batches: list[list[Json]] = []
@@ -60,6 +63,24 @@ class Observer:
                 await self._close_network()
                 await self.check_payouts(lost_totals)
                 await self.collect_and_stop()
+
+    async def run_server_faults(self, fault_seconds: float) -> None:
+        """No contributor fails during a turn, so the checker allows no fee for time."""
+        server = self._server
+        self.recorder.write_record("server_faults_only")
+        async with server.listen(self._url):
+            await server.run_phase("start")
+            await self.network.run_command("network", "fund")
+            await server.run_phase("contribute")
+            await self._wait_for_every_contributor()
+            await server.run_phase("faults")
+            await asyncio.sleep(fault_seconds)
+            await server.run_phase("heal")
+            await self._wait_for_every_contributor()
+            await self.network.run_command("network", "pause")
+            await self.wait_for_status(lambda item: item["is_paused"] and not item["open_turns"])
+            await server.run_phase("stop")
+            await self.collect_and_stop()
 
     async def _upgrade_under_faults(self, fault_seconds: float, is_healed: asyncio.Event) -> None:
         await self._server.run_phase("faults")
@@ -123,6 +144,8 @@ class Observer:
         """`is_finished` ends only the scripted holders, which slow the chain down."""
         network, recorder = self.network, self.recorder
         await self._server.run_phase("contribute")
+        dropout_tokens = await network.create_vouchers(400, 1000)
+        await asyncio.wait_for(actors.cause_overlapping_dropouts(recorder, dropout_tokens), 300)
         clients = [Client(recorder) for _ in range(10)]
         for client, token in zip(clients, await network.create_vouchers(10**5, 10), strict=True):
             await client.send_with_retries("/v1/requests", client.sign_redemption(token))
@@ -137,6 +160,7 @@ class Observer:
             for index in (0, 2, 5)
         }
         loops += [holder.run_turns(index, is_finished) for index, holder in holders.items()]
+        loops.append(actors.run_dropouts(recorder, dropout_tokens, is_finished))
         loops += map(actors.run_writer, clients)
         for replica_id in replica_ids:
             stateless_client = Client(recorder, is_monotonic=False)

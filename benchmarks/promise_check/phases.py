@@ -1,4 +1,4 @@
-"""The fixed sequence of phases. Each is a barrier: it ends when all its nodes have completed it."""
+"""The fixed sequences of phases. A phase is a barrier: all its nodes must complete it."""
 
 from typing import NamedTuple
 
@@ -29,6 +29,16 @@ PHASES = [
     Phase("restore", REPLICAS),
     Phase("accept_restore", VALIDATORS + CONTRIBUTORS),
     Phase("contribute", CONTRIBUTORS),
+    Phase("stop", CONTRIBUTORS),
+    Phase("isolate", REPLICAS),
+    Phase("stop", SERVERS),
+]
+SERVER_FAULT_PHASES = [
+    Phase("start", SERVERS),
+    Phase("contribute", CONTRIBUTORS),
+    Phase("separate_link_faults", REPLICAS[:1]),
+    Phase("faults", SERVERS),
+    Phase("heal", SERVERS),
     Phase("stop", CONTRIBUTORS),
     Phase("isolate", REPLICAS),
     Phase("stop", SERVERS),

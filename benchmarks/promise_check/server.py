@@ -9,7 +9,7 @@ from pathlib import Path
 from aiohttp import web
 from yarl import URL
 
-from benchmarks.promise_check.phases import PHASES
+from benchmarks.promise_check.phases import Phase
 from benchmarks.promise_check.recorder import Client, Recorder
 
 _PHASE_TIMEOUT_S = 300
@@ -18,8 +18,9 @@ _logger = logging.getLogger(__name__)
 
 
 class ObserverServer:
-    def __init__(self, recorder: Recorder, archive_directory: Path) -> None:
+    def __init__(self, recorder: Recorder, archive_directory: Path, phases: list[Phase]) -> None:
         self.recorder = recorder
+        self._phases = phases
         self.is_archive_online = True
         self._archive_directory = archive_directory
         self._phase_index = -1
@@ -43,9 +44,9 @@ class ObserverServer:
 
     async def run_phase(self, name: str) -> None:
         """Start the next phases that have `name`, each when the previous one has ended."""
-        if (next_name := PHASES[self._phase_index + 1].name) != name:
+        if (next_name := self._phases[self._phase_index + 1].name) != name:
             raise ValueError(f"The next phase is {next_name!r}, got name={name!r}.")
-        for phase in PHASES[self._phase_index + 1 :]:
+        for phase in self._phases[self._phase_index + 1 :]:
             if phase.name != name:
                 return
             _logger.info("Phase %s: %s", name, ", ".join(phase.nodes))
