@@ -26,3 +26,6 @@ Two machines with one key do not share these files.
 
 **Tests.** `tests/contributor/test_repeated_commands.py` has the four triggers, and
 `tests/releases/test_stored_members.py` completes a withdrawal that 6b06b76 stored.
+
+**An independent, model-run attempt to break the fix** found a regression: a reference of over 1,000 characters was stored, and that unreadable file
+blocked every later withdrawal. The request is now validated first, and the error for a damaged file names the remedy.

@@ -21,3 +21,11 @@ ready for a turn, and when the session starts, and loads the dataset again if th
 A file that is removed after its turn has started is still used in that turn. Files that a custom task reads outside `DATA` are not watched.
 
 **Tests.** `tests/contributor/test_changing_data.py`.
+
+**An independent, model-run attempt to break the fix** found three gaps, each fixed with a test in that file:
+
+- One removed file made the session's start decode every new one, and the turn expired. That reload now decodes nothing.
+- Nothing was scanned during the model's download, so an emptied directory cost a fee. The scans now cover the whole call, and one precedes readiness.
+- `contribute .` followed its working directory into the trash. The path is now absolute.
+
+Emptying the directory in the last seconds before an assignment still costs the minimum fee.

@@ -11,3 +11,5 @@
 **Cost.** One confirmed read.
 
 **Test.** `test_only_a_possible_withdrawal_cancels_the_ticket` in `tests/contributor/test_repeated_commands.py`.
+
+**An independent, model-run attempt to break the fix** found that a resumed withdrawal ignored the option. It no longer does.

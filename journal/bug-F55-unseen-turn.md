@@ -12,3 +12,5 @@ After `account_in_use` it starts from a new list, because those turns belong to 
 **Cost.** Two more reads for each turn. An unseen turn that is voided gets its next ticket from the ledger, so its receipt comes only with the next turn's.
 
 **Test.** `test_turn_that_no_reply_showed_gets_its_receipt` in `tests/contributor/test_first_ticket.py`.
+
+**An independent, model-run attempt to break the fix** found that after `account_in_use` the new list was read too late. It is now read before the device is ready.

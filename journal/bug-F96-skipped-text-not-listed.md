@@ -11,3 +11,5 @@
 **Cost.** One more scan at the start.
 
 **Test.** `test_skipped_text_paths_are_listed` in `tests/tasks/test_private_files.py`.
+
+**An independent, model-run attempt to break the fix** found that the report made a writable cache directory necessary. Without one, all paths are printed.

@@ -12,3 +12,5 @@
 before this release has no such file, and is removed after 90 days, as before.
 
 **Test.** `test_index_of_a_renamed_directory_is_erased` in `tests/tasks/test_private_files.py`.
+
+**An independent, model-run attempt to break the fix** reused the old name for a new directory. The file now has the inode number too.

@@ -1,15 +1,17 @@
 """A turn trains only on the files that exist when it starts."""
 
-import asyncio
 import json
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
+from mirelay.cli.sessions import Session
 from mirelay.contributor import host
 from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.contributor.worker import Worker
@@ -94,10 +96,48 @@ async def test_data_removed_during_a_long_call_ends_the_run_without_a_turn(netwo
     await network.operator.set_paused(True)
 
     class RemovingContributor(ScriptedContributor):
-        async def obtain_version(self, version):
-            await asyncio.to_thread(write_dataset, options.data_path, 99, 5)
-            await super().obtain_version(version)
+        async def send_poll(self):
+            if self.core.needs_heartbeats:
+                write_dataset(options.data_path.with_suffix(".new"), 99, 5).rename(
+                    options.data_path
+                )
+            return await super().send_poll()
 
     with pytest.raises(InsufficientDataError):
         await network.contribute(state, options, RemovingContributor)
     assert (await network.get_account(state)).turn_ids == ()
+
+
+async def test_data_removed_during_the_download_locks_no_deposit(network, monkeypatch):
+    monkeypatch.setattr(host, "_DATA_CHECK_INTERVAL_S", 3600)
+    state, options = await network.create_account(), network.create_options()
+
+    class RemovingContributor(ScriptedContributor):
+        async def obtain_version(self, version):
+            options.data_path.unlink()
+            await super().obtain_version(version)
+
+    with pytest.raises((ValueError, OSError), match=options.data_path.name):
+        await network.contribute(state, options, RemovingContributor)
+    assert (await network.get_account(state)).turn_ids == ()
+
+
+async def test_start_of_a_session_drops_removed_photos_and_decodes_none(tmp_path, create_worker):
+    worker = create_worker(root := tmp_path / "photos")
+    path = min(write_photos(root / "cat", [0, 1]).iterdir())
+    await worker.load_trainer()
+    path.unlink()
+    write_photos(root / "dog", [2, 3])
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert len(worker.trainer.indices) == 1
+    await worker.load_trainer()
+    assert len(worker.trainer.indices) == 3
+
+
+async def test_relative_data_path_does_not_follow_its_directory(network, tmp_path, monkeypatch):
+    (directory := tmp_path / "diary").mkdir()
+    monkeypatch.chdir(directory)
+    with (await network.create_account()).lock_device() as device:
+        options = await Session(device, Path(), None, Limits())._create_options(network.client)
+    directory.rename(tmp_path / "Trash")
+    assert not options.data_path.exists()

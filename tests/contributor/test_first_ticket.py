@@ -7,6 +7,8 @@ import pytest
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.terms import TermsError
+from mirelay.protocol.commands import JoinQueue
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome
 from mirelay.scheduling.leases import LeaseTable
@@ -37,23 +39,30 @@ async def test_used_data_is_refused_before_the_first_ticket(network, tmp_path):
     assert (await network.get_account(state)).ticket is None
 
 
+@pytest.mark.parametrize("has_predecessor", [False, True])
 @pytest.mark.parametrize(
     ("disruption", "outcome", "turn_ids"),
     [(None, Outcome.ABANDONED, (1,)), (Reason("outage"), Outcome.VOIDED, (1, 2))],
 )
 async def test_turn_that_no_reply_showed_gets_its_receipt(
-    tmp_path, monkeypatch, disruption, outcome, turn_ids
+    tmp_path, monkeypatch, disruption, outcome, turn_ids, has_predecessor
 ):
     monkeypatch.setattr(LeaseTable, "_find_disruption", lambda *arguments: disruption)
 
+    refusals = [RequestError(ErrorCode.ACCOUNT_IN_USE, "In use.")] * has_predecessor
+
     class DisconnectedContributor(ScriptedContributor):
         async def send_poll(self):
+            if refusals:
+                raise refusals.pop()
             while (reply := await super().send_poll()).turn and reply.turn.turn_id == 1:
                 await asyncio.shield(network.wait_for_turn(1))
             return reply
 
     async with run_network(tmp_path) as network:
         state = await network.create_account()
+        if has_predecessor:
+            await network.client.submit_request(state.load_key(), JoinQueue())
         turns = await network.contribute(state, contributor_type=DisconnectedContributor)
         assert tuple(turn.turn_id for turn in turns) == turn_ids
         assert turns[0].settlement.outcome is outcome

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from mirelay.client.transfers import describe_blob
-from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.state import Device, StateDirectory
 from mirelay.contributor.submission import EncodedTurn, save_encoded_turn
 from mirelay.protocol.api import UploadDeclaration
 from mirelay.protocol.records import Outcome
@@ -153,7 +153,23 @@ async def test_submission_saved_before_a_ledger_restore_is_not_reused(network):
     await check_single_payment(network, state)
 
 
-async def test_copy_of_a_running_directory_and_its_original_submit_one_version(network):
+async def test_copy_of_a_running_directory_waits_for_its_original(network, caplog):
+    state, training = await network.create_account(), HeldTraining()
+    copy_options = network.create_options(before_step=lambda: pytest.fail("The copy trained."))
+    options = network.create_options(seed=1, before_step=training)
+    async with run_in_background(network.contribute(state, options)) as task:
+        await training.is_started.wait()
+        copy = StateDirectory(shutil.copytree(state.path, network.directory / "copy"))
+        async with run_in_background(network.contribute(copy, copy_options)):
+            await wait_until(lambda: asyncio.sleep(0, caplog.text), lambda text: "waits" in text)
+        training.is_released.set()
+        await task
+        await check_single_payment(network, state)
+
+
+async def test_clone_of_a_running_disk_and_its_original_submit_one_version(network, monkeypatch):
+    # Unlike a copy of the files, a disk image keeps the times on which the device id depends.
+    monkeypatch.setattr(Device, "device_id", property(lambda device: device._content.device_id))
     state, trainings = await network.create_account(), (HeldTraining(), HeldTraining())
     options = [network.create_options(before_step=training) for training in trainings]
     async with run_in_background(network.contribute(state, options[0])):

@@ -102,3 +102,20 @@ async def test_only_a_possible_withdrawal_cancels_the_ticket(network, amount, ex
     result = await invoke_command(account_commands, state, *arguments)
     has_ticket = (await network.get_account(state)).ticket is not None
     assert (result.exit_code, has_ticket) == (expected_exit_code, bool(expected_exit_code))
+
+
+async def test_invalid_withdrawal_does_not_block_the_next_one(network):
+    state = await network.create_account()
+    with pytest.raises((ValueError, RequestError), match="payout_reference"):
+        await withdraw_credits(state, 100, "a" * 1001)
+    assert (await withdraw_credits(state, 100, "payee")).amount == 100
+
+
+async def test_resumed_withdrawal_also_leaves_the_queue(network):
+    state = await network.create_account()
+    await network.client.submit_request(state.load_key(), JoinQueue())
+    with lose_replies(), pytest.raises(NetworkUnavailableError):
+        await withdraw_credits(state, 100, "payee")
+    await withdraw_credits(state, 100, "payee", should_leave_queue=True)
+    account = await network.get_account(state)
+    assert (account.balance, account.ticket) == (BALANCE - 100, None)

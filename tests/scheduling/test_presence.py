@@ -144,3 +144,26 @@ def test_new_leader_first_calls_the_devices_that_were_called():
     assert list_seniors(harness) == [called]
     harness.advance_clock(400)
     assert list_seniors(harness) == [waiting, called]
+
+
+def test_second_device_does_not_displace_one_that_waits_between_its_polls():
+    harness = Harness(4, turn_duration_ms=30_000, turn_timeout_ms=60_000)
+    account_id, *other_ids = harness.accounts
+    harness.run_for(100, unready=other_ids)
+    assert harness.poll_presence(account_id).state is QueueState.WAITING
+    harness.advance_clock(harness.state.parameters.lease_ms)
+    with pytest.raises(RequestError, match="account_in_use"):
+        harness.poll_presence(account_id, device_id="desktop")
+
+
+def test_new_leader_keeps_a_turn_for_the_device_that_has_it():
+    harness = Harness()
+    turn = harness.assign_turn(account_id := harness.accounts[0])
+    harness.change_leader()
+    with pytest.raises(RequestError, match="account_in_use"):
+        harness.scheduler.record_presence(account_id, Presence("desktop", 0))
+    assert harness.poll_presence(account_id).turn == turn
+    harness.change_leader()
+    harness.advance_clock(harness.state.parameters.lease_ms // 2)
+    harness.scheduler.record_presence(account_id, Presence("restarted", 0))
+    assert harness.scheduler.create_presence_reply(account_id).turn == turn

@@ -74,7 +74,8 @@ def test_photo_with_a_resized_copy_in_another_class_is_skipped(tmp_path, capsys)
     assert expected_text in capsys.readouterr().err
 
 
-def test_index_of_a_renamed_directory_is_erased(tmp_path, cache_directory):
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_index_of_a_renamed_directory_is_erased(tmp_path, cache_directory, is_name_reused):
     def count_mentions():
         paths = (path for path in cache_directory.rglob("*") if path.is_file())
         return sum(b"passport" in path.read_bytes() for path in paths)
@@ -84,5 +85,15 @@ def test_index_of_a_renamed_directory_is_erased(tmp_path, cache_directory):
         index_with_progress("masked-photos", {}, directory)
     assert count_mentions() > 0
     ((tmp_path / "old").rename(tmp_path / "new") / "passport.jpg").unlink()
+    if is_name_reused:
+        (tmp_path / "old").mkdir()
     index_with_progress("masked-photos", {}, tmp_path / "new")
     assert count_mentions() == 0
+
+
+def test_text_needs_no_cache_directory(tmp_path, monkeypatch, capsys):
+    monkeypatch.setenv("XDG_CACHE_HOME", "/dev/null")
+    for index in range(9):
+        (tmp_path / f"{index}.docx").touch()
+    index_with_progress("next-byte", {}, tmp_path)
+    assert capsys.readouterr().err.count(".docx") == 9

@@ -1,5 +1,6 @@
 """Indexes photo directories with a progress bar, before torch is imported."""
 
+import contextlib
 import os
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -68,8 +69,13 @@ def index_with_progress(
 def _report_skipped_text(directory: Path) -> None:
     from mirelay.tasks.text.files import scan_text_files  # It imports NumPy.
 
-    report_path = platformdirs.user_cache_path("mirelay", ensure_exists=True) / "skipped-text.log"
-    for line in _write_report(scan_text_files(directory).skipped_paths, report_path):
+    skipped_paths = scan_text_files(directory).skipped_paths
+    lines = list(_summarize_skipped_paths(skipped_paths, max_count=len(skipped_paths)))
+    if len(skipped_paths) > _MAX_LISTED_PATH_COUNT:
+        with contextlib.suppress(OSError):  # Without a cache directory, every path is printed.
+            cache_directory = platformdirs.user_cache_path("mirelay", ensure_exists=True)
+            lines = _write_report(skipped_paths, cache_directory / "skipped-text.log")
+    for line in lines:
         click.echo(line, err=True)
 
 
@@ -83,15 +89,17 @@ def _write_report(skipped_paths: Sequence["SkippedPath"], report_path: Path) -> 
     return lines
 
 
-def _summarize_skipped_paths(skipped_paths: Sequence["SkippedPath"]) -> Iterator[str]:
+def _summarize_skipped_paths(
+    skipped_paths: Sequence["SkippedPath"], max_count: int = _MAX_LISTED_PATH_COUNT
+) -> Iterator[str]:
     paths_by_reason: dict[str, list[bytes]] = {}
     for item in skipped_paths:
         paths_by_reason.setdefault(item.reason, []).append(item.path)
     for reason, paths in paths_by_reason.items():
         yield f"Skipped {len(paths):,} ({reason}):"
-        yield from (f"  {_format_path(path)}" for path in paths[:_MAX_LISTED_PATH_COUNT])
-        if len(paths) > _MAX_LISTED_PATH_COUNT:
-            yield f"  and {len(paths) - _MAX_LISTED_PATH_COUNT:,} more"
+        yield from (f"  {_format_path(path)}" for path in paths[:max_count])
+        if len(paths) > max_count:
+            yield f"  and {len(paths) - max_count:,} more"
 
 
 def _format_path(path: Path | bytes) -> str:

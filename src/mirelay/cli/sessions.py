@@ -168,7 +168,7 @@ class Session:
         available_bytes = measure_available_disk_bytes(self._device.directory)
         disk_bytes = min(self._limits.disk_bytes or available_bytes, available_bytes)
         return WorkOptions(
-            data_path=self._data,
+            data_path=self._data.absolute(),  # The working directory can be moved to the trash.
             trusted_task=self._task,
             max_cache_bytes=requirements.compute_cache_bytes(disk_bytes),
         )

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+import msgspec
+
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.network_client import NetworkClient
@@ -134,6 +136,10 @@ async def withdraw_credits(
 
     Until `report_result` has returned, repeating the call does not withdraw twice.
     """
+    # An invalid request must neither cancel a ticket nor be stored.
+    msgspec.convert(
+        msgspec.to_builtins(WithdrawCredits(amount or 1, payout_reference)), WithdrawCredits
+    )
 
     def is_match(item: _PendingWithdrawal) -> bool:
         return (item.requested_amount, item.request.payout_reference) == (amount, payout_reference)
@@ -143,6 +149,8 @@ async def withdraw_credits(
         pending = PendingRequest(directory, "withdrawal", _PendingWithdrawal, is_match)
         if pending.content is not None:
             request = pending.content.request
+            if should_leave_queue:
+                await leave_queue(directory)
         else:
             if amount is None or should_leave_queue:
                 await confirm_current_view(client, DEFAULT_TIMEOUT_S)

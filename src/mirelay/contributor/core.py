@@ -39,6 +39,7 @@ class ContributorCore:
         self.reply: PresenceReply | None = None
         self.turn_machine: TurnMachine | None = None
         self.is_available = True
+        self.is_loading_data = False
         self.stop_mode: StopMode | None = None
         self._running = RunningEffects()
         self._reply_ms = 0.0
@@ -112,6 +113,10 @@ class ContributorCore:
         self.stop_mode = mode
         if mode is StopMode.IMMEDIATE:
             self._running.cancel_effects(Effect)
+
+    @property
+    def has_known_turn_ids(self) -> bool:
+        return self._known_turn_ids is not None
 
     def record_turn_ids(self, turn_ids: Iterable[int]) -> list[int]:
         """Return those that no reply showed. A turn can start and end between two replies."""
@@ -280,7 +285,7 @@ class ContributorCore:
     def _get_ready_hash(self) -> str | None:
         """A device announces weights only if it can complete a turn, since that locks a deposit."""
         is_ready = self._is_called and self._is_prepared and self.accepts_calls
-        return self._held_hash if is_ready else None
+        return self._held_hash if is_ready and not self.is_loading_data else None
 
     def _get_announcement(self) -> _Announcement:
         return _Announcement(

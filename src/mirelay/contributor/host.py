@@ -29,13 +29,13 @@ from mirelay.contributor.pacing import (
 )
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
-from mirelay.contributor.tickets import agree_to_deposit, join_queue
+from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
 from mirelay.contributor.turn_machine import StopMode
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.contributor.worker import Worker
-from mirelay.protocol.api import Presence, PresenceReply
+from mirelay.protocol.api import Presence, PresenceReply, QueueState
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Turn
 from mirelay.weights.model_weights import Weights
 
@@ -45,6 +45,7 @@ _STOP_CHECK_INTERVAL_S = 0.1
 _PROBE_ATTEMPT_COUNT = 3
 _PROBE_BACKOFF_S = 0.5
 _DATA_CHECK_INTERVAL_S = 5.0
+_REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
@@ -115,6 +116,12 @@ class Contributor(Worker):
         self.core.is_available = is_available
         self._runner.request_planning()
 
+    def set_dataset_outdated(self, is_outdated: bool) -> None:
+        """No deposit is locked until the new data proves sufficient."""
+        super().set_dataset_outdated(is_outdated)
+        self.core.is_loading_data = is_outdated
+        self._runner.request_planning()
+
     def estimate_time_ms(self) -> float:
         return self.core.estimate_time_ms(1000 * time.monotonic())
 
@@ -122,8 +129,6 @@ class Contributor(Worker):
         presence = self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
         if presence.weights_hash is None:
             return presence
-        if self.is_dataset_outdated:  # No deposit is locked until the new data proves sufficient.
-            return replace(presence, weights_hash=None)
         return replace(presence, latency_ms=self._estimate_latency_ms())
 
     async def exceeds_max_latency(self) -> bool:
@@ -190,7 +195,7 @@ class Contributor(Worker):
 
     def _execute_effect(self, effect: Any) -> Awaitable[object]:
         handlers: dict[type[effects.Effect], Callable[[], Awaitable[object]]] = {
-            effects.SendPoll: self.send_poll,
+            effects.SendPoll: self._poll_until_refunded,
             effects.ReplaceDeviceId: self._replace_device_id,
             effects.UpdateUsedExamples: lambda: self.used_examples.update_from_lineage(self.client),
             effects.RequestTicket: self._request_ticket,
@@ -210,6 +215,17 @@ class Contributor(Worker):
         }
         return handlers[type(effect)]()
 
+    async def _poll_until_refunded(self) -> PresenceReply:
+        """A raised deposit can need the credits that an earlier turn still locks."""
+        while True:
+            try:
+                return await self.send_poll()
+            except RequestError as error:
+                is_uncovered = error.code is ErrorCode.INSUFFICIENT_FUNDS
+                if not (is_uncovered and await can_cover_deposit(self.client, self.key)):
+                    raise
+            await asyncio.sleep(_REFUND_CHECK_INTERVAL_S)
+
     async def _replace_device_id(self) -> None:
         self.device.replace_device_id()
 
@@ -219,7 +235,7 @@ class Contributor(Worker):
         while True:
             await asyncio.sleep(delay_s)
             start_time = time.monotonic()
-            if self.has_trainer and self.core.needs_heartbeats and self.core.turn is None:
+            if self.has_trainer and (reply := self.core.reply) and reply.state is QueueState.CALLED:
                 await self.refresh_dataset()
             delay_s = max(_DATA_CHECK_INTERVAL_S, 10 * (time.monotonic() - start_time))
 
@@ -236,6 +252,10 @@ class Contributor(Worker):
         return await join_queue(self.client, self.key, self._max_deposit)
 
     async def _prepare_training(self) -> None:
+        if not self.core.has_known_turn_ids:
+            await self._fetch_unseen_turn_ids()
+        # The ticket of a void, or of another machine, has the limit that the ledger last recorded.
+        await agree_to_deposit(self.client, self.key, self._max_deposit)
         await require_resources(self.client, self.device.directory)
         # The machine may only have been busy during the last measurement.
         is_budget_suspect = self.has_trainer and await self.exceeds_max_latency()
@@ -286,6 +306,8 @@ class Contributor(Worker):
 
     async def _replace_head(self, version: int) -> str:
         await self.obtain_version(version)
+        if self.has_trainer and not self.core.needs_heartbeats:  # The device is about to be ready.
+            await self.refresh_dataset()
         return self.follower.head.weights_hash
 
     async def _load_result(self, turn: Turn) -> EncodedTurn | None:

@@ -11,7 +11,7 @@ from typing import Generic, TypeVar
 import msgspec
 from blake3 import blake3
 
-from mirelay.contributor.state import StateDirectory, StateFile
+from mirelay.contributor.state import StateDirectory, StateError, StateFile
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.storage.files import fsync_directory
 
@@ -49,7 +49,14 @@ class PendingRequest(Generic[_File]):
         self._name: str | None = None
         self.content: _File | None = None  # Of an earlier, unfinished run of the command.
         for path in sorted(directory.path.glob(f"{kind}*.json")):
-            if (content := directory.read_file(path.name, content_type)) and is_match(content):
+            try:
+                content = directory.read_file(path.name, content_type)
+            except StateError as error:
+                raise StateError(
+                    f"{error}. `mirelay statement` shows whether that {kind} was applied. "
+                    "Delete the file to continue."
+                ) from error
+            if content is not None and is_match(content):
                 self._name, self.content = path.name, content
                 _logger.info("Completing the interrupted %s with the same arguments.", kind)
                 break

@@ -3,12 +3,13 @@
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
 import platformdirs
+from blake3 import blake3
 
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
 from mirelay.client.calls import Observer
@@ -74,7 +75,7 @@ class StateDirectory:
     def initialize(self, invite: Invite) -> None:
         """Store `invite`, and create a key unless this directory has, or ever had, one."""
         with self._claim_directory(invite):
-            if os.path.lexists(self.key_path) or self.find_invite() is not None:
+            if os.path.lexists(self.key_path) or (self.path / "invite.json").exists():
                 self.load_key()
             else:
                 save_key(SigningKey.generate(), self.key_path)
@@ -95,12 +96,15 @@ class StateDirectory:
                     damaged_path = self.path / f"key.damaged-{secrets.token_hex(4)}.json"
                     self.key_path.rename(damaged_path)
                 save_key(key, self.key_path)
-            if self.find_invite() is None:  # An existing invite may have newer URLs.
+            if self._find_intact_invite() is None:  # An existing invite may have newer URLs.
                 self.write_file("invite.json", _InviteFile(invite))
         return damaged_path
 
     def find_invite(self) -> Invite | None:
-        content = self.read_file("invite.json", _InviteFile)
+        try:
+            content = self.read_file("invite.json", _InviteFile)
+        except StateError as error:
+            raise StateError(f"{error}. Run `mirelay join INVITE`, which keeps the key.") from error
         return None if content is None else content.invite
 
     def load_invite(self) -> Invite:
@@ -156,6 +160,11 @@ class StateDirectory:
     def remove_file(self, name: str) -> None:
         (self.path / name).unlink(missing_ok=True)
 
+    def _find_intact_invite(self) -> Invite | None:
+        with suppress(StateError):
+            return self.find_invite()
+        return None
+
     def _get_learned_urls(self) -> LearnedUrls:
         return LearnedUrls(self.path / "replicas.json", self.load_invite().urls)
 
@@ -163,7 +172,7 @@ class StateDirectory:
     def _claim_directory(self, invite: Invite) -> Iterator[None]:
         create_directory(self.path)
         with lock_files(self.path):
-            existing = self.find_invite()
+            existing = self._find_intact_invite()
             if existing is not None and existing.network_id != invite.network_id:
                 raise StateError(
                     f"{self.path} belongs to network {existing.network_id}, not to "
@@ -179,10 +188,12 @@ class Device:
         self.directory = directory
         self._content = directory.read_file("device.json", _DeviceFile) or _DeviceFile()
         self._next_sequence = self._content.sequence_limit
+        # Nothing writes this file, and no copy keeps its change time. So a copy is another device.
+        self._lock_time_ns = (directory.path / "lock").stat().st_ctime_ns
 
     @property
     def device_id(self) -> str:
-        return self._content.device_id
+        return blake3(f"{self._content.device_id} {self._lock_time_ns}".encode()).hexdigest(16)
 
     def allocate_sequence(self) -> int:
         sequence = self._next_sequence

@@ -58,16 +58,18 @@ class Trainer:
         self._task = task
         self._data_path = data_path
         self._bits_per_parameter = 0.0
-        self.load_dataset()
+        self.load_dataset(self.read_data_stamps())
 
     def read_data_stamps(self) -> frozenset[int]:
         return read_data_stamps(self._task, self._data_path)
 
-    def load_dataset(self) -> None:
-        self.data_stamps = self.read_data_stamps()  # First, so that no change is missed.
-        task = self.runner.task
-        self.dataset: Dataset = getattr(task, "load_contributed_dataset", task.load_dataset)(
-            self._data_path
+    def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
+        """Read `data_stamps` before this call, so that no change is missed."""
+        self.data_stamps, task = data_stamps, self.runner.task
+        self.dataset: Dataset = (
+            task.load_contributed_dataset(self._data_path, ignores_new_files)
+            if hasattr(task, "load_contributed_dataset")
+            else task.load_dataset(self._data_path)
         )
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)

@@ -76,12 +76,17 @@ class Worker:
             stamps = await self.run_computation(self.trainer.read_data_stamps)
             if ignores_new_files:
                 stamps &= self.trainer.data_stamps
-            self.is_dataset_outdated |= stamps != self.trainer.data_stamps
-            if self.is_dataset_outdated:
-                await self.run_computation(self.trainer.load_dataset)
+            if self.is_dataset_outdated or stamps != self.trainer.data_stamps:
+                self.set_dataset_outdated(True)
+                await self.run_computation(
+                    lambda: self.trainer.load_dataset(stamps, ignores_new_files)
+                )
                 await self._store_aliased_ids()
                 await self._select_examples()
-                self.is_dataset_outdated = False
+                self.set_dataset_outdated(False)
+
+    def set_dataset_outdated(self, is_outdated: bool) -> None:
+        self.is_dataset_outdated = is_outdated
 
     async def _store_aliased_ids(self) -> None:
         """An alias can change with a library's version, so the example's own id is stored too."""

@@ -70,11 +70,19 @@ class PresenceTable:
         lease_ms = self._state.parameters.lease_ms
         device = self._devices.get(account_id)
         if device is not None and device.presence.device_id != presence.device_id:
-            if time_ms - device.last_poll_ms < lease_ms:
+            # A waiting device polls less than once a lease.
+            is_expected = time_ms < device.offline_ms - lease_ms // 2
+            if (
+                is_expected and device.presence.is_available
+            ) or time_ms - device.last_poll_ms < lease_ms:
                 raise RequestError(
                     ErrorCode.ACCOUNT_IN_USE,
                     f"Device {device.presence.device_id} is using account {account_id}.",
                 )
+        elif device is None and self._awaits_other_device(account_id, presence, time_ms):
+            raise RequestError(
+                ErrorCode.ACCOUNT_IN_USE, f"Another device may have a turn of account {account_id}."
+            )
         elif device is not None and presence.sequence <= device.presence.sequence:
             raise RequestError(
                 ErrorCode.STALE_SEQUENCE,
@@ -86,6 +94,13 @@ class PresenceTable:
             heapq.heappush(self._expiry_heap, (time_ms + lease_ms, account_id))
         number = self.find_rank_number(account_id) if presence.is_available else None
         self._set_rank(account_id, number)
+
+    def _awaits_other_device(self, account_id: str, presence: Presence, time_ms: int) -> bool:
+        """A new leader gives the device that has the turn half a lease to poll first."""
+        turn = self._state.find_pending_turn(account_id)
+        if turn is None or presence.turn_id or presence.weights_hash or not presence.is_available:
+            return False
+        return time_ms - self._start_ms < self._state.get_terms(turn).lease_ms // 2
 
     def expect_poll(self, account_id: str, interval_ms: int) -> None:
         """Keep the account online until one lease after its next poll is due."""

@@ -21,7 +21,7 @@ CACHE_FORMAT_VERSION = 1
 _DECODER_REVISION = 2
 
 _REPORT_SUFFIX = "-skipped.txt"
-_SOURCE_SUFFIX = "-source"  # That file has the path of the indexed directory.
+_SOURCE_SUFFIX = "-source"  # That file has the inode number and path of the indexed directory.
 _MAX_IDLE_S = 90 * 24 * 3600
 _BUSY_TIMEOUT_S = 60
 
@@ -68,9 +68,16 @@ def _is_obsolete(path: Path) -> bool:
     try:
         if time.time() - path.stat().st_mtime > _MAX_IDLE_S:
             return True
-        return not os.path.lexists(path.with_name(path.name + _SOURCE_SUFFIX).read_bytes())
+        source = path.with_name(path.name + _SOURCE_SUFFIX).read_bytes()
     except FileNotFoundError:
         return False
+    with contextlib.suppress(OSError):
+        return source != _describe_source(Path(os.fsdecode(source.partition(b" ")[2])))
+    return True
+
+
+def _describe_source(directory: Path) -> bytes:
+    return b"%d %s" % (directory.stat().st_ino, os.fsencode(directory.resolve()))
 
 
 def _is_tiff_file(path: Path) -> bool:
@@ -90,10 +97,9 @@ class ThumbnailCache:
         path.parent.chmod(0o700)
         path.touch(0o600)  # SQLite gives its auxiliary files the same mode.
         source_path = path.with_name(path.name + _SOURCE_SUFFIX)
-        if not source_path.exists():
-            write_file_atomically(source_path, os.fsencode(directory.resolve()), mode=0o600)
+        write_file_atomically(source_path, _describe_source(directory), mode=0o600)
         for other_path in path.parent.glob("*.sqlite3"):
-            if _is_obsolete(other_path):
+            if other_path != path and _is_obsolete(other_path):
                 remove_cache(other_path)
         # Since Python 3.12, threads can share a cached statement (CPython issue 118172).
         self._connection = sqlite3.connect(

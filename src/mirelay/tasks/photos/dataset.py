@@ -105,13 +105,21 @@ class LabelledPhotoDataset(PhotoDataset):
         return dataset
 
 
-def load_photos(path: Path, options: PhotoOptions, *, is_contributed: bool = False) -> PhotoDataset:
+def load_photos(
+    path: Path,
+    options: PhotoOptions,
+    *,
+    is_contributed: bool = False,
+    ignores_new_files: bool = False,
+) -> PhotoDataset:
     dataset_type = LabelledPhotoDataset if options.get_class_names() else PhotoDataset
     if path.is_file():
         images, labels = _read_pack(path, options)
         photo_hashes = [compute_photo_hash(pixels) for pixels in images]
         return dataset_type(photo_hashes, labels, images.__getitem__)
-    index = update_index(path, options, is_contributed=is_contributed)
+    index = update_index(
+        path, options, is_contributed=is_contributed, ignores_new_files=ignores_new_files
+    )
     return dataset_type(
         index.photo_hashes, np.array(index.labels, np.int64), index.read_pixels, index
     )

@@ -61,6 +61,7 @@ def update_index(
     on_progress: IndexProgress | None = None,
     *,
     is_contributed: bool = False,
+    ignores_new_files: bool = False,
 ) -> PhotoIndex:
     """Decode the files that are new or changed. `on_progress` may raise to cancel the update."""
     image_size, class_names = options.resolve_preset().image_size, options.get_class_names()
@@ -70,7 +71,8 @@ def update_index(
     def update_cache() -> PhotoIndex:
         cache = ThumbnailCache(cache_path, directory)
         new_files = _remove_outdated_records(cache, scan.files)
-        _decode_files(cache, directory, new_files, image_size, on_progress)
+        if not ignores_new_files:
+            _decode_files(cache, directory, new_files, image_size, on_progress)
         cache.add_missing_signatures(lambda jpeg: compute_signature(decode_thumbnail(jpeg)))
         index = _create_index(cache, scan, is_contributed)
         if not index.photo_hashes:

@@ -84,8 +84,10 @@ class _PhotoTask:
     def load_dataset(self, path: Path) -> Dataset:
         return load_photos(path, self._options)
 
-    def load_contributed_dataset(self, path: Path) -> Dataset:
-        return load_photos(path, self._options, is_contributed=True)
+    def load_contributed_dataset(self, path: Path, ignores_new_files: bool) -> Dataset:
+        return load_photos(
+            path, self._options, is_contributed=True, ignores_new_files=ignores_new_files
+        )
 
     def pack_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_photos(source, self._options), self._options, destination)
