@@ -3,6 +3,7 @@
 import pytest
 
 from tests.scheduling.test_leases import VOIDED, TurnHarness
+from tests.scheduling.test_partitions import ALL_FOLLOWERS, MAJORITY_SIDE, PartitionHarness
 
 
 def mark_open_bug(reason):
@@ -42,4 +43,13 @@ def test_upload_that_every_replica_receives_slowly_costs_nothing():
         harness.declare_upload("segment", 1000)
         harness.run_for(500, harness.accounts)
     harness.run_for(500, harness.accounts)
+    assert harness.outcome == VOIDED
+
+
+@mark_open_bug("F273: a partition excuses only the turns that fall silent at its start")
+def test_holder_who_joins_a_minority_after_a_lease_pays_nothing():
+    harness = PartitionHarness()
+    harness.run_with(200, ALL_FOLLOWERS, is_holder_polling=True)
+    harness.run_with(1700, MAJORITY_SIDE, is_holder_polling=True)
+    harness.run_with(2000, MAJORITY_SIDE, is_holder_polling=False)
     assert harness.outcome == VOIDED

@@ -1,0 +1,10 @@
+# F272, open: an unconfirmed refusal can cost more than the minimum fee
+
+**Found by** a model-run comparison of the documented promises. One page promised the minimum fee, and another up to 100 for a late submission.
+
+**Cause.** The fee of a refused turn grows with its time beyond half of the slack, even if an honest slow link used that time.
+
+**Attempt.** I charged every unconfirmed refusal 10. The late cases of `test_refused_turn_pays_for_lateness_beyond_half_of_the_slack` then paid 10 instead of 80 and 100.
+A staller would submit harmless noise at the deadline, and save 90% of its fee. The ledger cannot tell that from an honest late turn, so the rule stays, and both pages state it.
+
+**Test.** `ledger/test_excused_fees.py::test_unconfirmed_refusal_of_a_late_turn_pays_the_minimum_fee` is expected to fail.
