@@ -192,7 +192,7 @@ class ReceiptPrinter:
             if self._as_json
             else format_turn(turn, turn.accepted_ms)
         )
-        # A refusal always costs a fee, which is charged only after its confirmation.
+        # A refusal's fee is known only after its confirmation.
         if turn.refusal is not None or (turn.settlement and turn.settlement.forfeited):
             self._losses[turn.turn_id] = True
         elif turn.version is not None:
@@ -201,6 +201,6 @@ class ReceiptPrinter:
         loss_count = max((sum(run) for _, run in runs), default=0)
         if loss_count >= MAX_CONSECUTIVE_LOSS_COUNT:
             raise click.ClickException(
-                f"Stopping after {loss_count} consecutive turns that lost credits. "
+                f"Stopping after {loss_count} consecutive turns that lost credits or were refused. "
                 "Run `mirelay check DATA` to find the cause."
             )
