@@ -14,3 +14,4 @@ After `account_in_use` it starts from a new list, because those turns belong to 
 **Test.** `test_turn_that_no_reply_showed_gets_its_receipt` in `tests/contributor/test_first_ticket.py`.
 
 **An independent, model-run attempt to break the fix** found that after `account_in_use` the new list was read too late. It is now read before the device is ready.
+It also found that a laptop which had slept reported another machine's turn. A turn now counts only if this process has been ready, and nobody submitted it.

@@ -6,6 +6,7 @@ import pytest
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
+from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.terms import TermsError
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -67,3 +68,18 @@ async def test_turn_that_no_reply_showed_gets_its_receipt(
         assert tuple(turn.turn_id for turn in turns) == turn_ids
         assert turns[0].settlement.outcome is outcome
         assert (await network.get_account(state)).turn_ids == turn_ids
+
+
+async def test_turn_of_another_machine_does_not_count(network, tmp_path):
+    state, other_state = await network.create_account(), StateDirectory(tmp_path / "other")
+    other_state.restore_key(state.load_key(), state.load_invite())
+
+    class SleepingContributor(ScriptedContributor):
+        async def send_poll(self):
+            if not (await network.get_account(state)).turn_ids:
+                await network.contribute(other_state, network.create_options(seed=1))
+                await asyncio.sleep((await network.client.get_parameters()).lease_ms / 1000 + 1)
+            return await super().send_poll()
+
+    (turn,) = await network.contribute(state, contributor_type=SleepingContributor)
+    assert turn.turn_id == 2

@@ -75,7 +75,9 @@ async def export_model(
     Downloads stay in a directory beside `path` until the export succeeds, so a repetition resumes.
     """
     directory = (
-        Path.cwd() if is_special_file(path) else (await asyncio.to_thread(path.resolve)).parent
+        Path(tempfile.gettempdir())
+        if is_special_file(path)
+        else (await asyncio.to_thread(path.resolve)).parent
     )
     cache_directory = directory / f".{path.name}.{client.network_id[:16]}.download"
     # The lock outlives the directory, so it is not beside the user's files.

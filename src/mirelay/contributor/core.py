@@ -53,6 +53,7 @@ class ContributorCore:
         self._held_hash: str | None = None
         self._is_usage_current = False
         self._is_prepared = False
+        self._has_been_ready = False
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
         self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
@@ -125,7 +126,7 @@ class ContributorCore:
             return []
         unseen_ids = sorted(set(turn_ids) - self._known_turn_ids)
         self._known_turn_ids.update(unseen_ids)
-        return unseen_ids
+        return unseen_ids if self._has_been_ready else []
 
     def add_unreported_turns(self, turn_ids: Iterable[int]) -> None:
         self._unreported_ids += turn_ids
@@ -272,6 +273,7 @@ class ContributorCore:
         announcement = self._get_announcement()
         if announcement != self._announcement:
             self._announcement = announcement
+            self._has_been_ready |= announcement.ready_hash is not None
             self._restart_poll(now_ms)
         if not self._running.has_effect(effects.SendPoll):
             self._poll_ms = max(self._poll_ms, now_ms)

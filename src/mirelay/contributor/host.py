@@ -241,7 +241,9 @@ class Contributor(Worker):
 
     async def _fetch_unseen_turn_ids(self, max_turn_id: float = math.inf) -> list[int]:
         account = await self.client.get_account(self.key.public_key)
-        return self.core.record_turn_ids(item for item in account.turn_ids if item <= max_turn_id)
+        ids = self.core.record_turn_ids(item for item in account.turn_ids if item <= max_turn_id)
+        # Only another machine of the account can have submitted one.
+        return [item for item in ids if (await self.client.get_turn(item)).submission is None]
 
     async def _request_ticket(self) -> bool:
         if turn_ids := await self._fetch_unseen_turn_ids():
