@@ -73,6 +73,7 @@ class Observer:
             await self.network.run_command("network", "fund")
             await server.run_phase("contribute")
             await self._wait_for_every_contributor()
+            await server.run_phase("separate_link_faults")
             await server.run_phase("faults")
             await asyncio.sleep(fault_seconds)
             await server.run_phase("heal")
