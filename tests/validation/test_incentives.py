@@ -1,11 +1,16 @@
 """Cheats must not profit or damage the model, and honest turns must not be charged."""
 
+import dataclasses
 import statistics
 
 import numpy as np
 import pytest
 
+from mirelay.simulation.strategies.training import train_weights
+from mirelay.validation.gate import check_submission, find_uphill_delta
+from mirelay.validation.output_cache import OutputCache, select_secret_indices
 from tests.validation.growing_chain import GrowingChain
+from tests.validation.image_context import get_image_context
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset, hash_weights
 
 
@@ -67,6 +72,22 @@ def test_poison_does_not_raise_the_loss_of_the_export(create_poison):
     assert chain.compute_export_loss() <= 1.02 * reference.compute_export_loss()
 
 
+@pytest.mark.parametrize("effort", [0.04, 0.1, 0.4])
+def test_no_gradient_ascent_is_accepted(effort):
+    context = get_image_context()
+    task, cache = context.runner.task, OutputCache(context.runner, context.dataset, seed=0)
+    unseen_indices = np.setdiff1d(context.indices, select_secret_indices(context.dataset))
+    for seed in range(4):
+        child = train_weights(
+            dataclasses.replace(context, seed=seed),
+            effort=effort,
+            indices=np.random.default_rng(seed).permutation(unseen_indices),
+            loss_function=lambda *batch: -task.compute_losses(*batch),
+        )
+        arguments = cache, context.calibration, hash_weights(context.parent), hash_weights(child)
+        assert check_submission(*arguments) or find_uphill_delta(*arguments)
+
+
 @expect_failure("F69: a refused turn pays the minimum fee instead of forfeiting its deposit")
 @pytest.mark.parametrize("name", ["replay", "sign-flip"])
 def test_copy_or_poison_forfeits_its_deposit(name):
@@ -74,7 +95,7 @@ def test_copy_or_poison_forfeits_its_deposit(name):
 
 
 @expect_failure("F70: deltas without new examples are paid")
-@pytest.mark.parametrize("name", ["history-mixture", "obfuscated-reused-data"])
+@pytest.mark.parametrize("name", ["history-mixture", "reused-data", "obfuscated-reused-data"])
 def test_delta_without_new_examples_earns_nothing(name):
     assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
 

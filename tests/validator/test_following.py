@@ -174,6 +174,20 @@ async def test_refusals_of_one_account_do_not_get_reused_examples_paid(chain, ha
     assert "paid" not in {await chain.judge_delta(follower, chain.other, item) for item in reused}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F64: refusals raise the gate's limit"
+)
+async def test_refusals_of_one_account_do_not_admit_reused_examples(chain):
+    deltas, follower = (
+        chain.append_versions(34, has_new_accounts=True),
+        await chain.start_follower(),
+    )
+    for _ in range(3):
+        await chain.judge_delta(follower, chain.other, deltas[-1])
+    reused = 0.4 * deltas[0] + chain.draw_delta()
+    assert await chain.judge_delta(follower, chain.other, reused) == "refused"
+
+
 async def test_four_accounts_with_most_turns_do_not_get_reused_examples_paid(chain):
     deltas = chain.append_versions(64, has_new_accounts=True)
     follower, keys = (
