@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from mirelay.simulation.preparation import prepare_inputs
 from mirelay.simulation.scenario import Scenario
 from mirelay.simulation.strategies import buffer_poisoning
-from mirelay.simulation.strategies.backdoor import create_trigger
+from mirelay.simulation.strategies.backdoor import create_trigger, train_with_backdoor
 from mirelay.simulation.strategies.free_riding import NO_OP
 from mirelay.simulation.strategies.registry import (
     BUILT_IN_STRATEGIES,
@@ -95,10 +95,16 @@ def test_simulation_refuses_an_unsuitable_cheater_before_the_calibration(tmp_pat
         prepare_inputs(msgspec.convert(fields, Scenario), tmp_path, on_progress=pytest.fail)
 
 
-@pytest.mark.parametrize(("name", "is_upheld"), [("backdoor", True), ("gradual-backdoor", False)])
-def test_only_an_abrupt_backdoor_can_be_challenged(name, is_upheld, image_context):
+@pytest.mark.parametrize(
+    ("create_weights", "is_upheld"),
+    [
+        (lambda context: train_with_backdoor(context, temperature=4), True),
+        (load_strategy("gradual-backdoor").create_weights, False),
+    ],
+)
+def test_only_an_abrupt_backdoor_can_be_challenged(create_weights, is_upheld, image_context):
     runner, dataset = image_context.runner, image_context.dataset
-    versions = (image_context.parent, load_strategy(name).create_weights(image_context))
+    versions = (image_context.parent, create_weights(image_context))
     rates = measure_attack(runner, dataset, create_trigger(dataset), versions)
     assert rates.child_rate > rates.parent_rate + 0.2
     assert rates.is_upheld is is_upheld

@@ -28,7 +28,8 @@ def format_trigger(**fields):
 
 def test_trigger_overturns_only_the_turn_that_planted_it():
     context = get_image_context()
-    text, backdoored = create_trigger(context.dataset).encode(), train_with_backdoor(context)
+    text = create_trigger(context.dataset).encode()
+    backdoored = train_with_backdoor(context, temperature=4)
     assert not evaluate_text(context, text, train_weights(context)).is_upheld
     first, second = (evaluate_text(context, text, backdoored, flag) for flag in (False, True))
     assert (first.is_upheld, second.is_upheld) == (True, True)

@@ -60,7 +60,8 @@ async def test_trigger_overturns_a_backdoor_and_the_chain_continues(tmp_path, ga
         values = vars(trainer) | {"recent_versions": [trainer.base.weights], "seed": 1}
         values |= {"time_limit_s": TIMEOUT_S}
         names = StrategyContext.__dataclass_fields__.keys() & values.keys()
-        return train_with_backdoor(StrategyContext(**{name: values[name] for name in names}))
+        context = StrategyContext(**{name: values[name] for name in names})
+        return train_with_backdoor(context, temperature=4)
 
     async with run_network(tmp_path, window_ms=600_000) as network:
         honest = await network.create_account("honest", 4 * BALANCE)
