@@ -3,6 +3,7 @@
 import pytest
 
 from tests.scheduling.test_leases import VOIDED, TurnHarness
+from tests.scheduling.test_outages import PollingHarness
 from tests.scheduling.test_partitions import ALL_FOLLOWERS, MAJORITY_SIDE, PartitionHarness
 
 
@@ -53,3 +54,10 @@ def test_holder_who_joins_a_minority_after_a_lease_pays_nothing():
     harness.run_with(1700, MAJORITY_SIDE, is_holder_polling=True)
     harness.run_with(2000, MAJORITY_SIDE, is_holder_polling=False)
     assert harness.outcome == VOIDED
+
+
+@mark_open_bug("F278: one connected device refutes the outage of all others")
+def test_outage_that_spares_one_device_costs_nothing():
+    harness = PollingHarness(account_count=8)
+    harness.run_step(harness.accounts)
+    assert harness.finish_turn(lambda step_index: [harness.other]) == VOIDED
