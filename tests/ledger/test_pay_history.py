@@ -37,11 +37,18 @@ def test_accounts_with_most_turns_do_not_lower_the_scale(
     assert run_group_turns(driver, cheater_count, 100, HONEST_SCORE // 10) == expected_reward
 
 
-def test_accounts_with_most_turns_do_not_raise_the_scale():
+def test_accounts_with_the_latest_turns_do_not_raise_the_scale():
     driver = create_driver()
-    run_group_turns(driver, 32, 32, HONEST_SCORE)
+    run_group_turns(driver, 32, 128, HONEST_SCORE)
     run_group_turns(driver, 3, 32, 5 * HONEST_SCORE)
     assert run_group_turns(driver, 1, 1, HONEST_SCORE) == 50
+
+
+def test_many_accounts_with_few_turns_do_not_lower_the_scale():
+    driver = create_driver()
+    run_group_turns(driver, 28, 28, HONEST_SCORE // 10)
+    run_group_turns(driver, 1, 64, HONEST_SCORE)
+    assert run_group_turns(driver, 1, 1, HONEST_SCORE // 10) == 5
 
 
 def test_scale_uses_neither_overturned_turns_nor_another_calibration():

@@ -213,6 +213,15 @@ async def test_account_with_most_turns_does_not_lower_the_limit(chain):
     assert await run_honest_turn() == "paid"
 
 
+async def test_many_accounts_with_few_turns_do_not_lower_the_limit(chain):
+    follower, gradient = await chain.start_follower(), chain.draw_delta()
+    for _ in range(20):
+        for _ in range(3):
+            delta = 0.4 * gradient + chain.draw_delta()
+            assert await chain.judge_delta(follower, chain.author, delta) == "paid"
+        chain.append_versions(1, has_new_accounts=True)
+
+
 async def test_limit_does_not_use_the_cosines_of_another_recipe(chain):
     chain.append_versions(40)
     follower, gradient = await chain.start_follower(), chain.draw_delta()

@@ -90,7 +90,7 @@ class CopyDetector:
         return max(_derive_limit(calibration, cosines, norm) for cosines in histories)
 
     def compute_pay_limit(self, calibration: Calibration, sampled_delta: FloatArray) -> float:
-        """Return the audit's limit, which only half of the recent accounts can move."""
+        """Return the audit's limit, which ignores bursts and has a quota per account."""
         norm = self._norm_factor * float(np.linalg.norm(sampled_delta))
         return _derive_limit(calibration, self.balanced_cosines, norm)
 

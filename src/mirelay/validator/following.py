@@ -102,10 +102,7 @@ class ChainFollower:
                 detector.record_acceptance(
                     await self._get_cosine(sampled, item, copies.VERSION_COUNT)
                 )
-        detector.balanced_cosines = [
-            await self._get_cosine(sampled, item, MIN_ANCESTOR_COUNT)
-            for item in select_balanced_turns(reversed(submissions), copies.MAX_HISTORY_LENGTH)
-        ]
+        detector.balanced_cosines = await self._list_balanced_cosines(sampled, submissions)
         return detector
 
     async def find_undone_copy(
@@ -154,6 +151,18 @@ class ChainFollower:
         detector = await self.create_detector(turn)
         sample = await self._get_sample(version)
         return await asyncio.to_thread(detector.exceeds_pay_limit, calibration, sample)
+
+    async def _list_balanced_cosines(
+        self, sampled: _SampledAncestry, submissions: list[Turn]
+    ) -> list[float]:
+        cosines = {
+            item.turn_id: await self._get_cosine(sampled, item, MIN_ANCESTOR_COUNT)
+            for item in submissions
+        }
+        # Without this floor, many accounts with few turns could lower the audit's limit.
+        floor = sorted(cosines.values())[len(cosines) // 3] if cosines else 0.0
+        balanced = select_balanced_turns(reversed(submissions), copies.MAX_HISTORY_LENGTH)
+        return [max(cosines[item.turn_id], floor) for item in balanced]
 
     async def _get_cosine(self, sampled: _SampledAncestry, turn: Turn, version_count: int) -> float:
         if turn.refusal is not None:

@@ -1,6 +1,6 @@
 """The scores that set the scale of a turn's pay (journal/bug-F63-scale-of-pay.md)."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
 from mirelay.ledger.balanced_history import select_balanced_turns
 from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
@@ -10,11 +10,11 @@ from mirelay.protocol.records import Outcome, Turn
 _SEARCHED_VERSION_COUNT = 256
 
 
-def list_reference_scores(state: LedgerState, turn: Turn) -> Sequence[int]:
-    if turn.rules_version < 3:
-        return state.get_recent_scores(turn)
-    turns = select_balanced_turns(_iterate_scored_turns(state, turn), PAY_HISTORY_LENGTH)
-    return [item.audit.score_micros or 0 for item in turns if item.audit]
+def list_score_samples(state: LedgerState, turn: Turn) -> list[list[int]]:
+    """Return the balanced, the latest and all scores of the versions before `turn`."""
+    turns, count = list(_iterate_scored_turns(state, turn)), PAY_HISTORY_LENGTH
+    samples = select_balanced_turns(turns, count), turns[:count], turns
+    return [[item.audit.score_micros or 0 for item in sample if item.audit] for sample in samples]
 
 
 def _iterate_scored_turns(state: LedgerState, turn: Turn) -> Iterator[Turn]:

@@ -3,7 +3,7 @@
 from mirelay.ledger import books
 from mirelay.ledger.rules.credits import require_free_balance
 from mirelay.ledger.rules.eligibility import require_included_account
-from mirelay.ledger.rules.pay_history import list_reference_scores
+from mirelay.ledger.rules.pay_history import list_score_samples
 from mirelay.ledger.rules.rewards import compute_reward
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
@@ -22,9 +22,15 @@ def report_audit(
     require_subject(report.subject_hash, turn)
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
-    reward = compute_reward(
-        state.get_terms(turn), list_reference_scores(state, turn), report.score_micros
-    )
+    terms, score = state.get_terms(turn), report.score_micros
+    if turn.rules_version >= 3:
+        balanced, latest, overall = (
+            compute_reward(terms, sample, score) for sample in list_score_samples(state, turn)
+        )
+        # Many accounts with few turns can fill the balanced sample, but not the other two.
+        reward = min(balanced, max(latest, overall))
+    else:
+        reward = compute_reward(terms, state.get_recent_scores(turn), score)
     audit = Audit(validator_index, reward, report.score_micros)
     return [events.TurnAudited(turn.turn_id, audit)]
 
