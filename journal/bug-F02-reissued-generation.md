@@ -36,3 +36,6 @@ order, so a replica with an old log could not tell which one is newer.
 **Tests.** In `tests/end_to_end/test_revocation.py`: `test_repeated_replica_replacement_revokes_the_lost_generations`,
 `test_repeated_validator_replacement_revokes_the_lost_generation` and `test_generation_that_nobody_remembers_is_revoked`. Also
 `tests/replica/test_core.py::test_truncated_replacement_leaves_neither_its_fence_nor_its_address`.
+
+**An independent, model-run attempt to break the fix** restored a backup of rules 2 after a validator had got a generation from the clock. Its replacement needed rules 3, whose
+activation needed that validator. It now gets the highest generation that rules 2 can reach, with a warning to replace it again after the activation.

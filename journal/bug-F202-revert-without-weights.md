@@ -20,3 +20,6 @@ undone, because the replicas did have it.
 
 **Tests.** The first two of `tests/end_to_end/test_archive_dependencies.py`. The reproduction then showed
 [F308](bug-F308-lost-undone-version.md).
+
+**An independent, model-run attempt to break the fix** found two faults of the optional checkpoint. It was optional although saved versions were built on it, so `backup verify`
+passed without it; now only a childless revert is optional. And a dead peer, which could not deny having it, kept the others `repairing`; now any failed download is ignored for it.

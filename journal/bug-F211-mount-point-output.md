@@ -18,3 +18,5 @@ nothing, but a volume is a natural output.
 target. The volume gets mode 0700, so it must belong to the user.
 
 **Test.** `tests/operator/test_output_paths.py::test_mount_point_receives_the_staged_files`.
+
+**An independent, model-run attempt to break the fix** killed a `replace` into a volume, whose staging directory then blocked the repetition. Such a directory is now ignored, and deleted.

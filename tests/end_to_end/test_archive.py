@@ -76,11 +76,13 @@ async def network(request, tmp_path, monkeypatch):
             turn = await holder.start_turn()
             await holder.send_request(submission := await holder.upload_turn(turn))
             await network.validator.report_gate(turn.turn_id, GateDecision.REJECT)
+            network.holders = [holder]
             holder = await network.add_contributor()
             for _ in range(5):
                 await network.pay_turn(holder)
             network.replicas, network.rejected_blob = replicas, submission.segments[0]
             network.versions = await network.client.get_versions(0)
+            network.holders.append(holder)
             yield network
         for index in range(replica_count):
             await replicas.stop_replica(index)
@@ -199,9 +201,13 @@ async def archive_restored_version(network, directory, monkeypatch):
     """Version 6 restores version 2, which is archived. The archive is then lost."""
     async with serve_directory(directory, monkeypatch) as (location, url):
         await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
         await network.operator.revert_version(3, "Test")
         network.versions = await network.client.get_versions(0)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4, 6))
+    # The revert's check has cached these weights, from which the replica could repair itself.
+    snapshot_directory = network.get_data_directory(0).snapshot_directory
+    (snapshot_directory / f"{network.versions[6].weights_hash}.safetensors").unlink(missing_ok=True)
 
 
 async def test_backup_needs_no_archive_for_a_restored_version(network, tmp_path, monkeypatch):

@@ -10,11 +10,13 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import download_weights
 from mirelay.consensus.log import HardState
 from mirelay.consensus.log_files import build_database, install_database, read_log
+from mirelay.ledger.lineage import is_optional_checkpoint
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import create_backup, verify_backup
 from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
+from mirelay.protocol.records import Version
 from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
@@ -62,7 +64,8 @@ async def test_only_log_resumes_without_the_entry_that_archived_its_versions(
     network, tmp_path, monkeypatch, was_catching_up
 ):
     last_index, replicas = (await network.synchronize()).ledger_index, network.replicas
-    await network.validator.stop_polling()
+    for actor in (network.validator, *network.holders):  # They would see the lost entries.
+        await actor.stop_polling()
     async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
         await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
         for replica_id in range(3):
@@ -92,3 +95,28 @@ async def test_only_log_resumes_without_the_entry_that_archived_its_versions(
         assert (await client.get_network()).archive is None
         weights = await download_weights(client, network.versions[3], tmp_path / "weights")
     assert weights.compute_hash() == network.versions[3].weights_hash
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+async def test_undone_revert_without_weights_needs_no_answer_from_a_dead_peer(
+    network, tmp_path, monkeypatch
+):
+    await archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
+    for version in (2, 1):
+        await network.client.submit_request(network.operator.key, RevertVersion(version, "Test"))
+    await network.synchronize()
+    for replica_id in (2, 0):
+        await network.replicas.stop_replica(replica_id)
+    network.replicas.start_replica(0)
+    await wait_for_state(network, 0, RecoveryState.CURRENT)
+
+
+@pytest.mark.parametrize("has_child", [False, True])
+def test_undone_revert_is_optional_only_without_a_child(has_child):
+    versions = [Version(0, None, "a"), Version(1, 0, "b", 1), Version(2, 1, "c", 2)]
+    versions += [
+        revert := Version(3, 2, "b", restored_version=1),
+        *[Version(4, 3, "d", 3)] * has_child,
+    ]
+    versions.append(head := Version(len(versions), len(versions) - 1, "a", restored_version=0))
+    assert is_optional_checkpoint(revert, head, versions.__getitem__, 2) != has_child

@@ -2,7 +2,9 @@
 
 import asyncio
 import shutil
+from collections import Counter
 from contextlib import asynccontextmanager
+from unittest import mock
 
 import pytest
 from aiohttp import web
@@ -10,6 +12,7 @@ from aiohttp.test_utils import RawTestServer
 from msgspec.structs import asdict, replace
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.account import join_network
 from mirelay.contributor.restores import accept_restore
@@ -308,3 +311,15 @@ async def test_accepted_restore_admits_the_keys_that_the_network_runs_on(start_n
     await accept_restore(state)
     async with state.create_client() as client:
         assert (await client.get_replica_status(2)).is_serving
+
+
+@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
+async def test_rules_2_replace_a_validator_after_a_lost_high_generation(start_with_rules, tmp_path):
+    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+    await network.validator.stop_polling()
+    with mock.patch.object(GenerationFile, "load_generations", autospec=True) as load_generations:
+        load_generations.side_effect = lambda file: Counter(
+            {0: 10**9 * ("validator" in file._path.name)}
+        )
+        await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
+    assert await poll_as_validator(tmp_path / "new") is None

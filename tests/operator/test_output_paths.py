@@ -72,3 +72,12 @@ def test_payouts_fail_if_nothing_is_due_and_the_output_holds_a_batch(tmp_path, m
 def test_manual_moves_a_replacement_to_the_directory_of_its_unit():
     directory = re.search(r"(\S+)/config\.toml", format_unit(Role.REPLICA, 2))[1]
     assert f"`{directory}`" in (Path(__file__).parents[2] / "docs/recovery.md").read_text("utf-8")
+
+
+def test_volume_accepts_a_repetition_after_a_kill(tmp_path):
+    (tmp_path / "lost+found").mkdir()
+    killed_staging = stage_directory(tmp_path)
+    (killed_staging.__enter__() / "old key").touch()
+    with stage_directory(tmp_path) as directory:
+        (directory / "key").touch()
+    assert {path.name for path in tmp_path.rglob("*")} == {"lost+found", "key"}

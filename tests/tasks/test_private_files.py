@@ -11,7 +11,9 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.tokens import Invite
 from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.photos.options import PhotoOptions
 from mirelay.tasks.photos.scanning import scan_directory
+from mirelay.tasks.photos.tasks import MaskedPhotoTask
 from mirelay.tasks.text.dataset import load_text
 from tests.tasks.photo_files import write_photos
 
@@ -97,3 +99,12 @@ def test_text_needs_no_cache_directory(tmp_path, monkeypatch, capsys):
         (tmp_path / f"{index}.docx").touch()
     index_with_progress("next-byte", {}, tmp_path)
     assert capsys.readouterr().err.count(".docx") == 9
+
+
+def test_subclass_of_a_photo_task_selects_a_contributors_files(tmp_path):
+    class SharedPhotoTask(MaskedPhotoTask):
+        def load_dataset(self, path):
+            return super().load_dataset(path / "shared")
+
+    write_photos(write_photos(tmp_path, [0, 1]) / "shared", [2])
+    assert len(SharedPhotoTask(PhotoOptions()).load_contributed_dataset(tmp_path, False)) == 1

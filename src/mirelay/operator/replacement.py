@@ -6,6 +6,7 @@ ledger that cannot commit until the successor runs (journal/bug-F76-interrupted-
 """
 
 import asyncio
+import logging
 import tempfile
 import time
 from collections import Counter
@@ -40,6 +41,8 @@ from mirelay.storage.keys import load_key
 MAJORITY_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.2
 _MAX_STEP_COUNT = 32  # Rules 2 need one entry for each generation that a replacement skips.
+
+_logger = logging.getLogger(__name__)
 
 
 class ReplacementError(ValueError):
@@ -173,6 +176,16 @@ class _Replacement:
         if self._status.cold_start_index and self._status.rules_version >= 3:
             # A lost entry may have issued a generation of which no reachable machine knows.
             generation = max(generation, int(time.time()))
+        is_out_of_reach = (
+            self._status.rules_version < 3 and generation > current.generation + _MAX_STEP_COUNT
+        )
+        if is_out_of_reach and current.role is Role.VALIDATOR:  # The activation needs it running.
+            _logger.warning(
+                "Generation %d takes no jobs, but stays unrevoked until you run `mirelay network "
+                "activate-rules` and replace this validator again.",
+                self._max_generation,
+            )
+            generation = current.generation + _MAX_STEP_COUNT
         member = replace(current, generation=generation, public_key=key.public_key)
         if address is not None:
             member = replace(member, url=address.url, internal_url=address.internal_url)

@@ -2,6 +2,7 @@
 
 import errno
 import secrets
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,12 +13,15 @@ from mirelay.storage.files import create_directory, fsync_directory
 PRIVATE_DIRECTORY_MODE = 0o700
 NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
+_STAGING_PREFIX = ".mirelay-staging-"  # A killed command leaves such a directory.
 
-def require_empty_directory(output_directory: Path, ignored_name: str = "") -> None:
-    target, ignored_names = output_directory.resolve(), NEW_VOLUME_NAMES | {ignored_name}
-    if target.exists() and (
-        not target.is_dir() or any(path.name not in ignored_names for path in target.iterdir())
-    ):
+
+def require_empty_directory(output_directory: Path) -> None:
+    def is_ignored(path: Path) -> bool:
+        return path.name in NEW_VOLUME_NAMES or path.name.startswith(_STAGING_PREFIX)
+
+    target = output_directory.resolve()
+    if target.exists() and not (target.is_dir() and all(map(is_ignored, target.iterdir()))):
         raise FileExistsError(
             f"{output_directory} exists and is not an empty directory; it is never overwritten."
         )
@@ -35,7 +39,9 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
     create_directory(parent := target.parent if is_replaceable else target)
     if not is_replaceable:
         target.chmod(PRIVATE_DIRECTORY_MODE)
-    with tempfile.TemporaryDirectory(prefix=f".{target.name}.", dir=parent) as name:
+    with tempfile.TemporaryDirectory(
+        prefix=f".{target.name}." if is_replaceable else _STAGING_PREFIX, dir=parent
+    ) as name:
         staging_directory = Path(name) / target.name
         staging_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE)
         yield staging_directory
@@ -44,7 +50,9 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
             # rename(2) fails if a concurrent process has filled the target in the meantime.
             staging_directory.rename(target)
         else:
-            require_empty_directory(output_directory, Path(name).name)
+            require_empty_directory(output_directory)
+            for path in set(target.glob(f"{_STAGING_PREFIX}*")) - {Path(name)}:
+                shutil.rmtree(path)
             for path in sorted(
                 staging_directory.iterdir(), key=lambda item: item.name == last_name
             ):

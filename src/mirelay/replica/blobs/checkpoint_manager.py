@@ -34,7 +34,7 @@ _MAX_PEER_TIMEOUT_S = 160.0
 _logger = logging.getLogger(__name__)
 
 
-class _NoCopyError(OSError):
+class _NoCopyError(MirrorError):
     """Every peer has denied having a checkpoint, and the archive does not supply it."""
 
 
@@ -120,7 +120,8 @@ class CheckpointManager:
             async for version in _iterate_checkpoints(state, archived_count, len(state.versions)):
                 if is_base_checkpoint(version, archived_count):
                     # Waiting for weights that no replica has would only stop the ledger.
-                    with contextlib.suppress(_NoCopyError):
+                    is_optional = state.is_optional_checkpoint(version)
+                    with contextlib.suppress(MirrorError if is_optional else _NoCopyError):
                         await self._write_checkpoint(state, version)
         node.is_activation_deferred = state.archived_count != archived_count
 
@@ -137,7 +138,7 @@ class CheckpointManager:
                 if is_base:
                     self._base_change_times_ns[weights_hash] = self._get_change_time(weights_hash)
             except REBUILD_ERRORS as error:
-                if isinstance(error, _NoCopyError) and state.is_optional_checkpoint(version):
+                if isinstance(error, MirrorError) and state.is_optional_checkpoint(version):
                     _logger.warning("Undone version %d has no weights: %s", version.version, error)
                 else:
                     first_error = first_error or error

@@ -85,6 +85,8 @@ class _PhotoTask:
         return load_photos(path, self._options)
 
     def load_contributed_dataset(self, path: Path, ignores_new_files: bool) -> Dataset:
+        if type(self).load_dataset is not _PhotoTask.load_dataset:  # Of a custom task.
+            return self.load_dataset(path)
         return load_photos(
             path, self._options, is_contributed=True, ignores_new_files=ignores_new_files
         )
