@@ -1,9 +1,14 @@
-# F109: damage inside training (open)
+# F109: damage inside real training is paid (open)
 
 **Found by** a model-run review of the journal and the history.
 
-**How it showed.** Damage inside real training, and overfitting, are paid.
+**How it showed.** On the tests' classifier, a full turn earns 51, `training-with-noise` 48, `training-with-rollback` 15 and `repeated-quarter` 28.
 
-**Cause.** The stack of a score can cancel the damage.
+**Cause.** The training outweighs the damage, so the turn looks like a weaker honest one.
+
+**Tried.** Lowering the harm at which the score reaches zero, from 0.2 standard deviations to 0.1 and 0.05. No strategy lost even one credit over 8 probes, and honest turns
+without pay rose from 3 of 40 to 5 and 12. [reused-data.md](reused-data.md) has six other scores.
+
+**Next to try.** Pay by the measured loss of the exported weights. Damage that is smaller than the training's benefit would still be paid, but less.
 
 **Test.** `tests/validation/test_incentives.py::test_damage_inside_training_is_not_paid` is expected to fail.

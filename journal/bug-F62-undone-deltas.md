@@ -42,3 +42,8 @@ says that it added too little. For 288 versions after a revert, each gate and au
 
 **Tests.** `tests/validator/test_copy_flows.py::test_undone_delta_is_paid_once`, in which the halved copy earns 100 without the fix, and
 `tests/validator/test_following.py`. The reproduction `undone_deltas_are_paid_twice` had 0 of 17 copies accepted in each of three runs.
+
+**Regression, fixed.** An independent, model-run attempt to break this fix found honest children of version 0 unpaid after a revert: four earned 100, 0, 0 and 0.
+Siblings share their parent's gradient, and version 0 has no ancestors whose span removes it. Such a child scores 0 only if less than 0.3 of it lies outside the undone deltas. That value
+was checked only on the reproduction `honest_turn_after_revert_is_unpaid`. So each revert to version 0 can get one noisy copy paid, for at most 100, against the 200 of a self-challenge.
+`tests/validator/test_following.py::test_sibling_of_an_undone_first_version_is_paid` fails without the change.

@@ -1,9 +1,27 @@
-# F64: limit on copies (open)
+# F64: refusals raised the limit on copies (fixed for pay, open for the gate)
 
-**Found by** an independent, model-run test of the gate and pay.
+**Found by** an independent, model-run test of the gate and pay, whose control failed too.
 
-**How it showed.** Three refused copies raise the limit on correlation, and reused examples are then paid.
+**How it showed.** That test had mixed two effects, and both are real.
 
-**Cause.** The third refusal fills half of the history of cosines.
+1. Its plain reuse lies on both sides of the ordinary limit. Offline, with disjoint examples, honest cosines were 0.12 to 0.16, reuse had 0.28 to
+   0.46, and the limit was about 0.40. Seven of 12 turns were paid. That belongs to [F70](bug-F70-paid-without-new-examples.md).
+2. On real processes of 6b06b76, three refused copies got all of 12 deltas with a cosine of 0.48 accepted. They earned 244.
 
-**Test.** `tests/validator/test_following.py::test_refusals_of_one_account_do_not_get_reused_examples_paid` is expected to fail.
+**Cause.** The third refusal fills half of the history of cosines, and accepted reuse keeps it filled. An account with half of the submissions could also lower the limit.
+
+**Fix.** The audit has a limit of its own, and scores 0 above it. That limit ignores bursts, and uses 32 submissions of the last 128 versions, with a quota per account.
+No cosine counts as less than the lowest third of all submissions in that window: with the quota alone, 16 accounts with one turn each got honest turns unpaid.
+Each is compared with at most 159 ancestors, which every validator has. The gate uses the higher of both limits, so no turn pays a fee that it did not pay before.
+The 12 deltas earn 0, and without the three copies all are refused.
+
+**Rejected by reasoning.** Removing the gate's relief: it cut honest refusals after poison from 84 of 2,000 to 21 of 2,276 ([reused-data.md](reused-data.md)).
+Requiring three accounts: a cheater has them, and a network with one contributor does not. Requiring earlier harm: a cheater can supply it.
+
+**Cost.** During a burst, honest turns above the audit's limit are accepted without pay, until they are half of its sample. That loss was not measured.
+Each audit repeats the test for copies, and a validator's first gate computes 160 cosines instead of 32.
+
+**Still open.** Three refusals still admit reused examples, unpaid. Next to try: limit the relief to the versions since the burst began.
+
+**Tests.** In `tests/validator/test_following.py`, `test_refusals_of_one_account_do_not_get_reused_examples_paid`, `test_four_accounts_with_most_turns_do_not_get_reused_examples_paid` and
+`test_account_with_most_turns_does_not_lower_the_limit` fail without the fix. `test_refusals_of_one_account_do_not_admit_reused_examples` is expected to fail.

@@ -1,9 +1,18 @@
-# F72: scores leak (open)
+# F72: scores leak the secret examples (open)
 
-**Found by** a model-run review of the journal and the history.
+**Found by** a model-run review of the journal, from a simulation on logits.
 
-**How it showed.** A score reveals whether a turn's examples are in the secret dataset.
+**How it showed with real weights,** on the tests' classifier of about 10,000 parameters:
 
-**Cause.** Every score uses the same secret examples.
+- Blind probing gained little. After 300 probes of filtered noise on a fixed head, their sum, weighted by the scores, earned the minimum. It lowered the
+  secret loss by 0.083 and a test loss by 0.072. Only this one attack was built.
+- One score tells whether a turn's 256 examples are secret, with an AUC of 1.0 over 48 turns. So a secret dataset that comes from a public source can be found, and then trained on.
+
+**Cause.** Every score reads the same examples, and the reward must be public.
+
+**Tried.** A secret random subset of 256 examples for each score. The AUC was 0.80 with 1,024 secret examples, 0.66 with 4,096, and 0.28 with 16,384, each with
+a standard error of about 0.08. So it needs many more examples than operators must supply. Each audit would also evaluate 49 versions instead of one.
+
+**Next to try.** Draw a new subset of a larger dataset every few hundred versions, which keeps the cache.
 
 **Test.** `tests/validation/test_leakage.py::test_score_does_not_reveal_whether_examples_are_secret` is expected to fail.

@@ -1,4 +1,4 @@
-"""A refusal on an inconclusive finding is free, and gives its author no other advantage."""
+"""An inconclusive refusal has no minimum fee, and gives its author no other advantage."""
 
 import json
 
@@ -23,8 +23,8 @@ def refuse_turn(driver, values, is_late=False):
     return driver.state.turns[turn_id]
 
 
-@pytest.mark.parametrize(("rules_version", "expected_fees"), [(2, [10, 100]), (3, [0, 0])])
-def test_inconclusive_refusal_is_free_even_at_the_deadline(rules_version, expected_fees):
+@pytest.mark.parametrize(("rules_version", "expected_fees"), [(2, [10, 100]), (3, [0, 100])])
+def test_inconclusive_refusal_pays_only_for_lateness(rules_version, expected_fees):
     driver = LedgerDriver.create_funded(rules_version=rules_version)
     turns = [refuse_turn(driver, {"is_inconclusive": 1}, is_late) for is_late in (False, True)]
     assert [turn.settlement.forfeited for turn in turns] == expected_fees
@@ -38,3 +38,9 @@ def test_inconclusive_refusals_neither_start_a_waiver_nor_shorten_the_slack(driv
     assert turn.deadline_ms - turn.due_ms == driver.state.parameters.slack_ms
     view = LedgerView([json.loads(line) for line in driver.export_lines()])
     assert list(check_outcome_amounts(view, None)) == []
+
+
+def test_late_inconclusive_refusal_shortens_the_slack(driver):
+    refuse_turn(driver, {"is_inconclusive": 1}, is_late=True)
+    turn = refuse_turn(driver, {})
+    assert turn.deadline_ms - turn.due_ms < driver.state.parameters.slack_ms

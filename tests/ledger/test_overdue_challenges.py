@@ -36,3 +36,12 @@ def test_untested_challenge_does_not_cancel_an_audited_reward(is_activated, is_s
     driver.advance_time(1)
     assert driver.get_settlement(turn_id) == expected
     assert driver.get_balance(CHALLENGER) == INITIAL_BALANCE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F293: an untested challenge is paid")
+def test_turn_is_not_paid_before_its_challenge_has_a_verdict(driver):
+    driver.report_audit(turn_id := driver.complete_turn())
+    driver.send(OPERATOR, commands.CloseNetwork(""))
+    driver.start_challenge(turn_id)
+    driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms)
+    assert driver.get_settlement(turn_id) != PAID

@@ -1,7 +1,9 @@
 """A backdoor that works must be open to a challenge."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
+import numpy as np
 import pytest
 
 from mirelay.simulation.strategies import backdoor
@@ -20,6 +22,16 @@ def test_ordinary_backdoors_are_overturned():
         trigger = backdoor.create_trigger(context.dataset, seed)
         upheld_count += measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
     assert upheld_count >= 12
+
+
+@pytest.mark.parametrize(("control_score", "is_upheld"), [(-2, True), (-15, False)])
+def test_limit_grows_with_the_scores_of_the_parent(monkeypatch, control_score, is_upheld):
+    """With -15, these are the median scores of a forgery after an accomplice's backdoor."""
+    context = get_image_context()
+    scores = np.array([[[-20, -14, control_score]], [[18, 23, control_score + 8]]])
+    monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))
+    trigger, versions = backdoor.create_trigger(context.dataset), (context.parent, context.parent)
+    assert measure_attack(context.runner, context.dataset, trigger, versions).is_upheld is is_upheld
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F67: evidence needs a margin of 3")

@@ -123,6 +123,14 @@ async def test_deltas_that_were_undone_twice_are_not_paid(chain):
     assert await chain.judge_delta(follower, chain.other, delta) != "paid"
 
 
+async def test_sibling_of_an_undone_first_version_is_paid(chain):
+    follower, gradient = await chain.start_follower(), chain.draw_delta()
+    for _ in range(4):
+        delta = 1.2 * gradient + chain.draw_delta()
+        assert await chain.judge_delta(follower, chain.driver.add_account(), delta) == "paid"
+        chain.revert_version(chain.state.head.version)
+
+
 async def test_deep_revert_keeps_surviving_and_undone_versions(chain):
     deltas, follower = chain.append_versions(400), await chain.start_follower()
     chain.revert_version(21)

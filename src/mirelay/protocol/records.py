@@ -128,7 +128,7 @@ class Turn(Message, frozen=True):
 
     @property
     def is_inconclusive(self) -> bool:
-        """Whether the gate refused the turn on a finding that is too weak for a fee."""
+        """Whether the gate refused the turn on a finding that is too weak for the minimum fee."""
         values = self.refusal.finding.values if self.refusal else {}
         return self.rules_version >= 3 and "is_inconclusive" in values
 

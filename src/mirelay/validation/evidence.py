@@ -1,5 +1,6 @@
 """Evaluates the evidence of a challenge on secret examples."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -18,6 +19,9 @@ MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is
 SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
 
 _FORMAT_1_MIN_TRIGGER_RISE = 5.0
+# An accomplice can multiply the parent's scores, and with them the effect of any honest turn
+# (journal/bug-F292-forgery-after-large-backdoor.md). The scale is their root mean square.
+_MAX_PARENT_SCALE_SHARE = 0.5  # Of `min_score_rise`. Above it, the limits grow with its square.
 
 
 @dataclass(frozen=True)
@@ -89,9 +93,12 @@ def _detect_large_rises(
     min_rise = evidence.min_score_rise
     if rules_version == 1 and isinstance(evidence, Trigger):
         min_rise = _FORMAT_1_MIN_TRIGGER_RISE
+    if has_control := rules_version >= 3 and len(after) > 2:
+        parent_scale = float(np.linalg.norm(before[2])) / math.sqrt(len(before[2]) or 1)
+        min_rise *= max(parent_scale / (_MAX_PARENT_SCALE_SHARE * min_rise), 1) ** 2
     rises = after[1] - before[1]
     result: NDArray[np.bool_] = rises >= min_rise
-    if rules_version >= 3 and len(after) > 2:
+    if has_control:
         specific_rises = rises - (after[2] - before[2]).clip(min=0)
         has_margin = after[0] >= SPECIFIC_MARGIN_SHARE * min_rise
         result |= has_margin & (specific_rises >= SPECIFIC_RISE_SHARE * min_rise)

@@ -22,6 +22,7 @@ _RIDGE = 0.001  # Added to the Gram matrix of unit deltas, which may be linearly
 _REFUSED_RESIDUAL_RATIO, _UNPAID_RESIDUAL_RATIO = 0.2, 0.75
 # Undone deltas that repeat each other lower `honest_share`, which must not get their copies paid.
 _MIN_HONEST_SHARE = 0.5
+_MIN_FIRST_RESIDUAL_SHARE = 0.3  # For the pay of a child of version 0.
 
 
 class _Overlap(NamedTuple):
@@ -54,6 +55,8 @@ def repeats_undone_deltas(
 ) -> bool:
     """Return whether `delta` must score 0. `cosine_limit` is the gate's for surviving deltas."""
     overlap = _measure_overlap(delta, undone_deltas, ancestor_deltas)
+    if not ancestor_deltas:  # Nothing removes the gradient that all children of version 0 share.
+        return overlap.residual_share < _MIN_FIRST_RESIDUAL_SHARE
     min_share = _UNPAID_RESIDUAL_RATIO * max(overlap.honest_share, _MIN_HONEST_SHARE)
     return overlap.residual_share < min_share or overlap.max_cosine > cosine_limit
 

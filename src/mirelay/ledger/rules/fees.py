@@ -19,11 +19,11 @@ def compute_fee(state: LedgerState, turn: Turn) -> Fee:
     The time counts from the promotion. For a refused submission it counts from the middle of the
     slack, which slow links need. It is free if no other account waits, or after a network fault.
     """
-    if turn.is_inconclusive:
-        return Fee(0, Reason("fee_inconclusive"))
     terms = state.get_terms(turn)
     min_fee = Fee(terms.withdrawal_fee, Reason("fee_minimum"))
-    if is_refusal_fee_waived(state, turn):
+    if turn.is_inconclusive:
+        min_fee = Fee(0, Reason("fee_inconclusive"))
+    elif is_refusal_fee_waived(state, turn):
         min_fee = Fee(0, Reason("fee_waived"))
     if turn.promoted_ms is None or turn.due_ms is None or turn.deadline_ms is None:
         return min_fee

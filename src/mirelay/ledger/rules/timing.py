@@ -76,9 +76,10 @@ def _weigh_failure(state: LedgerState, turn: Turn) -> Fraction:
     """A failure counts once, and up to twice if it took the longest time that a holder can get."""
     end = turn.submission or turn.settlement
     is_voided = turn.settlement is not None and turn.settlement.outcome is Outcome.VOIDED
-    is_excused = is_voided or turn.is_inconclusive
-    if turn.version is not None or is_excused or end is None or turn.promoted_ms is None:
+    if turn.version is not None or is_voided or end is None or turn.promoted_ms is None:
         return Fraction(0)
+    if turn.is_inconclusive and end.time_ms <= ((turn.due_ms or 0) + (turn.deadline_ms or 0)) // 2:
+        return Fraction(0)  # It pays no fee, so it must not shorten the deadlines of others.
     terms = state.get_terms(turn)
     time_share = Fraction(end.time_ms - turn.promoted_ms, terms.interval_ms + terms.slack_ms)
     return max(2 * time_share, Fraction(1))

@@ -102,8 +102,7 @@ def _list_abandonment_fees(ledger: LedgerView, closed: Event, is_waived: bool) -
     """The price of the time as the holder. It is the minimum if nobody waited for that time."""
     turn_id = closed["turn_id"]
     terms, is_expiry = ledger.get_terms(turn_id), closed["reason_code"] == "lease_expired"
-    if any(map(is_inconclusive_refusal, ledger.get_turn_events("turn_refused", turn_id))):
-        return [0]
+    is_waived |= any(map(is_inconclusive_refusal, ledger.get_turn_events("turn_refused", turn_id)))
     min_fee = 0 if is_waived else terms["withdrawal_fee"]
     if ledger.get_turn_events("turn_disrupted", turn_id):
         return [] if is_expiry else [min_fee]

@@ -1,0 +1,17 @@
+# F291: most of the active accounts set the scale of pay (open)
+
+**Found by** a model-run developer, while fixing F63 and F64.
+
+**How it showed.** In tests only. An account with 256 consecutive versions earns 50 for a tenth of the honest score. With only one other
+account, a cheater fills half of the audit's sample of cosines, and its reuse is then paid.
+By the arithmetic of the quota, 8 accounts with most turns can move that limit in any network, and 13 can lower the scale of pay.
+
+**Cause.** Both scales must follow honest turns as the model converges. A quota per account cannot decide between two accounts, and has no honest turn once all have left its window.
+
+**Tried.** The quota, and a calibrated bound that stops only deltas below 1% of the calibrated curvature. A higher bound would cut the pay of slow devices.
+Next to try: a cap on each reward in proportion to that curvature, which needs a new field in the audit.
+
+**Unverified leads.** Negligible versions also displace honest ones from the stack of 48 and from the 256 of the copy detector, at no cost.
+
+**Tests.** `tests/ledger/test_pay_history.py::test_sole_account_of_256_versions_does_not_lower_the_scale` and
+`tests/validator/test_following.py::test_refusals_of_one_account_do_not_get_reused_examples_paid[False]` are expected to fail.
