@@ -11,3 +11,8 @@
 **Cost.** After a `chmod` or `chown` of that file, a restart waits for one lease. A cloned disk image still counts as a restart.
 
 **Test.** `test_copy_of_a_directory_is_another_device` in `tests/contributor/test_state_recovery.py`.
+
+## Found in the fix
+
+An independent, model-run attempt to break it showed that a `chown -R` before a restart, which container entry points often run, cost the turn and a fee. The id now depends on the lock file's inode
+and modification time instead. A copy on another file system that keeps both counts as a restart. The same test now includes a `chmod`, and fails without this.

@@ -24,6 +24,7 @@ async def test_copy_of_a_directory_is_another_device(network, tmp_path):
     device_id = read_device_id(state.path)
     await asyncio.sleep(0.05)  # File times advance with the kernel's tick.
     assert read_device_id(shutil.copytree(state.path, tmp_path / "copy")) != device_id
+    (state.path / "lock").chmod(0o600)  # As the entry point of a container may do.
     assert read_device_id(state.path) == device_id
 
 

@@ -188,12 +188,13 @@ class Device:
         self.directory = directory
         self._content = directory.read_file("device.json", _DeviceFile) or _DeviceFile()
         self._next_sequence = self._content.sequence_limit
-        # Nothing writes this file, and no copy keeps its change time. So a copy is another device.
-        self._lock_time_ns = (directory.path / "lock").stat().st_ctime_ns
+        # Nothing writes this file, and no copy keeps its inode. So a copy is another device.
+        lock_status = (directory.path / "lock").stat()
+        self._lock_identity = f"{lock_status.st_ino} {lock_status.st_mtime_ns}"
 
     @property
     def device_id(self) -> str:
-        return blake3(f"{self._content.device_id} {self._lock_time_ns}".encode()).hexdigest(16)
+        return blake3(f"{self._content.device_id} {self._lock_identity}".encode()).hexdigest(16)
 
     def allocate_sequence(self) -> int:
         sequence = self._next_sequence
