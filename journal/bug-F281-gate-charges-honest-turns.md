@@ -28,3 +28,11 @@ waived. So a waiver takes 11 fees and every submission in a row, from four accou
 a failed self-check. The gate still refuses these turns. Each status reads up to 512 turns.
 
 **Test.** `tests/ledger/test_refusal_rates.py` and `tests/simulation/test_exit_code.py`.
+
+## Found in the fix
+
+An independent, model-run attempt to break it showed that contributors who started again paid again, and that the report disappeared. Their uncounted refusals filled the window like acceptances.
+After 12 counted refusals without an acceptance, every refusal is now waived until a turn passes. The report counts all consecutive refusals. The cost: four accounts that are alone in a network
+get free refusals after 11 fees, for up to 512 turns. The test of a repeater therefore has an accepted turn before it. `test_waiver_and_stall_outlast_retries_until_a_turn_passes` fails without the change.
+
+Three accounts still start no waiver, because `test_cheaters_keep_paying` has the same history. `test_three_accounts_that_are_always_refused_stop_paying` is expected to fail.

@@ -53,6 +53,23 @@ def test_gate_that_refuses_every_turn_stops_charging_until_one_passes(driver):
     assert list_stall_codes(driver) == []
 
 
+def test_waiver_and_stall_outlast_retries_until_a_turn_passes(driver):
+    keys = add_accounts(driver, 5)
+    assert run_turns(driver, keys, "r" * 45) == [10] * 11 + [0] * 34
+    assert list_stall_codes(driver) == ["gate_refusals"]
+    assert run_turns(driver, keys, "arr") == [10, 10]
+
+
+def test_three_accounts_that_are_always_refused_are_a_stall(driver):
+    run_turns(driver, add_accounts(driver, 3), "r" * 12)
+    assert list_stall_codes(driver) == ["gate_refusals"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F281: a waiver needs four accounts")
+def test_three_accounts_that_are_always_refused_stop_paying(driver):
+    assert run_turns(driver, add_accounts(driver, 3), "r" * 18)[-1] == 0
+
+
 def test_gate_that_refuses_a_third_stops_charging(driver):
     assert run_turns(driver, add_accounts(driver, 7), "aar" * 60) == [10] * 31 + [0] * 29
     assert list_stall_codes(driver) == ["gate_refusals"]
@@ -77,7 +94,7 @@ def test_cheaters_keep_paying(driver, account_count, verdicts):
 
 def test_waiver_covers_neither_a_repeater_nor_a_delay_nor_a_forfeit(driver):
     repeater, staller, poisoner = add_accounts(driver, 3)
-    run_turns(driver, add_accounts(driver, 32), "r" * 32)
+    run_turns(driver, add_accounts(driver, 32), "r" * 32 + "a")
     assert run_turns(driver, [repeater], "rrrrr") == [0, 0, 0, 10, 10]
     for key, options, cost in ((staller, {"finding": None}, 100), (poisoner, {}, 400)):
         turn_id = driver.start_turn(key)

@@ -16,22 +16,43 @@ _MAX_CONSECUTIVE_REFUSAL_COUNT = 3  # Of one account. The stock client then stop
 
 def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
     """Verdicts follow the order of turn ids, so the result is final from the refusal of `turn`."""
-    return (
-        turn.rules_version >= 3
-        and _is_counted_refusal(state, turn)
-        and has_excess_refusals(state, turn.turn_id)
-    )
+    if turn.rules_version < 3 or turn.refusal is None:
+        return False
+    if _is_counted_refusal(state, turn) and _exceeds_refusal_rate(state, turn.turn_id, 0):
+        return True
+    # While no turn passes, an account that tries again is no more at fault than before.
+    refusals = _list_consecutive_refusals(state, turn.turn_id, 0)
+    return sum(_is_counted_refusal(state, item) for item in refusals) >= min(_MIN_REFUSAL_COUNTS)
 
 
-def has_excess_refusals(
-    state: LedgerState, last_turn_id: int, min_recipe_revision: int = 0
-) -> bool:
+def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
     """Return whether the gate refused too many of the turns up to `last_turn_id`."""
+    refusals = _list_consecutive_refusals(state, last_turn_id, min_recipe_revision)
+    account_count = len({turn.account_id for turn in refusals})
+    if len(refusals) >= min(_MIN_REFUSAL_COUNTS) and account_count >= _MIN_ACCOUNT_COUNT:
+        return True
+    return _exceeds_refusal_rate(state, last_turn_id, min_recipe_revision)
+
+
+def _iterate_latest_turns(
+    state: LedgerState, last_turn_id: int, min_recipe_revision: int
+) -> Iterator[Turn]:
     turns = map(state.turns.__getitem__, range(last_turn_id, 0, -1)[:_SEARCHED_TURN_COUNT])
-    judged_turns = _select_judged_turns(
+    return _select_judged_turns(
         takewhile(lambda turn: turn.recipe_revision >= min_recipe_revision, turns)
     )
-    latest_turns = list(islice(judged_turns, max(_MIN_REFUSAL_COUNTS)))
+
+
+def _list_consecutive_refusals(
+    state: LedgerState, last_turn_id: int, min_recipe_revision: int
+) -> list[Turn]:
+    turns = _iterate_latest_turns(state, last_turn_id, min_recipe_revision)
+    return list(takewhile(lambda turn: turn.refusal is not None, turns))
+
+
+def _exceeds_refusal_rate(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
+    turns = _iterate_latest_turns(state, last_turn_id, min_recipe_revision)
+    latest_turns = list(islice(turns, max(_MIN_REFUSAL_COUNTS)))
     for turn_count, min_count in _MIN_REFUSAL_COUNTS.items():
         window = latest_turns[:turn_count]
         account_ids = [turn.account_id for turn in window if _is_counted_refusal(state, turn)]

@@ -14,6 +14,7 @@ def is_inconclusive_refusal(event: Event) -> bool:
 def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
     consecutive_counts: Counter[str] = Counter()
     verdicts: list[tuple[int, str | None]] = []  # With the account of a refusal that counts.
+    counted_ids: list[int] = []  # Since the last acceptance.
     waived_ids = set()
     for event in ledger.merge_events("version_accepted", "turn_refused"):
         if is_inconclusive_refusal(event):
@@ -23,7 +24,14 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
             count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0
             consecutive_counts[account_id] = count
             verdicts.append((turn_id, account_id if 1 <= count <= 3 else None))
-            if verdicts[-1][1] is None or ledger.get_entry(assigned.index)["rules_version"] < 3:
+            counted_ids = [key for key in counted_ids if count and key > turn_id - 512]
+            if 1 <= count <= 3:
+                counted_ids.append(turn_id)
+            if ledger.get_entry(assigned.index)["rules_version"] < 3:
+                continue
+            if len(counted_ids) >= 12:
+                waived_ids.add(turn_id)
+            if verdicts[-1][1] is None:
                 continue
             for length, min_count in ((12, 12), (128, 32)):
                 ids = [item for key, item in verdicts[-length:] if item and key > turn_id - 512]
