@@ -23,3 +23,8 @@ time out. Running `mirelay withdraw --leave-queue` while called counts like goin
 
 **Tests.** `tests/scheduling/test_idle_calls.py`; five of six fail without the fix. In the reproduction `idle_calls_fill_call_list`
 the contributor got 45 turns, with a longest gap of 5.6 s. Beside 100 idle devices it got 50.
+
+## Found in the fix
+
+An independent, model-run attempt to break it showed that the delay still grew with the group, which had 600 accounts. While the pipeline is empty and 64 calls are skipped, recent authors are now called without a draw.
+`test_large_idle_group_does_not_delay_a_ready_device` fails without that. It is expected to fail for a newcomer: a stock device announces the head only once it is called, so it looks like the group.

@@ -15,3 +15,9 @@ lease, so replies cannot be stored for later. A recent or future time that the a
 predicted every step of the leader's clock to the millisecond would still count. So does one that really is connected, because the others' failure then looks like that of their own links.
 
 **Test.** `scheduling/test_outages.py::test_one_account_cannot_hide_an_outage`, with four kinds of claim, each of which fails without the fix.
+
+## Found in the fix
+
+An independent, model-run attempt to break it showed that stalls were free in small networks. The leader did not record replies to an account without a ticket, which every contributor is after its verdict.
+The honest acknowledgment of such a reply then suspended it. Every reply is now recorded, and only the acknowledgment is filtered.
+`scheduling/test_outages.py::test_device_that_was_idle_between_tickets_still_refutes_an_outage` fails without that.

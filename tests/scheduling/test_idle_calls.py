@@ -58,3 +58,20 @@ def test_assignment_ends_a_call_without_a_failure():
     harness.run_for(3 * STEP_MS, [account_id])
     assert harness.state.find_pending_turn(account_id)
     assert not harness.scheduler.presence.is_deferred(account_id)
+
+
+NEWCOMER_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F26: a newcomer waits until the group is called"
+)
+
+
+@pytest.mark.parametrize("is_author", [True, pytest.param(False, marks=NEWCOMER_MARK)])
+def test_large_idle_group_does_not_delay_a_ready_device(is_author):
+    harness = create_harness(1)
+    (author_id,) = harness.accounts
+    harness.accept_turn(harness.assign_turn(author_id))
+    idle_ids = [harness.add_account() for _ in range(600)]
+    harness.run_for(6 * INTERVAL_MS, unready=idle_ids)
+    harness.apply_request(author_id, commands.JoinQueue())
+    harness.run_for(20 * INTERVAL_MS, [author_id if is_author else harness.add_account()], idle_ids)
+    assert len(harness.state.turns) > 1

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol.api import Presence
-from mirelay.protocol.commands import ChangeParameters, LeaveQueue, WithdrawTurn
+from mirelay.protocol.commands import ChangeParameters, JoinQueue, LeaveQueue, WithdrawTurn
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import STEP_MS, Harness
 
@@ -147,3 +147,29 @@ def test_lost_segment_excuses_only_the_turns_that_must_download_it():
     harness.apply_planned_commands()
     assert harness.state.turns[successor.turn_id].is_disrupted
     assert not harness.state.turns[later_turn.turn_id].is_disrupted
+
+
+def test_device_that_was_idle_between_tickets_still_refutes_an_outage():
+    harness = PollingHarness()
+    for request in (LeaveQueue(), JoinQueue()):
+        for _ in range(3):
+            harness.run_for(STEP_MS, harness.accounts)
+        harness.apply_request(harness.other, request)
+
+    def list_connected_ids(step_index):
+        harness.send_poll(harness.holder, 0)
+        return [harness.other]
+
+    assert harness.finish_turn(list_connected_ids) == CHARGED
+
+
+@pytest.mark.parametrize("latency_ms", [400, 500])
+def test_constant_latency_is_no_outage(latency_ms):
+    harness = PollingHarness(account_count=2)
+    while harness.get_outcome(harness.turn) is None:
+        reply = harness.scheduler.create_presence_reply(harness.other)
+        harness.scheduler.leases.renew_lease(harness.turn)
+        harness.run_for(latency_ms)
+        harness.send_poll(harness.other, reply.time_ms)
+        harness.run_for(harness.scheduler.compute_hold_ms(harness.other))
+    assert harness.get_outcome(harness.turn) == CHARGED

@@ -117,7 +117,9 @@ class CallList:
         if not commands and time_ms - self._drawn_ms >= _DRAW_INTERVAL_MS:
             self._drawn_ms = time_ms
             failures = self._unproven_failures
-            if sum(failures) >= _FREQUENT_FAILURE_SHARE * len(failures) + _FAILURE_COUNT_MARGIN:
+            max_failure_count = _FREQUENT_FAILURE_SHARE * len(failures) + _FAILURE_COUNT_MARGIN
+            is_blocked = self._skipped_count >= _MAX_CALL_COUNT // 2 and not state.pending_turns
+            if is_blocked or sum(failures) >= max_failure_count:
                 self._call_proven_accounts(time_ms)
             self._draw_calls(time_ms)
         return commands

@@ -94,17 +94,21 @@ class LeaseTable:
         """Count `seen_time_ms` as an acknowledgment only if the account got such a reply."""
         time_ms, max_age_ms = self._clock.time_ms, _compute_max_silence_ms(self._get_min_lease_ms())
         if self._verifier.verify_acknowledgment(account_id, seen_time_ms, time_ms, max_age_ms):
-            self.record_acknowledgment(seen_time_ms)
+            self.record_acknowledgment(seen_time_ms, self._verifier.get_min_latency_ms(account_id))
 
-    def record_acknowledgment(self, seen_time_ms: int) -> None:
+    def record_acknowledgment(self, seen_time_ms: int, latency_ms: int = 0) -> None:
         """Only a poll that acknowledges a newer reply shows that both directions work."""
         self._detect_silence()
+        time_ms = self._clock.time_ms
         if seen_time_ms > self._acknowledged_ms:
-            for turn in self._state.pending_turns:
-                self._get_lease(turn).outage_ms += self._measure_outage_ms(turn.assigned_ms)
-            self._acknowledged_ms = seen_time_ms
-            self._round_trip_ms = self._clock.time_ms
-            self._next_round_trip_ms = self._round_trip_ms + self.compute_hold_ms()
+            self._acknowledged_ms, self._round_trip_ms = seen_time_ms, time_ms
+        elif time_ms - seen_time_ms > latency_ms + _ROUND_TRIP_TOLERANCE_MS:
+            return
+        # A near device that acknowledges first must not shorten the time that a distant one needs.
+        for turn in self._state.pending_turns:
+            self._get_lease(turn).outage_ms += self._measure_outage_ms(turn.assigned_ms)
+        expected_ms = time_ms + self.compute_hold_ms() + latency_ms
+        self._next_round_trip_ms = max(self._next_round_trip_ms, expected_ms)
 
     def record_follower_reply(self, replica_id: int) -> None:
         self._followers.record_reply(replica_id, self._clock.time_ms)

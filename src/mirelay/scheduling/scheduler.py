@@ -75,7 +75,8 @@ class Scheduler:
         self._state.require_account(account_id)
         self._last_poll_ms = time_ms
         self.presence.record_poll(account_id, presence, time_ms)
-        self.leases.record_seen_time(account_id, presence.seen_time_ms)
+        if self._can_refute_outage(account_id):
+            self.leases.record_seen_time(account_id, presence.seen_time_ms)
         if turn := self._state.find_pending_turn(account_id):
             self.leases.record_member_poll(turn, presence.turn_id)
         if presence.is_available:
@@ -105,11 +106,7 @@ class Scheduler:
             if is_overloaded and position >= DRAW_SIZE:
                 interval_ms = min(_OVERLOAD_FACTOR * interval_ms, _MAX_POLL_INTERVAL_MS)
         self.presence.expect_poll(account_id, interval_ms)
-        # An idle account needs no deposit, so it counts only if no other device is called.
-        if queue_state is not QueueState.IDLE or (
-            len(state.pending_turns) + len(self.calls.account_ids) <= 1
-        ):
-            self.leases.record_reply(account_id)
+        self.leases.record_reply(account_id)
         head = state.head
         reply = PresenceReply(
             queue_state, interval_ms, 0, head.version, head.weights_hash, position, turn
@@ -154,6 +151,13 @@ class Scheduler:
             return []
         self._assigning_id = command.account_id
         return [command]
+
+    def _can_refute_outage(self, account_id: str) -> bool:
+        """An idle account needs no deposit, so it counts only if no second device is called."""
+        state = self._state
+        if account_id in state.tickets or state.find_pending_turn(account_id):
+            return True
+        return len(state.pending_turns) + len(self.calls.account_ids) <= 1
 
     def _has_free_slot(self) -> bool:
         state = self._state
