@@ -130,12 +130,7 @@ class FaultInjector:
             ):
                 return
             if kind == "pause":
-                process = self._network.processes[name]
-                process.send_signal(signal.SIGSTOP)
-                await supervisor.send_availability(name, is_stopped=True)
-                await asyncio.sleep(duration_s)
-                await supervisor.send_availability(name, is_stopped=False)
-                process.send_signal(signal.SIGCONT)
+                await supervisor.pause_node(name, duration_s)
             elif kind.endswith("children"):
                 self._signal_children(name, signal.SIGKILL if "kill" in kind else signal.SIGSTOP)
                 await asyncio.sleep(duration_s)

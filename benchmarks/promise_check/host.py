@@ -8,6 +8,7 @@ from benchmarks.promise_check.network import CONTRIBUTORS, REPLICAS, SERVERS, VA
 from benchmarks.promise_check.phases import BACKUP_REPLICA, Phase
 from benchmarks.promise_check.supervisor import Supervisor
 
+_MAJORITY_OUTAGE_S = 4  # Longer than the window.
 _FAULT_PHASES = ("faults", "upgrade")
 
 
@@ -24,6 +25,7 @@ class Host:
             "start": self._start_server,
             "contribute": self._start_contributor,
             "separate_link_faults": lambda _: injector.inject_separate_link_faults(),
+            "pause_majority": lambda name: supervisor.pause_node(name, _MAJORITY_OUTAGE_S),
             "upgrade": self._upgrade_server,
             "heal": supervisor.wait_until_current,
             "await_deletion": self._wait_for_deletion,

@@ -15,6 +15,7 @@ from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_
 from benchmarks.promise_check.server import ObserverServer
 
 _MIN_HEAD_FOR_ARCHIVE = 128 + 320
+_MIN_REMAINING_WINDOW_MS = 2000
 
 _logger = logging.getLogger(__name__)
 
@@ -45,6 +46,8 @@ class Observer:
             await self.network.run_command("mirror", "set", f"{self._url}/mirror")
             async with self._run_load(is_healed := asyncio.Event()):
                 await self.wait_for_versions(4)
+                await self.wait_for_status(self._has_new_honest_window)
+                await server.run_phase("pause_majority")
                 await asyncio.gather(
                     self._upgrade_under_faults(fault_seconds, is_healed),
                     self.operate_until(is_healed),
@@ -82,6 +85,13 @@ class Observer:
             await self.wait_for_status(lambda item: item["is_paused"] and not item["open_turns"])
             await server.run_phase("stop")
             await self.collect_and_stop()
+
+    def _has_new_honest_window(self, status: Json) -> bool:
+        return any(
+            (turn["window_end_ms"] or 0) > status["time_ms"] + _MIN_REMAINING_WINDOW_MS
+            for turn in status["open_turns"]
+            if turn["account_id"] not in self._scripted_ids
+        )
 
     async def _upgrade_under_faults(self, fault_seconds: float, is_healed: asyncio.Event) -> None:
         await self._server.run_phase("faults")

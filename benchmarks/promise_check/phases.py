@@ -15,6 +15,7 @@ class Phase(NamedTuple):
 PHASES = [
     Phase("start", SERVERS),
     Phase("contribute", CONTRIBUTORS),
+    Phase("pause_majority", REPLICAS[:3]),
     Phase("faults", NODES),
     *(Phase("upgrade", [name]) for name in SERVERS),
     Phase("heal", NODES),

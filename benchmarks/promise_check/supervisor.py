@@ -56,6 +56,14 @@ class Supervisor:
         await self.network.stop_node(name, signal_number)
         await self.send_availability(name, is_stopped=True)
 
+    async def pause_node(self, name: str, duration_s: float) -> None:
+        process = self.network.processes[name]
+        process.send_signal(signal.SIGSTOP)
+        await self.send_availability(name, is_stopped=True)
+        await asyncio.sleep(duration_s)
+        await self.send_availability(name, is_stopped=False)
+        process.send_signal(signal.SIGCONT)
+
     async def wait_until_current(self, name: str) -> None:
         """Only a replica has a recovery to wait for."""
         if name in REPLICAS:
