@@ -33,6 +33,8 @@ _LINK_SERIES = [
 ]
 LINK_FAULT_KINDS = [kind for kinds, _, _ in _LINK_SERIES for kind in kinds]
 _SERVER_SERIES = [series for series in _SERIES if series[1] != CONTRIBUTORS] + _LINK_SERIES
+_SUSTAINED_FAULT_S = 25
+_SUSTAINED_RATE_BYTES_PER_S = 20_000
 _RECOVERY_S = 3  # Between separate faults, so that the next one meets new turns.
 _MIN_DEGRADATION_S = 5  # Longer than the lease and the slack.
 
@@ -58,15 +60,30 @@ class FaultInjector:
 
     async def inject_separate_link_faults(self) -> None:
         """Overlapping faults excuse each other's fees, so each kind also occurs alone."""
-        client, generator = self._supervisor.client, random.Random(self._seed)
+        generator = random.Random(self._seed)
         for kinds, _, counts in _LINK_SERIES:
             for kind, selection in itertools.product(
                 kinds, (slice(1), slice(1, 3), slice(max(counts)))
             ):
-                leader_id = (await client.fetch_json("/v1/replica")).get("leader_id") or 0
-                names = (REPLICAS[leader_id:] + REPLICAS[:leader_id])[selection]
+                names = (await self._list_replicas_from_leader())[selection]
                 await self._degrade_links(kind, names, generator.uniform(2, 5), generator)
                 await asyncio.sleep(_RECOVERY_S)
+
+    async def inject_sustained_link_faults(self) -> None:
+        """Each fault outlasts several deadlines, and lets polls pass but no segment in time."""
+        for selection in (slice(1), slice(1, 3)):
+            names = (await self._list_replicas_from_leader())[selection]
+            rates = [self._network.links[PUBLIC_SOURCE, name].rates_bytes_per_s for name in names]
+            await _append_temporarily(rates, _SUSTAINED_RATE_BYTES_PER_S, _SUSTAINED_FAULT_S)
+            await asyncio.sleep(_RECOVERY_S)
+        links = [self._network.links[PUBLIC_SOURCE, name] for name in REPLICAS]
+        for _ in range(_SUSTAINED_FAULT_S):
+            await _block_temporarily(links, 1.2)
+            await asyncio.sleep(0.03)
+
+    async def _list_replicas_from_leader(self) -> list[str]:
+        leader_id = (await self._supervisor.client.fetch_json("/v1/replica")).get("leader_id") or 0
+        return REPLICAS[leader_id:] + REPLICAS[:leader_id]
 
     async def _inject_fault(
         self, kind: str, names: list[str], generator: random.Random, is_enabled: Callable[[], bool]

@@ -26,6 +26,7 @@ class Host:
             "contribute": self._start_contributor,
             "separate_link_faults": lambda _: injector.inject_separate_link_faults(),
             "pause_majority": lambda name: supervisor.pause_node(name, _MAJORITY_OUTAGE_S),
+            "sustained_link_faults": lambda _: injector.inject_sustained_link_faults(),
             "upgrade": self._upgrade_server,
             "heal": supervisor.wait_until_current,
             "await_deletion": self._wait_for_deletion,

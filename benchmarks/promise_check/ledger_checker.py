@@ -147,6 +147,8 @@ class LedgerChecker:
         match event["type"]:
             case "rules_activated":
                 self._terms = self._terms | {"is_next_release": True}
+            case "parameters_changed":
+                self._terms = self._terms | event["parameters"]
             case "turn_assigned":
                 turn = {"terms": self._terms, "assigned_index": entry["index"]}
                 turn |= self._labels.get(turn_id, {})

@@ -15,6 +15,7 @@ from benchmarks.promise_check.recorder import Client, Recorder, compute_weights_
 from benchmarks.promise_check.server import ObserverServer
 
 _MIN_HEAD_FOR_ARCHIVE = 128 + 320
+_LONG_LEASE_MS = 8000  # Half of it, which always excuses a turn, exceeds each repeated outage.
 _MIN_REMAINING_WINDOW_MS = 2000
 
 _logger = logging.getLogger(__name__)
@@ -77,6 +78,10 @@ class Observer:
             await server.run_phase("contribute")
             await self._wait_for_every_contributor()
             await server.run_phase("separate_link_faults")
+            await self.network.run_command(
+                "network", "set", f"lease_ms={_LONG_LEASE_MS}", "--explanation", "Test"
+            )
+            await server.run_phase("sustained_link_faults")
             await server.run_phase("faults")
             await asyncio.sleep(fault_seconds)
             await server.run_phase("heal")

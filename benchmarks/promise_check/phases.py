@@ -38,6 +38,7 @@ SERVER_FAULT_PHASES = [
     Phase("start", SERVERS),
     Phase("contribute", CONTRIBUTORS),
     Phase("separate_link_faults", REPLICAS[:1]),
+    Phase("sustained_link_faults", REPLICAS[:1]),
     Phase("faults", SERVERS),
     Phase("heal", SERVERS),
     Phase("stop", CONTRIBUTORS),
