@@ -23,3 +23,20 @@ deposit. Only reporting the problem: the other loop's next poll erases it.
 too.
 
 **Test.** `tests/validator/test_failures.py`.
+
+## Follow-up: the self-test kept a working validator offline
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`self_test_keeps_validator_offline`).
+
+**Symptom and cause.** A regression. With 80% of the model's size free, one failed write stopped the validator for good.
+The self-test needed space for a whole snapshot, and a gate needs only a segment.
+
+**Fix.** The test writes the size of the latest job's largest segment. After consecutive disk errors, it writes the
+model's size, but only for 60 s. The reproduction then gave 31 versions in 25 s, and its control 29.
+
+**Rejected.** Always testing a segment: a validator whose jobs fail for lack of a snapshot would count as online again.
+
+**Cost.** Such a validator tries one job per minute. Two consecutive disk errors can idle a working one for 60 s.
+
+**Test.** `test_validator_resumes_without_space_for_a_snapshot` and the case `fail_large_writes`, in the same file.

@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import itertools
+import math
 import threading
 from types import SimpleNamespace
 
@@ -36,6 +38,30 @@ def fill_disk(patch, _):
     return "No space left"
 
 
+def limit_free_space(patch, max_failure_count):
+    """Fail that many gates, and every disk test of the model's size."""
+    take_segments, attempts = SegmentPrefetcher.take_segments, itertools.count()
+    genesis_records = []
+
+    async def take_or_fail(prefetcher, segments):
+        genesis_records.append(await prefetcher._client.get_genesis())
+        if next(attempts) < max_failure_count:
+            raise OSError(errno.ENOSPC, "No space left")
+        return await take_segments(prefetcher, segments)
+
+    def check_disk(directory, size_bytes):
+        if size_bytes >= genesis_records[0].weights.size_bytes:
+            raise OSError(errno.ENOSPC, "No space left")
+
+    patch.setattr(SegmentPrefetcher, "take_segments", take_or_fail)
+    patch.setattr("mirelay.validator.process.check_disk", check_disk)
+
+
+def fail_large_writes(patch, _):
+    limit_free_space(patch, math.inf)
+    return "No space left"
+
+
 def break_task(patch, _):
     patch.setattr(PausableRunner, "map_batches", lambda *_: [][0])
     return "IndexError"
@@ -49,7 +75,7 @@ def block_gate(patch, is_repaired):
     return "gate-1 has made no progress"
 
 
-@pytest.mark.parametrize("inject_fault", [fill_disk, break_task, block_gate])
+@pytest.mark.parametrize("inject_fault", [fill_disk, fail_large_writes, break_task, block_gate])
 async def test_faulty_validator_is_offline_until_its_repair(tmp_path, monkeypatch, inject_fault):
     async with (
         run_network(tmp_path, has_validator=False) as network,
@@ -68,6 +94,18 @@ async def test_faulty_validator_is_offline_until_its_repair(tmp_path, monkeypatc
                 is_repaired.set()
             assert expected_problem in status.problem
             await contribution
+        assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
+
+
+@pytest.mark.parametrize(("failure_count", "duration_s"), [(1, math.inf), (2, 3)])
+async def test_validator_resumes_without_space_for_a_snapshot(
+    tmp_path, monkeypatch, failure_count, duration_s
+):
+    name = "mirelay.validator.process._SNAPSHOT_TEST_DURATION_S"
+    monkeypatch.setattr(name, duration_s, raising=False)
+    limit_free_space(monkeypatch, failure_count)
+    async with run_network(tmp_path) as network, asyncio.timeout(TIMEOUT_S):
+        await network.contribute(await network.create_account())
         assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
 
 

@@ -45,6 +45,7 @@ from mirelay.validator.worker import Worker
 _HEAD_POLL_INTERVAL_S = 2.0  # A gate replays the versions since the last poll itself.
 _LEASE_RENEWAL_S = 1.0
 _RETRY_DELAY_S = 1.0
+_SNAPSHOT_TEST_DURATION_S = 60.0
 _OBSOLETE_VERDICT_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
 _FATAL_ERRORS = (RequestError, HistoryDivergedError, UpgradeRequiredError)
 _NETWORK_ERRORS = (NetworkUnavailableError, InvalidResponseError)
@@ -94,6 +95,8 @@ class _Validator:
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
+        self._segment_bytes = 1  # Of the largest segment of the latest job.
+        self._disk_error_workers: set[Worker] = set()  # Without a completed job since that error.
         self._health = ValidatorHealth(client, workers, genesis.weights.size_bytes)
 
     async def serve_network(self) -> None:
@@ -202,6 +205,7 @@ class _Validator:
                         self._renew_lease(job, kinds),
                         self._health.watch_progress(f"Job {job.job_id}"),
                     )
+                    self._disk_error_workers.discard(worker)
                     workers = self._gate_worker, self._review_worker
                     usage.record_job(sum(item.cache.forward_count for item in workers))
 
@@ -222,19 +226,30 @@ class _Validator:
                 )
 
     async def _repeat_self_test(self, worker: Worker, checks_disk: bool) -> None:
+        """Most jobs store only a segment. After consecutive disk errors, one may need a snapshot.
+
+        That stricter test expires, because only a job can show that it needs less space.
+        """
+        snapshot_end_time = time.monotonic()
+        if worker in self._disk_error_workers:
+            snapshot_end_time += _SNAPSHOT_TEST_DURATION_S
+        if checks_disk:
+            self._disk_error_workers.add(worker)
         with self._health.track_problem() as set_problem:
             while True:
                 await asyncio.sleep(_RETRY_DELAY_S)
+                needs_snapshot = time.monotonic() < snapshot_end_time
+                size_bytes = self._recent.size_bytes if needs_snapshot else self._segment_bytes
                 try:
-                    return await self._run_self_test(worker, checks_disk)
+                    if checks_disk:
+                        await asyncio.to_thread(check_disk, self._directory, size_bytes)
+                    return await self._run_self_test(worker)
                 except _FATAL_ERRORS:
                     raise
                 except Exception as error:  # noqa: BLE001
                     set_problem(f"The self-test fails with {type(error).__name__}: {error}")
 
-    async def _run_self_test(self, worker: Worker, checks_disk: bool) -> None:
-        if checks_disk:
-            await asyncio.to_thread(check_disk, self._directory, self._recent.size_bytes)
+    async def _run_self_test(self, worker: Worker) -> None:
         await self._wait_for_secret(worker)  # A rotation or a revert may be the remedy.
         head = await self._client.get_head()
         weights = await self._head_reader.get_weights(head.version, head.weights_hash)
@@ -250,6 +265,8 @@ class _Validator:
 
     async def _complete_job(self, runner: JobRunner, job: Job) -> None:
         start_time, start_cpu_s = time.monotonic(), time.process_time()
+        if submission := job.turn.submission:
+            self._segment_bytes = max((item.size_bytes for item in submission.segments), default=1)
         if is_gate := job.kind is JobKind.GATE:
             self._gated_version = job.turn.parent_version + 1
             self._is_gating.set()
