@@ -21,3 +21,23 @@ size is an estimate, and was not measured at 200M parameters. Progress is counte
 noticed only once this validator's gates stop too.
 
 **Test.** `tests/validator/test_failures.py`, with `block_gate`.
+
+## Follow-up: a slow validator kept every gate
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`slow_validator_keeps_all_gates`).
+
+**Symptom and cause.** With 6 s per read on the auditing validator's disk, 3 versions followed in 50 s beside a healthy
+validator. Its jobs made progress, and only an audit backlog moved gates.
+
+**Fix.** The leader times each validator's last two gates (`scheduling/gate_durations.py`). If both exceed the interval
+between versions and 4 s, a validator without recent gates gets the next two. Jobs stay with that one only if it is over
+four times as fast. The reproduction then gave 33 versions in 50 s, and its control 57.
+
+**Rejected.** Moving after one slow gate, or without a comparison: a takeover of the audits costs about 44 of them, and
+every validator of a large model may be slow.
+
+**Cost.** Two slow gates precede the move, also after a change of leader. Where all gates are slow, each other validator
+runs two per hour. A validator that is slow only in audits keeps them. No protocol change.
+
+**Test.** `tests/scheduling/test_slow_validators.py`.

@@ -14,6 +14,7 @@ from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import MAX_WAIT_MS, Job, JobKind
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Challenge, Suspicion
+from mirelay.scheduling.gate_durations import GateDurations
 
 # The chain waits for a gate, so any validator may take one that stays unclaimed for this long.
 GATE_RESERVATION_MS = 250
@@ -41,6 +42,7 @@ class JobTable:
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
         self._start_ms = state.time_ms
+        self._gate_durations = GateDurations()
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -112,6 +114,13 @@ class JobTable:
         if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
+        interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
+        indexes -= self._gate_durations.find_slow_validators(
+            indexes,
+            time_ms,
+            max(interval_ms, _VALIDATOR_TIMEOUT_MS),
+            tries_unmeasured=job.kind is JobKind.GATE,
+        )
         if job.kind is JobKind.GATE:
             is_shared = len(state.unaudited_turns) <= _MAX_SHARED_BACKLOG
             indexes = (indexes & audit_indexes if is_shared else indexes - audit_indexes) or indexes
@@ -129,10 +138,15 @@ class JobTable:
         }
 
     def _update_job_states(self, time_ms: int) -> None:
+        previous_states = self._job_states
         self._job_states = {
             job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms, time_ms)
             for job in _list_jobs(self._state)
         }
+        for job_id, item in previous_states.items():
+            is_closed_gate = item.job.kind is JobKind.GATE and job_id not in self._job_states
+            if is_closed_gate and item.validator_index is not None:
+                self._gate_durations.record_gate(item.validator_index, item.changed_ms, time_ms)
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
             timeout_ms = self._state.get_terms(job_state.job.turn).gate_timeout_ms
