@@ -22,3 +22,22 @@ else.
 are lost. Methods of a dataset are still detected by name.
 
 **Test.** `tests/tasks/test_format1_task.py`.
+
+## Follow-up: a model without submodules that returns its losses
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`pinned_model_with_own_loss_cannot_upgrade`).
+
+**Symptom and cause.** The upgraded network took no turn. The gate needs a module in whose output the loss is nonlinear,
+and this model has only parameters.
+
+**Fix.** For a task of format 1 without such a module, the outputs are the results of the operations that apply its last
+parameter to data (`validation/parameter_hook.py`). In the test, they equal the logits and gradients of a module.
+
+**Rejected,** by reading the score's code: using the losses as outputs. Their curvature is zero, so no turn would earn
+more than the minimum.
+
+**Cost.** A Python call for each operation in such a task's evaluation, not measured. **Still open:** a pinned task whose
+`compute_losses` has no gradient cannot be validated. An expected failure shows it.
+
+**Test.** `tests/validation/test_outputs.py`.

@@ -6,6 +6,7 @@ import torch
 from torch import nn
 from torch.nn import functional
 
+from mirelay.tasks.format1_task import wrap_format1_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import TaskError
 from mirelay.validation.comparison import compare_versions
@@ -62,7 +63,30 @@ def compute_expected_arrays(weights):
     ids=["in-place", "method", "internal-loss", "dictionary", "loss-and-logits"],
 )
 def test_logits_are_found(call_model):
-    runner = create_runner(call_model)
+    check_recorded_logits(create_runner(call_model))
+
+
+@pytest.mark.parametrize(
+    "call_head",
+    [
+        lambda head, vectors, loss: loss(functional.linear(vectors, head.weight, bias=head.bias)),
+        lambda head, vectors, loss: loss(vectors @ head.weight.T + head.bias[None]),
+        lambda head, vectors, loss: loss(head.forward(vectors)) + head.weight.square().sum(),
+        pytest.param(
+            lambda head, vectors, loss: loss(head(vectors)).detach(),
+            marks=pytest.mark.xfail(
+                strict=True, raises=TaskError, reason="F74: the gate needs a differentiable loss"
+            ),
+        ),
+    ],
+    ids=["function", "views", "penalty", "no-gradient"],
+)
+def test_logits_of_a_format1_task_are_found_without_a_module(call_head):
+    task = create_runner(lambda model, *arguments: call_head(model.head, *arguments)).task
+    check_recorded_logits(ModelRunner(wrap_format1_task(task)))
+
+
+def check_recorded_logits(runner):
     weights = runner.create_initial_weights(0)
     [outputs] = (
         OutputRecorder(runner, np.random.default_rng(0))

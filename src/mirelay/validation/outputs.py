@@ -4,9 +4,9 @@ The two arrays give the slope and the curvature of the loss between any two vers
 outputs are logits or not. The backward pass covers only the loss function.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from itertools import tee
+from itertools import chain, tee
 from typing import Any
 
 import numpy as np
@@ -16,8 +16,10 @@ from torch import Tensor, nn
 from torch.nn import functional
 from torch.utils._pytree import tree_map_only
 
+from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.runner import Losses, ModelRunner
 from mirelay.tasks.task import Batch, TaskError
+from mirelay.validation.parameter_hook import ParameterHook
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _MAX_COLUMN_COUNT = 512
@@ -65,7 +67,10 @@ class OutputRecorder:
         return {key: _create_outputs(*result) for key, result in zip(keys, results, strict=True)}
 
     def _find_output_module(self, model: nn.Module, batch: Batch) -> str:
-        """Return the last module in whose output the loss is nonlinear, usually the whole model."""
+        """Return the last module in whose output the loss is nonlinear, usually the whole model.
+
+        For a task of format 1 without such a module, return the name of a parameter.
+        """
         names: list[str] = []
         module_names = {module: name for name, module in model.named_modules()}
         handles = [
@@ -77,7 +82,7 @@ class OutputRecorder:
         finally:
             for handle in handles:
                 handle.remove()
-        for name in dict.fromkeys(reversed(names)):
+        for name in chain(dict.fromkeys(reversed(names)), self._trace_parameters(model, batch)):
             losses, outputs = self._run_model(model, name, batch, 0)
             if losses.requires_grad and any(
                 gradient is not None and gradient.requires_grad
@@ -88,6 +93,19 @@ class OutputRecorder:
             "the task cannot be validated: the result of compute_losses is not differentiable "
             "with respect to the output of any module of the model"
         )
+
+    def _trace_parameters(self, model: nn.Module, batch: Batch) -> Iterator[str]:
+        """Yield the parameters that a task of format 1 applies to `batch`, the last one first."""
+        names: list[str] = []
+
+        def record_name(name: str, result: Tensor) -> Tensor:
+            names.append(name)
+            return result
+
+        if isinstance(self._runner.task, Format1Task):
+            with ParameterHook(model, record_name):
+                self._runner.task.compute_losses(model, batch, torch.Generator())
+        yield from dict.fromkeys(reversed(names))
 
     def _run_model(
         self, model: nn.Module, module_name: str, batch: Batch, seed: int
@@ -105,7 +123,15 @@ class OutputRecorder:
             torch.set_grad_enabled(True)
             return tree_map_only(Tensor, track_tensor, output)
 
-        with torch.no_grad(), model.get_submodule(module_name).register_forward_hook(track_output):
+        def track_result(name: str, result: Tensor) -> Any:
+            return track_output(model, (), result) if name == module_name else result
+
+        with (
+            torch.no_grad(),
+            model.get_submodule(module_name).register_forward_hook(track_output)
+            if module_name in dict(model.named_modules())
+            else ParameterHook(model, track_result),
+        ):
             generator = torch.Generator().manual_seed(seed)
             return self._runner.task.compute_losses(model, batch, generator), outputs
 
