@@ -23,3 +23,32 @@ release has no record of its training data, or of secret datasets that no local 
 failure shows the former.
 
 **Test.** `tests/operator/test_rotation.py` and `tests/operator/test_used_examples.py`.
+
+## Follow-up: partial copies, copied rows and shifted text
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`interrupted_rotation_cannot_be_repeated`, and `duplicate_rows_hide_reuse` and `rotate_secret_accepts_shifted_text`).
+
+**Partial copies.** A regression. A command that was killed while it copied a directory left a part of it, with another
+fingerprint. The repetition recorded that part as used, and refused its own dataset for good. A rotated path is now
+skipped if its name matches the new hash or a record, which is written before the copy. An atomic rename alone would not
+cover the partial copies of earlier releases.
+
+**Copied rows.** With 500 repeats in 4,000 training rows, a dataset with 25% training rows passed, because every repeat
+counted as chance. Chance produces duplicates in the new dataset too, so its rate of equal pairs now bounds the
+allowance. The reproduction is refused with an estimate of 22%. The cost: discrete data whose duplicates were removed
+only from the new dataset gets almost no allowance.
+
+**Shifted text.** One new first line changed every id. A text record now has the hashes of its 32-byte blocks, and 4,096
+new sequences are searched for them at every offset (`operator/text_overlap.py`). The share that repeats within either
+dataset is subtracted. The reproduction's two datasets are refused with estimates of 96% and 93%. Content-defined chunks
+were rejected, because a pack does not keep the order of its sequences. The record grows by a quarter of the text's size.
+
+The block search refused none of 45 random splits by file (three corpora, sequences of 16, 64 and 256 bytes, five seeds).
+At 64 bytes, its estimate was below zero by 1 to 3 points on this journal, 22 to 27 on Python's standard library and 13 to
+42 on C headers. That margin can hide shifted reuse. The comparison of ids refused all 15 splits at 16 bytes and the C
+headers at 64, where over 1% of the sequences are equal.
+
+**Still open,** each with an expected failure: copied rows in both datasets hide reuse, and so does repetitive text.
+
+**Test.** `test_partial_copy_uses_no_examples`, and `tests/operator/test_used_examples.py`.

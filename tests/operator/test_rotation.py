@@ -134,6 +134,23 @@ async def test_only_a_committed_rotation_uses_examples(network, monkeypatch):
     await rotate_rows(network, rows[1:])
 
 
+@pytest.mark.parametrize("start", [0, 1], ids=["same", "corrected"])
+async def test_partial_copy_uses_no_examples(network, monkeypatch, start):
+    rows = create_rows(1100, seed=3)
+
+    def copy_partially(source, destination):
+        np.save(destination, rows[:200])
+        raise InterruptedError
+
+    with monkeypatch.context() as patch:
+        patch.setattr("mirelay.operator.rotation.copy_private_data", copy_partially)
+        with pytest.raises(InterruptedError):
+            await rotate_rows(network, rows)
+    rotation = await rotate_rows(network, rows[start:])
+    assert (await network.client.get_status()).secret_data_hash == rotation.secret_data_hash
+    assert len(np.load(rotation.copied_paths[0])) == 1100 - start
+
+
 async def test_replacement_requires_the_committed_dataset(network, tmp_path):
     await rotate_rows(network, create_rows(1024, seed=3))
     arguments = network.operator, 0, tmp_path / "successor"

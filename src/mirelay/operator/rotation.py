@@ -89,11 +89,19 @@ def _record_validator_files(
     used: UsedExamples, task: Task, configured_paths: list[Path], new_hash: str
 ) -> None:
     """Record the datasets that an earlier release or another operator directory has distributed."""
+
+    def is_unrecorded_rotation(configured_path: Path, path: Path) -> bool:
+        """Decide by name, because an interrupted copy of a directory has another fingerprint."""
+        hash_prefix = path.stem[-16:]
+        return path == get_rotated_path(configured_path, hash_prefix) and not (
+            new_hash.startswith(hash_prefix) or used.has_record(hash_prefix)
+        )
+
     paths = {
         path.name: path
         for item in configured_paths
         for path in item.parent.glob(f"{glob.escape(item.stem)}*")
-        if path == item or path == get_rotated_path(item, path.stem[-16:])
+        if path == item or is_unrecorded_rotation(item, path)
     }
     for path in paths.values():
         try:

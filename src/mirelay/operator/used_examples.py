@@ -1,5 +1,6 @@
 """Remembers the examples of `training_data` and of each secret dataset, to refuse their reuse."""
 
+import glob
 import io
 from pathlib import Path
 from typing import Any
@@ -7,12 +8,15 @@ from zipfile import BadZipFile
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from mirelay.operator.node_files import PRIVATE_FILE_MODE
+from mirelay.operator.text_overlap import hash_text_blocks, match_text_blocks
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.files import create_directory, fsync_directory, write_file_atomically
 from mirelay.tasks.example_ids import AliasedDataset, ComparableDataset, list_example_ids
 from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset
+from mirelay.tasks.text.dataset import TextDataset
 
 TRAINING_RECORD_NAME = "training_data"
 
@@ -33,13 +37,16 @@ class UsedExamples:
             arrays["ids"] = np.union1d(ids, dataset.get_example_aliases()[0])
         if isinstance(dataset, ComparableDataset):
             arrays["signatures"] = dataset.read_signatures()
+        if isinstance(dataset, TextDataset):
+            arrays["block_hashes"] = hashes = hash_text_blocks(dataset)
+            arrays["is_repeated"] = match_text_blocks(dataset, hashes, is_same_dataset=True)
         np.savez(buffer := io.BytesIO(), **arrays)
         create_directory(self._directory)
         path = self._get_path(name, is_pending)
         write_file_atomically(path, buffer.getvalue(), mode=PRIVATE_FILE_MODE)
 
-    def has_record(self, name: str) -> bool:
-        return self._get_path(name, False).exists() or self._get_path(name, True).exists()
+    def has_record(self, name_prefix: str) -> bool:
+        return any(self._directory.glob(f"{glob.escape(name_prefix)}*"))
 
     def confirm_record(self, name: str) -> None:
         if (path := self._get_path(name, True)).exists():
@@ -74,9 +81,38 @@ def _estimate_shared_fraction(dataset: Dataset, ids: ExampleIds, record: dict[st
         is_shared[dataset.find_copies(record["signatures"])] = True
     # Independent examples match the record about as often as its own examples match each other.
     counts = np.unique(record["ids"], return_counts=True)[1]
-    chance_fraction = counts[counts > 1].sum() / counts.sum()
-    margin = 4 * np.sqrt(chance_fraction * (1 / len(ids) + 2 / counts.sum()))
-    return float((is_shared.mean() - chance_fraction - margin) / record["sampled_fraction"])
+    record_count = len(record["ids"])
+    # Duplicates that arise by chance occur in the new dataset too, unlike copied rows.
+    chance_fraction = min(
+        counts[counts > 1].sum() / record_count, record_count * _bound_collision_probability(ids)
+    )
+    excess = _subtract_chance_matches(is_shared, chance_fraction, record_count)
+    fraction = excess / float(record["sampled_fraction"])
+    if isinstance(dataset, TextDataset) and "block_hashes" in record:
+        return max(fraction, _estimate_shared_text_fraction(dataset, record))
+    return fraction
+
+
+def _estimate_shared_text_fraction(dataset: TextDataset, record: dict[str, Any]) -> float:
+    """Boilerplate repeats within a dataset too, so the higher share of repeats is subtracted."""
+    is_repeated = match_text_blocks(dataset, hash_text_blocks(dataset), is_same_dataset=True)
+    chance_fraction = max(is_repeated.mean(), record["is_repeated"].mean())
+    is_shared = match_text_blocks(dataset, record["block_hashes"])
+    return _subtract_chance_matches(is_shared, chance_fraction, len(record["is_repeated"]))
+
+
+def _subtract_chance_matches(
+    is_shared: NDArray[np.bool_], chance_fraction: float, record_count: int
+) -> float:
+    margin = 4 * np.sqrt(chance_fraction * (1 / len(is_shared) + 2 / record_count))
+    return float(is_shared.mean() - chance_fraction - margin)
+
+
+def _bound_collision_probability(ids: ExampleIds) -> float:
+    """Return the share of equal pairs in `ids`, plus four standard errors of a Poisson count."""
+    counts = np.unique(ids, return_counts=True)[1]
+    equal_pair_count = (counts * (counts - 1)).sum() / 2
+    return float((np.sqrt(equal_pair_count) + 2) ** 2 / max(len(ids) * (len(ids) - 1) / 2, 1))
 
 
 def _identify_examples(dataset: Dataset) -> ExampleIds:
