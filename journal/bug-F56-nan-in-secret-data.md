@@ -19,3 +19,21 @@ again on the final version 0. `--dry-run` and `recalibrate` call it too.
 **Cost.** Two more evaluations of 1,024 examples in `init`, and one in the dry run.
 
 **Test.** `tests/operator/test_secret_check.py`.
+
+## Follow-up: `init` refused finite data
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`init_refuses_untrained_overflow`).
+
+**Symptom and cause.** A regression. A Poisson regression with `BatchNorm1d` on unscaled features overflows until its
+running statistics are trained, and the first check evaluated the untrained weights.
+
+**Fix.** That check refuses only exceptions. Finite losses are required after the warm-up, before the initial training. A
+dry run whose losses are not finite after one step checks again after 128. The initial training treats a starting loss of
+NaN as infinity, or it would keep the untrained weights of such a model.
+
+**Rejected.** Looking for NaN in the examples: a task may use it for missing values.
+
+**Cost.** `init` reports a NaN only during or after the warm-up, and checks once more.
+
+**Test.** `test_overflow_of_the_untrained_model_is_accepted`.

@@ -16,3 +16,22 @@ validator that meets such a dataset stays up and waits for the next rotation (F5
 **Cost.** One download of the head, and an evaluation of 1,024 examples.
 
 **Test.** `tests/operator/test_rotation.py`.
+
+## Follow-up: validators read examples that were not checked
+
+**Found by** an independent, model-run attempt to break this fix (the reproduction
+`rotate_secret_skips_evaluated_examples`).
+
+**Symptom and cause.** A table of 4,000 rows with one NaN was committed, and the published loss was not finite. The check
+covered the gate's and the audit's sample, but the published evaluation has its own. Reading the code showed a third, the
+batch of the backend selection.
+
+**Fix.** `check_secret_losses` evaluates all three with the validators' functions, so `init` does too.
+
+**Rejected.** Publishing the loss on the gate's sample: the figures of a running network would jump at the upgrade, and
+would be measured on the examples that select its turns.
+
+**Cost.** Each check evaluates another 1,024 examples and one batch. A dataset that is already committed is not checked
+again, and the status does not name an evaluation that keeps failing on it.
+
+**Test.** `tests/operator/test_secret_check.py`.

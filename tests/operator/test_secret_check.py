@@ -6,7 +6,8 @@ import pytest
 from mirelay.operator.initial_model import calibrate_model, check_training, load_model
 from mirelay.operator.secret_check import load_secret_file
 from mirelay.protocol.config_files import ConfigError
-from tests.operator.regression_network import write_regression_specification
+from mirelay.validation.output_cache import select_secret_indices
+from tests.operator.regression_network import create_rows, write_regression_specification
 
 
 @pytest.mark.parametrize("run_command", [calibrate_model, check_training])
@@ -34,3 +35,36 @@ def test_secret_file_is_hashed_and_evaluated(tmp_path):
     path.write_bytes(b"")
     with pytest.raises(ConfigError, match="is invalid"):
         load_secret_file(runner, weights, path)
+
+
+@pytest.mark.parametrize(
+    "evaluated_indices",
+    [np.random.default_rng(0).permutation(4000)[:1024], [0]],
+    ids=["published-evaluation", "backend-selection"],
+)
+def test_nan_outside_the_output_cache_is_refused(tmp_path, evaluated_indices):
+    specification, rows = write_regression_specification(tmp_path), create_rows(4000, seed=3)
+    rows[np.setdiff1d(evaluated_indices, select_secret_indices(rows))[-1], 0] = np.nan
+    np.save(specification.secret_data, rows)
+    runner = load_model(specification)[0]
+    with pytest.raises(ConfigError, match="not finite"):
+        load_secret_file(runner, runner.create_initial_weights(0), specification.secret_data)
+
+
+# In evaluation mode, it overflows until the running mean is near 1,000.
+_OVERFLOW_SOURCE = """
+class InputLayer(nn.BatchNorm1d):
+    def __init__(self):
+        super().__init__(32, momentum=0.5)
+
+    def forward(self, rows):
+        return super().forward(rows + 1000).exp().log1p()
+"""
+
+
+def test_overflow_of_the_untrained_model_is_accepted(tmp_path):
+    specification = write_regression_specification(
+        tmp_path, _OVERFLOW_SOURCE, initial_training_seconds=6000
+    )
+    check_training(specification)
+    assert np.isfinite(calibrate_model(specification).training.quality.loss)

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -31,6 +32,7 @@ if TYPE_CHECKING:
 _WEIGHTS_FILE_NAME = "weights.safetensors"
 _CALIBRATION_FILE_NAME = "calibration.json"
 _RECIPE_FILE_NAME = "recipe.json"
+_MAX_DRY_RUN_STEP_COUNT = 128
 
 _logger = logging.getLogger(__name__)
 
@@ -69,7 +71,7 @@ def check_training(specification: NetworkSpecification) -> None:
     runner, pretrained, training_data, secret_data = load_training_inputs(specification)
     # Imported here, so that invalid settings are refused before torch loads.
     from mirelay.operator.process_check import check_new_process
-    from mirelay.operator.secret_check import check_secret_losses
+    from mirelay.operator.secret_check import NonFiniteLossError, check_secret_losses
     from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
     from mirelay.validation.calibrator import check_datasets
 
@@ -79,10 +81,15 @@ def check_training(specification: NetworkSpecification) -> None:
     indices = np.arange(min(len(training_data), recipe.batch_size))
     with start_recipe_session(runner, recipe, weights, training_data, indices, seed=0) as session:
         run_recipe_step(session, recipe, 0)
-        trained = session.get_live_weights()
-    if not np.isfinite(trained.parameters).all():
-        raise CalibrationError("one step on training_data produced NaN or infinity")
-    check_secret_losses(runner, trained, secret_data)
+        trained = session.take_snapshot()
+        if not np.isfinite(trained.parameters).all():
+            raise CalibrationError("one step on training_data produced NaN or infinity")
+        try:
+            check_secret_losses(runner, trained, secret_data)
+        except NonFiniteLossError:  # Running statistics need more than one step.
+            while session.step_count < _MAX_DRY_RUN_STEP_COUNT:
+                run_recipe_step(session, recipe, 0)
+            check_secret_losses(runner, trained := session.take_snapshot(), secret_data)
     check_new_process(specification, trained, secret_data.compute_fingerprint())
 
 
@@ -100,7 +107,7 @@ def train_initial_model(
 ) -> InitialModel:
     runner, pretrained, training_data, secret_data = inputs
     from mirelay.operator.initial_training import InitialTrainer
-    from mirelay.operator.secret_check import check_secret_losses
+    from mirelay.operator.secret_check import NonFiniteLossError, check_secret_losses
     from mirelay.operator.trial_turns import run_trial_turns
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.validation.calibrator import calibrate_gate, check_datasets
@@ -108,7 +115,8 @@ def train_initial_model(
     check_datasets(training_data, secret_data)  # Before the rate search, which can take minutes.
     parameters, seed = specification.create_uncalibrated_parameters(), specification.seed
     on_progress(0)
-    check_secret_losses(runner, pretrained or runner.create_initial_weights(seed), secret_data)
+    with suppress(NonFiniteLossError):  # The warm-up's weights decide that.
+        check_secret_losses(runner, pretrained or runner.create_initial_weights(seed), secret_data)
     recipe = fit_recipe(
         runner,
         training_data,
@@ -132,6 +140,7 @@ def train_initial_model(
     )
     training = None
     if max_step_count := specification.count_initial_steps(calibration.step_count):
+        check_secret_losses(runner, weights, secret_data)
         # The warm-up's weights have overfitted its skewed collections, so training starts again.
         del weights
         weights, training = InitialTrainer(

@@ -52,6 +52,8 @@ class InitialTrainer:
         # Distillation would pull toward the predictions of an untrained output layer.
         recipe, start_time = replace(self.recipe, distillation_weight=0.0), time.monotonic()
         best_quality, unimproved_count = self.evaluate_weights(weights), 0
+        if math.isnan(best_quality.loss):  # An untrained model can overflow.
+            best_quality = Quality(math.inf, best_quality.accuracy)
         min_length = _EVALUATION_EXAMPLE_COUNT / recipe.batch_size
         arguments = self.runner, recipe, weights, self.training_data, indices
         with start_recipe_session(*arguments, seed=0) as session:

@@ -3,6 +3,7 @@
 Importing this module imports torch.
 """
 
+import math
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -11,10 +12,21 @@ from typing import NamedTuple
 from mirelay.operator.node_files import copy_private_data
 from mirelay.operator.staged_inputs import pack_directory
 from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.backend_selection import compute_practice_loss
+from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Task
-from mirelay.validation.output_cache import MIN_SECRET_EXAMPLE_COUNT, HashedWeights, OutputCache
+from mirelay.validation.output_cache import (
+    MIN_SECRET_EXAMPLE_COUNT,
+    HashedWeights,
+    OutputCache,
+    select_evaluation_indices,
+)
 from mirelay.weights.model_weights import Weights
+
+
+class NonFiniteLossError(ConfigError):
+    """The cause is the dataset, or weights whose running statistics are not trained yet."""
 
 
 class CheckedSecret(NamedTuple):
@@ -82,12 +94,19 @@ def check_secret_losses(runner: ModelRunner, weights: Weights, dataset: Dataset)
         cache = OutputCache(runner, dataset, seed=0)
         outputs = cache.compute_outputs(version, offsets)
         cache.get_groups(offsets)
+        loss, _ = measure_quality(runner, weights, dataset, select_evaluation_indices(dataset))
+        practice_loss = compute_practice_loss(runner, weights, dataset)
     except Exception as error:  # A custom task can raise any type.
         raise ConfigError(
             f"Validators cannot evaluate secret_data: {type(error).__name__}: {error}"
         ) from error
     if count := sum(int((~item.is_finite).sum()) for item in outputs):
-        raise ConfigError(
+        raise NonFiniteLossError(
             f"The loss is not finite on {count} of the {len(offsets)} examples that validators "
             "read from secret_data. Remove the examples that contain NaN or infinity."
+        )
+    if not math.isfinite(loss + practice_loss):
+        raise NonFiniteLossError(
+            "The loss is not finite on the examples of secret_data that the published evaluation "
+            "and the backend selection read. Remove the examples that contain NaN or infinity."
         )

@@ -86,6 +86,12 @@ def select_evaluation_backend(
     _logger.info("Evaluating on %s", runner.evaluation_backend)
 
 
+def compute_practice_loss(runner: ModelRunner, weights: Weights, dataset: Dataset) -> float:
+    """Return the mean loss on the examples on which `select_evaluation_backend` compares."""
+    indices = _list_practice_indices(runner, dataset)
+    return float(runner.compute_losses(weights, dataset, indices).mean())
+
+
 def list_devices() -> list[str]:
     """Return the permitted devices. Raise `TaskError` if the requested one is absent."""
     accelerators = [name for name in ("cuda", "mps") if getattr(torch, name).is_available()]

@@ -20,6 +20,7 @@ STACK_LENGTH = 16
 MAX_STACK_LENGTH = 48
 
 _MAX_BATCH_SIZE = 64
+_MAX_EVALUATION_EXAMPLE_COUNT = 1024
 # Scores may lag behind the gate by many versions.
 _MAX_VERSION_COUNT = 2 * MAX_STACK_LENGTH
 
@@ -33,6 +34,11 @@ def select_secret_indices(secret_data: Dataset) -> Indices:
     """Return the examples that validators read, by offset. A gate reads only the first half."""
     count = min(MIN_SECRET_EXAMPLE_COUNT, len(secret_data))
     return np.random.default_rng(0).choice(len(secret_data), count, replace=False)
+
+
+def select_evaluation_indices(secret_data: Dataset) -> Indices:
+    """Return the examples of the published evaluation."""
+    return np.random.default_rng(0).permutation(len(secret_data))[:_MAX_EVALUATION_EXAMPLE_COUNT]
 
 
 class OutputCache:

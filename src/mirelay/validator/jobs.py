@@ -7,8 +7,6 @@ of the validator itself, such as a missing blob or a full disk, is raised instea
 from collections.abc import Sequence
 from typing import assert_never
 
-import numpy as np
-
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol import commands
@@ -24,7 +22,11 @@ from mirelay.tasks.task import EvidenceError
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.evidence import evaluate_evidence
 from mirelay.validation.gate import check_submission, confirm_harm, find_uphill_delta, recheck_harm
-from mirelay.validation.output_cache import MAX_STACK_LENGTH, HashedWeights
+from mirelay.validation.output_cache import (
+    MAX_STACK_LENGTH,
+    HashedWeights,
+    select_evaluation_indices,
+)
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import score_turn
 from mirelay.validation.turn_settings import load_turn_settings
@@ -35,8 +37,6 @@ from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import RunningMean, Weights
 from mirelay.weights.segment import SegmentError, create_child
-
-_MAX_EVALUATION_EXAMPLE_COUNT = 1024
 
 
 class JobRunner:
@@ -176,13 +176,12 @@ class JobRunner:
         for record in lineage:
             item = await self._reader.get_weights(record.version, record.weights_hash)
             await worker.run_function(mean.add_weights, item.weights)
-        order = np.random.default_rng(0).permutation(len(worker.secret_data))
         loss, metrics = await worker.run_function(
             measure_quality,
             worker.runner,
             mean.get_weights(),
             worker.secret_data,
-            order[:_MAX_EVALUATION_EXAMPLE_COUNT],
+            select_evaluation_indices(worker.secret_data),
         )
         return create_evaluation(version, len(lineage), loss, metrics.get("accuracy"))
 
