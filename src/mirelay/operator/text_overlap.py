@@ -1,25 +1,32 @@
 """Finds shared text at any byte offset. An insertion changes the ids of all later sequences."""
 
+from typing import Protocol, runtime_checkable
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from mirelay.tasks.task import Indices
-from mirelay.tasks.text.dataset import TextDataset
+from mirelay.tasks.task import Dataset, Indices
 
 _MAX_BLOCK_BYTES = 32
 _MAX_SAMPLE_COUNT = 4096
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
-def hash_text_blocks(dataset: TextDataset) -> NDArray[np.uint64]:
+@runtime_checkable
+class ByteSequenceDataset(Dataset, Protocol):
+    def get_byte_sequences(self, indices: Indices) -> NDArray[np.uint8]:
+        """Return one row of consecutive bytes for each index."""
+
+
+def hash_text_blocks(dataset: ByteSequenceDataset) -> NDArray[np.uint64]:
     """Return the sorted hashes of the consecutive blocks of every sequence."""
     windows = _load_windows(dataset, np.arange(len(dataset)))
     return np.sort(_hash_windows(windows[:, :: windows.shape[2]]), axis=None)
 
 
 def match_text_blocks(
-    dataset: TextDataset, block_hashes: NDArray[np.uint64], *, is_same_dataset: bool = False
+    dataset: ByteSequenceDataset, block_hashes: NDArray[np.uint64], *, is_same_dataset: bool = False
 ) -> NDArray[np.bool_]:
     """Return, for a sample of sequences, whether one of the blocks starts in their first block."""
     count = min(len(dataset), _MAX_SAMPLE_COUNT)
@@ -30,9 +37,9 @@ def match_text_blocks(
     return np.asarray(match_counts.sum(axis=1) > int(is_same_dataset))  # A block matches itself.
 
 
-def _load_windows(dataset: TextDataset, indices: Indices) -> NDArray[np.uint8]:
+def _load_windows(dataset: ByteSequenceDataset, indices: Indices) -> NDArray[np.uint8]:
     """Return a view of shape (sequences, byte offsets, bytes of a block)."""
-    sequences = dataset.load_batch(indices)["sequences"].numpy()
+    sequences = dataset.get_byte_sequences(indices)
     return sliding_window_view(sequences, min(_MAX_BLOCK_BYTES, sequences.shape[1] // 2), axis=1)
 
 

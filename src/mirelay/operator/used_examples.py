@@ -11,12 +11,11 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from mirelay.operator.node_files import PRIVATE_FILE_MODE
-from mirelay.operator.text_overlap import hash_text_blocks, match_text_blocks
+from mirelay.operator.text_overlap import ByteSequenceDataset, hash_text_blocks, match_text_blocks
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.files import create_directory, fsync_directory, write_file_atomically
 from mirelay.tasks.example_ids import AliasedDataset, ComparableDataset, list_example_ids
 from mirelay.tasks.task import Dataset, ExampleIds, IdentifiedDataset
-from mirelay.tasks.text.dataset import TextDataset
 
 TRAINING_RECORD_NAME = "training_data"
 
@@ -37,7 +36,7 @@ class UsedExamples:
             arrays["ids"] = np.union1d(ids, dataset.get_example_aliases()[0])
         if isinstance(dataset, ComparableDataset):
             arrays["signatures"] = dataset.read_signatures()
-        if isinstance(dataset, TextDataset):
+        if isinstance(dataset, ByteSequenceDataset):
             arrays["block_hashes"] = hashes = hash_text_blocks(dataset)
             arrays["is_repeated"] = match_text_blocks(dataset, hashes, is_same_dataset=True)
         np.savez(buffer := io.BytesIO(), **arrays)
@@ -88,12 +87,12 @@ def _estimate_shared_fraction(dataset: Dataset, ids: ExampleIds, record: dict[st
     )
     excess = _subtract_chance_matches(is_shared, chance_fraction, record_count)
     fraction = excess / float(record["sampled_fraction"])
-    if isinstance(dataset, TextDataset) and "block_hashes" in record:
+    if isinstance(dataset, ByteSequenceDataset) and "block_hashes" in record:
         return max(fraction, _estimate_shared_text_fraction(dataset, record))
     return fraction
 
 
-def _estimate_shared_text_fraction(dataset: TextDataset, record: dict[str, Any]) -> float:
+def _estimate_shared_text_fraction(dataset: ByteSequenceDataset, record: dict[str, Any]) -> float:
     """Boilerplate repeats within a dataset too, so the higher share of repeats is subtracted."""
     is_repeated = match_text_blocks(dataset, hash_text_blocks(dataset), is_same_dataset=True)
     chance_fraction = max(is_repeated.mean(), record["is_repeated"].mean())

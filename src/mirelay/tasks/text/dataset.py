@@ -40,6 +40,9 @@ class TextDataset:
     def get_example_ids(self) -> ExampleIds:
         return self._ids
 
+    def get_byte_sequences(self, indices: Indices) -> Sequences:
+        return self._sequences[indices]
+
     def get_sources(self, indices: Indices) -> Indices:
         return self._sources[indices]
 
