@@ -11,11 +11,16 @@ answers, and no poll has arrived for 3 s, ledger time stops, as a network fault.
 the machine would not affect, unless it is the only replica. A failure counts only after a success of the same process. Otherwise an idle
 network whose replicas cannot reach each other's public URLs would never pay.
 
+The first version kept one success flag for all peers. An independent, model-run attempt to break it (`blocked_probe_withholds_pay`)
+showed that pay then stopped when the only reachable peer crashed. A failure therefore counts only for a peer whose own URL has
+answered, and that still sends health reports. The probe's test fails without that.
+
 **Rejected.** Stopping on silence alone never pays on an idle network. Ending a window only after some client's next request covers
 every outage, but a holder who returns after days would find the turn unpaid.
 
 **Cost.** Up to two TLS handshakes a second with each peer, only while turns are open and nobody polls. The first 3 s of an outage
-still count. If only the leader's public port works and nobody polls, pay waits for the repair.
+still count. If probes that once succeeded fail although clients can connect, and nobody polls, pay waits for the repair or for a
+restart of the replicas.
 
 **Still open, as F354.** An outage between the clients and replicas that still reach each other's public URLs, such as the uplink of a
 single site, gives the replicas exactly the inputs of an idle network. So does one that began before the leader's first probe. No rule

@@ -19,7 +19,7 @@ _RENEWAL = "Run `mirelay network renew` on its certificate.pem, and restart it."
 _REMEDIES = {
     "leader_pending": "Try again. If this recurs, check the leader's load and its public port.",
     "no_majority": "Check the replicas' logs and internal ports.",
-    "not_committing": "Check the replicas' disks, and the links between their internal ports.",
+    "not_committing": "Check the replicas' disks, and that each reaches both ports of its peers.",
     "closed": "Closing is final. Keep the replicas running for withdrawals and `network payouts`.",
     "paused": "Run `mirelay network resume`.",
     "max_version": "Raise it with `mirelay network set`, or run `mirelay network close`.",

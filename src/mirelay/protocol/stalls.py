@@ -80,7 +80,7 @@ def _find_ledger_stall(
             cause += f" Down or cut off: replica {', '.join(missing_ids)}."
         return Stall("no_majority", StallScope.LEDGER, cause)
     if scheduler is not None and scheduler.is_clock_stopped:
-        cause = "The leader cannot commit, because a majority of replicas is not storing its entry."
+        cause = "The leader cannot commit on a majority of replicas, or reaches no public port."
         return Stall("not_committing", StallScope.LEDGER, cause)
     if source is not None and not source.is_serving:
         cause = f"Replica {source.replica_id} is recovering."

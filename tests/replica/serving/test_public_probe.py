@@ -30,6 +30,7 @@ async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_coun
         network = Network(replica_count)
         network.run_for(3000)
     core, ports = network.leader.process.core, SimpleNamespace()
+    monkeypatch.setattr(public_probe, "get_monotonic_ms", lambda: network.leader.process.now_ms)
     members = core.get_ledger().state.members
     async with test_utils.RawTestServer(answer_probe) as server, aiohttp.ClientSession() as session:
         for key in ((Role.REPLICA, index) for index in range(replica_count)):
@@ -41,3 +42,10 @@ async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_coun
         assert await is_probe_failing()
         assert await is_probe_failing(own_id) == (replica_count > 1)
         assert not await is_probe_failing((own_id + 1) % replica_count)
+        if replica_count > 1:  # The only peer whose URL has ever answered stops reporting.
+            probe, follower = public_probe.PublicProbe(core, session), network.followers[0]
+            assert not await is_probe_failing(follower.process.replica_id)
+            assert await is_probe_failing()
+            follower.process.core.health.take_reports = lambda now_ms: []
+            network.run_for(3000)
+            assert not await is_probe_failing()
