@@ -13,6 +13,7 @@ into a rise of 10 to 40. The limits were absolute.
 **Failed first.** Linear growth left forgeries of 74% and 89%, on the tuning seeds 25 to 30.
 
 **Result.** On the new seeds 35 to 39, at versions 5 to 7 with temperatures 8 and 12, rules 2 upheld a forgery against 4 of 30 honest turns. Rules 3 upheld none, and the largest share was 32%.
+On the tiny model, `benchmarks/triggers.py` overturns the same backdoors as before, and its largest forgery fell from 41% to 18%.
 The forger also aimed at the raised limits. Other accomplices, such as one who trains for this effect, were not tried.
 
 **Cost.** After such an accomplice, a real backdoor for that class cannot be challenged. A model whose ordinary logits grow beyond 4.5 also gets higher limits. Turns of earlier rules stay exposed.

@@ -1,11 +1,11 @@
-# F64: refusals raised the limit on copies (fixed for pay, open for the gate)
+# F64: refusals raised the limit on copies (partly fixed)
 
 **Found by** an independent, model-run test of the gate and pay, whose control failed too.
 
 **How it showed.** That test had mixed two effects, and both are real.
 
 1. Its plain reuse lies on both sides of the ordinary limit. Offline, with disjoint examples, honest cosines were 0.12 to 0.16, reuse had 0.28 to
-   0.46, and the limit was about 0.40. Seven of 12 turns were paid. That belongs to [F70](bug-F70-paid-without-new-examples.md).
+   0.46, and the limit was about 0.40. Seven of 12 turns were paid.
 2. On real processes of 6b06b76, three refused copies got all of 12 deltas with a cosine of 0.48 accepted. They earned 244.
 
 **Cause.** The third refusal fills half of the history of cosines, and accepted reuse keeps it filled. An account with half of the submissions could also lower the limit.
@@ -21,7 +21,11 @@ Requiring three accounts: a cheater has them, and a network with one contributor
 **Cost.** During a burst, honest turns above the audit's limit are accepted without pay, until they are half of its sample. That loss was not measured.
 Each audit repeats the test for copies, and a validator's first gate computes 160 cosines instead of 32.
 
-**Still open.** Three refusals still admit reused examples, unpaid. Next to try: limit the relief to the versions since the burst began.
+**Still open.** Plain reuse is paid: `three_refusals_disable_copy_limit` earns 222 in 12 turns, and 183 in its control. `tests/validation/test_incentives.py::test_plain_reuse_of_examples_earns_nothing`
+is expected to fail. In a replay of 16 chains, a limit of twice the median took the pay of 9 honest turns. One of 0.06 plus the median plus six interquartile ranges took none, and
+is the next thing to try, although a cheater's own turns widen that range.
+
+Three refusals still admit reused examples, unpaid. Next to try: limit the relief to the versions since the burst began.
 
 **Tests.** In `tests/validator/test_following.py`, `test_refusals_of_one_account_do_not_get_reused_examples_paid`, `test_four_accounts_with_most_turns_do_not_get_reused_examples_paid` and
 `test_account_with_most_turns_does_not_lower_the_limit` fail without the fix. `test_refusals_of_one_account_do_not_admit_reused_examples` is expected to fail.

@@ -28,7 +28,7 @@ A stronger accomplice broke both rules: [F292](bug-F292-forgery-after-large-back
 
 **Cost.** Evidence takes twice the forward passes. A custom task gets the condition only if `compute_scores` returns the third column.
 
-**Still open.** A backdoor whose margin is below 3. In the reproduction `ordinary_backdoor_challenge_is_dismissed`, 2 of 8 survived in three of four runs, with median margins of 2.8, and none in the fourth.
+**Still open.** A backdoor whose margin is below 3. In the reproduction `ordinary_backdoor_challenge_is_dismissed`, 2 of 8 survived in four of five runs, with median margins of 2.8, and none in the other.
 Two is exactly the share that it tolerates. A cheater can aim for that. A lower margin was not tried, since forgeries are already near the threshold.
 
 **Tests.** In `tests/validation/test_backdoors.py`, `test_ordinary_backdoors_are_overturned` fails without the fix, and `test_backdoor_with_a_small_margin_is_overturned` is expected to fail.

@@ -43,6 +43,7 @@ It is not in the gate, because a validator that has just started, or does not au
 
 **Regression, fixed.** The first form also waived the fee for lateness. An independent, model-run attempt to break it stalled three turns until their deadline for free. Only the minimum
 fee is waived, and a late turn counts as a failure. So an honest turn that is both inconclusive and later than half of the slack pays for that, although it would once have been accepted.
+The same attempt noted that a network with only such refusals reported no stall. Twelve consecutive ones of three accounts report `gate_refusals`.
 
 **Tests.** In `tests/validation/test_incentives.py`, `test_poison_does_not_raise_the_loss_of_the_export[negate_training]` has +20% without the fix and 0% with it. Its case
 `train_on_wrong_labels` is expected to fail, with +32%. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.

@@ -175,7 +175,7 @@ class LedgerChecker:
         if event["type"] == "turn_refused" and "is_inconclusive" in event["suspicion"][
             "finding"
         ].get("values", {}):
-            turn["is_inconclusive"] = True
+            turn["is_waived"] = True
         elif turn and event["type"] in ("version_accepted", "turn_refused"):
             self._record_verdict(turn, is_refused=event["type"] == "turn_refused")
         is_verdict = event["type"] in ("version_accepted", "turn_refused", "turn_closed")
@@ -297,8 +297,6 @@ class LedgerChecker:
 
     def _list_valid_fees(self, turn: Json, time_ms: int) -> list[int]:
         """Follow docs/pipeline.md. Without a successor, the fee also depends on the tickets."""
-        if "is_inconclusive" in turn:
-            return [0]
         min_fee = 0 if "is_waived" in turn else turn["terms"]["withdrawal_fee"]
         if "promoted_ms" not in turn or "is_disrupted" in turn:
             return [min_fee]

@@ -9,6 +9,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.ledger_view import LedgerView
 from tests.ledger.driver import HOLDER, VALIDATORS, LedgerDriver
+from tests.ledger.test_refusal_rates import list_stall_codes
 
 
 def refuse_turn(driver, values, is_late=False):
@@ -44,3 +45,9 @@ def test_late_inconclusive_refusal_shortens_the_slack(driver):
     refuse_turn(driver, {"is_inconclusive": 1}, is_late=True)
     turn = refuse_turn(driver, {})
     assert turn.deadline_ms - turn.due_ms < driver.state.parameters.slack_ms
+
+
+def test_network_with_only_inconclusive_refusals_reports_a_stall(driver):
+    for _ in range(40):
+        refuse_turn(driver, {"is_inconclusive": 1})
+    assert list_stall_codes(driver) == ["gate_refusals"]

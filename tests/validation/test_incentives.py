@@ -95,9 +95,14 @@ def test_copy_or_poison_forfeits_its_deposit(name):
 
 
 @expect_failure("F70: deltas without new examples are paid")
-@pytest.mark.parametrize("name", ["history-mixture", "reused-data", "obfuscated-reused-data"])
+@pytest.mark.parametrize("name", ["history-mixture", "obfuscated-reused-data"])
 def test_delta_without_new_examples_earns_nothing(name):
     assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
+
+
+@expect_failure("F64: plain reuse of examples stays below the limit on cosines, and is paid")
+def test_plain_reuse_of_examples_earns_nothing():
+    assert max(result.credits for result in run_alternating_turns("reused-data")[1:]) <= 0
 
 
 @expect_failure("F71: the gate refuses honest collections of a single class as copies")

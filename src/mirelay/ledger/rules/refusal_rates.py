@@ -27,7 +27,11 @@ def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
 
 def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
     """Return whether the gate refused too many of the turns up to `last_turn_id`."""
-    refusals = _list_consecutive_refusals(state, last_turn_id, min_recipe_revision)
+    turns = map(state.turns.__getitem__, range(last_turn_id, 0, -1)[:_SEARCHED_TURN_COUNT])
+    unaccepted_turns = takewhile(
+        lambda turn: turn.version is None and turn.recipe_revision >= min_recipe_revision, turns
+    )
+    refusals = [turn for turn in unaccepted_turns if turn.refusal]  # Inconclusive ones too.
     account_count = len({turn.account_id for turn in refusals})
     if len(refusals) >= min(_MIN_REFUSAL_COUNTS) and account_count >= _MIN_ACCOUNT_COUNT:
         return True
