@@ -68,6 +68,7 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
+        self._refused_ids: list[int] = []  # Of the counted refusals since the last acceptance.
         self._refusal_counts: Counter[str] = Counter()  # Consecutive ones, by account.
         self._verdicts: list[tuple[int, str | None]] = []  # With the account of a counted refusal.
 
@@ -192,6 +193,10 @@ class LedgerChecker:
         counts[account_id] = counts[account_id] + 1 if is_refused else 0
         is_counted = 1 <= counts[account_id] <= 3
         self._verdicts.append((turn_id, account_id if is_counted else None))
+        recent_ids = [key for key in self._refused_ids if is_refused and key > turn_id - 512]
+        self._refused_ids = recent_ids + [turn_id] * is_counted
+        if len(self._refused_ids) >= 12:
+            turn["is_waived"] = True
         for length, min_count in ((12, 12), (128, 32)):
             ids = [item for key, item in self._verdicts[-length:] if item and key > turn_id - 512]
             if is_counted and len(ids) >= min_count and len(set(ids)) >= 3:
