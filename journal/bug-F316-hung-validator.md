@@ -41,3 +41,7 @@ every validator of a large model may be slow.
 runs two per hour. A validator that is slow only in audits keeps them. No protocol change.
 
 **Test.** `tests/scheduling/test_slow_validators.py`.
+
+The same attempt suspected a false alarm: a review that a gate had paused counted as a pending call, so the gate's
+download was no progress. Paused threads are now ignored. `test_download_is_progress_beside_a_paused_review` shows it; it
+was not reproduced on real processes.

@@ -12,7 +12,7 @@ import pytest
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.records import Outcome
-from mirelay.validator import jobs
+from mirelay.validator import health, jobs
 from mirelay.validator.secret_data import load_secret_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.worker import PausableRunner
@@ -136,3 +136,21 @@ def test_rotated_file_may_be_partial_or_have_another_suffix(tmp_path):
         load_secret_data(*arguments)
     path.write_text("complete abc")
     assert load_secret_data(*arguments).path == path
+
+
+@pytest.mark.parametrize(("is_paused", "expected_time_s"), [(True, 55), (False, 15)])
+async def test_download_is_progress_beside_a_paused_review(monkeypatch, is_paused, expected_time_s):
+    downlink = SimpleNamespace(time_s=0, total_bytes=0)
+
+    async def advance_time(duration_s):
+        downlink.time_s += duration_s
+        downlink.total_bytes = min(downlink.time_s, 40)
+
+    monkeypatch.setattr(health, "asyncio", SimpleNamespace(sleep=advance_time))
+    monkeypatch.setattr(health, "time", SimpleNamespace(monotonic=lambda: downlink.time_s))
+    worker = SimpleNamespace(step_count=0, pending_call_count=1, may_run=threading.Event())
+    if not is_paused:
+        worker.may_run.set()
+    client = SimpleNamespace(link=SimpleNamespace(downlink=downlink))
+    await health.ValidatorHealth(client, [worker], 0)._wait_for_timeout()
+    assert downlink.time_s == expected_time_s

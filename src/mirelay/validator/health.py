@@ -75,9 +75,9 @@ class ValidatorHealth:
         while time.monotonic() - progress_time < self._timeout_s:
             step_count, total_bytes = self._count_steps(), downlink.total_bytes
             await asyncio.sleep(_CHECK_INTERVAL_S)
-            # Downloads of new versions continue beside a thread that hangs.
+            # Downloads of new versions continue beside a thread that hangs. A paused one waits.
             is_downloading = total_bytes != downlink.total_bytes and not any(
-                worker.pending_call_count for worker in self._workers
+                worker.pending_call_count and worker.may_run.is_set() for worker in self._workers
             )
             if is_downloading or step_count != self._count_steps():
                 progress_time = time.monotonic()
