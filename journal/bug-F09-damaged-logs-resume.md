@@ -31,3 +31,6 @@ neither send nor count it.
 
 **Tests.** `tests/replica/test_log_loss.py::test_damaged_majority_resumes_only_after_the_loss_is_accepted`,
 `tests/replica/test_disk_trust.py`, `tests/end_to_end/test_damaged_logs.py`.
+
+**An independent, model-run attempt to break the fix** moved a whole cluster to other machines and back. The old counters then counted as lost writes, and nobody was
+elected. A file beside the counter now has its term. A disk with a later term has run elsewhere, and only recovers (`tests/replica/test_disk_trust.py`).

@@ -59,3 +59,14 @@ def test_disks_that_are_slower_than_the_timeout_still_commit():
     index = cluster.propose_payload(leader_id, b"entry")
     cluster.run_until(lambda: len(cluster.checker.history) >= index, 600_000, step_ms=100)
     assert cluster.checker.history[index - 1].payload == b"entry"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F370: any progress keeps a leader")
+def test_leader_with_a_narrow_uplink_is_replaced_within_five_minutes():
+    cluster, leader_id, follower_ids = start_cluster()
+    propose_unavailable_blob(cluster, leader_id)
+    for _ in range(300):
+        for follower_id in follower_ids:
+            cluster.get_node(follower_id).record_fetched_bytes(30_000)
+        cluster.run_for(1000)
+    assert not cluster.get_node(leader_id).is_leader

@@ -25,6 +25,7 @@ async def test_copy_of_a_directory_is_another_device(network, tmp_path):
     await asyncio.sleep(0.05)  # File times advance with the kernel's tick.
     assert read_device_id(shutil.copytree(state.path, tmp_path / "copy")) != device_id
     (state.path / "lock").chmod(0o600)  # As the entry point of a container may do.
+    (state.path / "lock").chmod(0o600)
     assert read_device_id(state.path) == device_id
 
 

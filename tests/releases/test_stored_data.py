@@ -33,6 +33,7 @@ from mirelay.protocol.entries import (
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.records import Outcome
+from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -124,7 +125,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
     # No release can have stored an activation until one has two rules versions of format 2.
     unreleased_tags = {"accept_restore", "activate_rules", "rules_activated"}
-    assert {*Outcome, *tags} - stored == unreleased_tags
+    assert {*Outcome, *tags} - stored == (unreleased_tags if MAX_RULES_VERSION == 3 else set())
 
 
 def test_backup_restores(directory):

@@ -45,7 +45,7 @@ async def test_salvaged_log_is_not_trusted_until_it_has_recovered(log_path, coun
 
 
 def test_lost_write_stays_recorded_after_the_counter_is_cleared(log_path, counter):
-    counter.record_state(HardState(write_id=WriteId(5, 3)))
+    counter.record_state(HardState(HARD_STATE.term, write_id=WriteId(5, 3)))
     with closing(SqliteLogStore(log_path)) as log:
         assert not trust.check_disk(log, counter, False)
         assert read_log_loss(log_path) == LogLoss()
@@ -74,3 +74,10 @@ def test_start_stores_the_commit_index_that_the_entries_prove(
         trust.restore_commit_index(log, replica_count)
     with closing(SqliteLogStore(log.path)) as log:
         assert log.load_hard_state() == HardState(1, None, expected_index, WriteId(5, 1))
+
+
+def test_disk_that_returns_from_another_machine_recovers_without_a_loss(log_path, counter):
+    counter.record_state(HardState(HARD_STATE.term - 1, write_id=WriteId(4, 9)))
+    with closing(SqliteLogStore(log_path)) as log:
+        assert not trust.check_disk(log, counter, False)
+    assert read_log_loss(log_path) is None

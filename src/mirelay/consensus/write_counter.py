@@ -26,6 +26,7 @@ from mirelay.consensus.log import HardState, WriteId
 from mirelay.storage.files import write_file_atomically
 
 COUNTER_FORMAT_VERSION = 1
+_TERM_SUFFIX = ".term"  # A file of its own, because the released counter has two fields.
 _SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
@@ -66,6 +67,13 @@ class WriteCounter:
         has_record = self._path is not None and self._path.exists()
         return has_record and not self.is_disk_current(hard_state)
 
+    def is_superseded(self, hard_state: HardState) -> bool:
+        """Whether the disk has entered a later term, on a machine with another counter."""
+        try:
+            return hard_state.term > int(Path(f"{self._path}{_TERM_SUFFIX}").read_bytes())
+        except (FileNotFoundError, ValueError):
+            return False
+
     def is_disk_current(self, hard_state: HardState) -> bool:
         if self._path is None:
             return False
@@ -81,6 +89,9 @@ class WriteCounter:
             return
         # systemd deletes a user's files in /dev/shm when that user logs out.
         self._path.parent.mkdir(mode=0o700, exist_ok=True)
+        if self._recorded_state is None or self._recorded_state.term != hard_state.term:
+            term_path = Path(f"{self._path}{_TERM_SUFFIX}")
+            write_file_atomically(term_path, b"%d" % hard_state.term, mode=0o600)
         data = msgspec.json.encode((COUNTER_FORMAT_VERSION, hard_state.write_id))
         write_file_atomically(self._path, data, mode=0o600)
         self._recorded_state = hard_state
@@ -89,3 +100,4 @@ class WriteCounter:
         self._recorded_state = None
         if self._path is not None:
             self._path.unlink(missing_ok=True)
+            Path(f"{self._path}{_TERM_SUFFIX}").unlink(missing_ok=True)

@@ -39,7 +39,9 @@ def open_write_counter(config: ReplicaConfig) -> WriteCounter:
 def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) -> bool:
     """Return whether the replica may vote at once, instead of recovering first."""
     loss, last_index = read_log_loss(log.path), log.get_last_index()
-    if loss is None and last_index > 0 and counter.has_lost_writes(log.load_hard_state()):
+    hard_state = log.load_hard_state()
+    has_lost_writes = counter.has_lost_writes(hard_state) and not counter.is_superseded(hard_state)
+    if loss is None and last_index > 0 and has_lost_writes:
         record_log_loss(log.path, loss := LogLoss())  # The counter is cleared below.
     is_damaged = loss is not None and not loss.is_accepted
     if is_overridden and (is_damaged or last_index == 0):
