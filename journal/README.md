@@ -4,6 +4,12 @@ One entry for each design decision: the problem, the options with their numbers,
 describes the code of its time. [docs/](../docs) describes the present, and has the current figures.
 "Design prototypes" are the experiments that preceded this code.
 
+## Bugs
+
+Each `bug-F*.md` file has one bug: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
+Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. The [known issues](../README.md#known-issues)
+list the open ones. [Fault schedules](fault-schedules.md) describes what the simulators had missed, and [the final runs](final-runs.md) has each long test's results.
+
 ## Ledger and replicas
 
 - [Consensus](consensus.md): why Raft is written here, and how old or empty disks recover.

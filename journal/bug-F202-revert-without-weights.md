@@ -23,3 +23,7 @@ undone, because the replicas did have it.
 
 **An independent, model-run attempt to break the fix** found two faults of the optional checkpoint. It was optional although saved versions were built on it, so `backup verify`
 passed without it; now only a childless revert is optional. And a dead peer, which could not deny having it, kept the others `repairing`; now any failed download is ignored for it.
+
+The revert's check leaves the restored weights in the snapshot cache. `test_replica_without_a_base_checkpoint_is_not_current` then failed
+now and then, because the replica repaired its damaged checkpoint from that cache. The test now deletes the snapshot. A first correction also
+waited for the archive's deletions before the revert. A second reader objected that this removed an overlap, and it passed 12 of 12 runs without.

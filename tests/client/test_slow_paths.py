@@ -167,6 +167,19 @@ async def test_turn_continues_if_the_checkpoint_cannot_be_stored(mock, tmp_path,
     assert "No space left" in caplog.text
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F395: the index was only in memory")
+async def test_index_of_a_turn_on_a_full_disk_survives_a_restart(mock, tmp_path):
+    class FullCheckpointFile(CheckpointFile):
+        def advance_checkpoint(self, checkpoint):
+            raise OSError("No space left on device")
+
+    async with mock.create_client(checkpoint_file=FullCheckpointFile(tmp_path, "accept")) as client:
+        client.retry_policy.record_presence_reply(REPLY)
+        await client.submit_request(KEY, JoinQueue())
+    async with mock.create_client(checkpoint_file=CheckpointFile(tmp_path, "accept")) as restarted:
+        assert restarted.index >= client.index
+
+
 async def test_slow_page_of_versions_survives_concurrent_heartbeats(mock, client):
     async def overtake_response(request, handler):
         index, response = len(mock.entries), await answer_poll(request, handler)

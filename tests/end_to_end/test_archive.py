@@ -201,7 +201,6 @@ async def archive_restored_version(network, directory, monkeypatch):
     """Version 6 restores version 2, which is archived. The archive is then lost."""
     async with serve_directory(directory, monkeypatch) as (location, url):
         await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
-        await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
         await network.operator.revert_version(3, "Test")
         network.versions = await network.client.get_versions(0)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4, 6))

@@ -2,18 +2,19 @@
 
 import shutil
 
+import pytest
+
 from mirelay.client.network_client import NetworkClient
 from mirelay.operator.health import fetch_replica_health
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
-async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
-    start_network, tmp_path
-):
-    network = await start_network(3)
+async def restore_older_then_newer_backup(network, tmp_path):
+    """Return the receipt of a request that only the newer backup has."""
     cluster = network.cluster
     await back_up_network(network)
     receipts = [await network.operator.fund_pool(777) for _ in range(3)]
@@ -29,6 +30,23 @@ async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
         lambda: fetch_replica_health(network.client, [0]),
         lambda replicas: replicas[0].status and replicas[0].status.has_history_conflict,
     )
+    return receipts[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="F203: the running history wins")
+async def test_newer_backup_wins_by_itself(start_network, tmp_path):
+    network = await start_network(3)
+    receipt = await restore_older_then_newer_backup(network, tmp_path)
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        assert await client.get_receipt(receipt.request_id) == receipt
+
+
+async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
+    start_network, tmp_path
+):
+    network = await start_network(3)
+    cluster = network.cluster
+    receipt = await restore_older_then_newer_backup(network, tmp_path)
     for command in ("status", "accept-restore"):
         arguments = ("network", command, "--directory", network.operator.directory)
         exit_code, *outputs = await run_mirelay_process(*arguments)
@@ -40,4 +58,4 @@ async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
         shutil.rmtree(network.get_data_directory(replica_id).root)
     cluster.start_nodes(Role.REPLICA)
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
-        assert await client.get_receipt(receipts[-1].request_id) == receipts[-1]
+        assert await client.get_receipt(receipt.request_id) == receipt

@@ -123,7 +123,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
     unions = (commands.Command, commands.Request, events.Event)
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
-    # No release can have stored an activation until one has two rules versions of format 2.
+    # These tags need rules version 3, which no release has stored. Its release needs an archive.
     unreleased_tags = {"accept_restore", "activate_rules", "rules_activated"}
     assert {*Outcome, *tags} - stored == (unreleased_tags if MAX_RULES_VERSION == 3 else set())
 
