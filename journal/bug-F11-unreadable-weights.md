@@ -22,3 +22,10 @@ before safetensors maps it, because an unreadable mapped page raises SIGBUS. I d
 **Cost.** One `stat` for each write to the blob store.
 
 **Tests.** `storage/test_damage.py`, `replica/test_blob_errors.py`, and the last two of `end_to_end/test_rebuild_faults.py`.
+
+**An independent, model-run attempt to break the fix** found two more sites (the reproduction
+`unreadable_disposable_file_blocks_start`). EBADMSG for the inode of a cached snapshot, and EIO for `store/format`, failed the start,
+although garbage in those files did not. The cache opens without such a snapshot and leaves its file alone, because a deletion would
+probably fail too. An unreadable marker counts as damaged, and the store rewrites it. As with garbage, an unreadable marker of a later
+format would go unnoticed, but every blob is verified by its hash. The tests, in `storage/test_damage.py`, are
+`test_cache_opens_without_a_snapshot_whose_inode_is_unreadable` and `test_unreadable_format_marker_is_replaced`.

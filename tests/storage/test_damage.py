@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from mirelay.storage.blobs import BlobStore
+from mirelay.storage.blobs import BlobStore, check_format_marker
 from mirelay.storage.snapshots import SnapshotCache
 from tests.support.faults import flip_bit
 from tests.support.models import create_stub_model
@@ -45,6 +45,33 @@ def test_unreadable_snapshot_is_absent(tmp_path, monkeypatch, error_number):
     fail_reads(monkeypatch, cache.save(weights, weights.compute_hash()), error_number)
     assert cache.load(weights.compute_hash()) is None
     assert cache.list_hashes() == []
+
+
+@pytest.mark.parametrize("error_number", DAMAGE_ERRNOS)
+def test_cache_opens_without_a_snapshot_whose_inode_is_unreadable(
+    tmp_path, monkeypatch, error_number
+):
+    weights = create_stub_model().weights
+    path = SnapshotCache(tmp_path).save(weights, weights.compute_hash())
+    (damaged_path := path.with_stem("0" * 64)).touch()
+    stat_file = Path.stat
+
+    def stat_other_file(self, **keywords):
+        if self == damaged_path:
+            raise OSError(error_number, "unreadable")
+        return stat_file(self, **keywords)
+
+    monkeypatch.setattr(Path, "stat", stat_other_file)
+    assert SnapshotCache(tmp_path).list_hashes() == [weights.compute_hash()]
+
+
+@pytest.mark.parametrize("error_number", DAMAGE_ERRNOS)
+def test_unreadable_format_marker_is_replaced(tmp_path, monkeypatch, error_number):
+    blob_hash = BlobStore(tmp_path).put(b"data")
+    fail_reads(monkeypatch, tmp_path / "format", error_number)
+    assert not check_format_marker(tmp_path)
+    assert BlobStore(tmp_path).read(blob_hash) == b"data"
+    assert check_format_marker(tmp_path)
 
 
 def test_exhausted_descriptors_are_no_damage(tmp_path, monkeypatch):

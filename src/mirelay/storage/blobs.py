@@ -281,7 +281,12 @@ def _hash_file(path: Path) -> str:
 def check_format_marker(directory: Path) -> bool:
     """Return False if the store's marker is absent or damaged. Raise for an unknown version."""
     path = directory / _FORMAT_FILE
-    marker = path.read_bytes() if path.exists() else b""
+    try:
+        marker = path.read_bytes()
+    except OSError as error:
+        if not is_unreadable_file_error(error):
+            raise
+        return False
     if not re.fullmatch(rb"mirelay blob store \d+\n", marker):
         return False
     if marker != FORMAT_MARKER:

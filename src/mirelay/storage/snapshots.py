@@ -74,9 +74,14 @@ class SnapshotCache:
         remove_temporary_files(directory)
         # Recency is kept in memory, so a clock jump cannot evict the newest entry. Modification
         # times only order the entries of an earlier process.
-        hashes = list_hash_names(directory, _SUFFIX)
-        hashes.sort(key=lambda weights_hash: self._build_path(weights_hash).stat().st_mtime_ns)
-        self._recency = OrderedDict.fromkeys(hashes)
+        mtimes_ns: dict[str, int] = {}
+        for weights_hash in list_hash_names(directory, _SUFFIX):
+            try:
+                mtimes_ns[weights_hash] = self._build_path(weights_hash).stat().st_mtime_ns
+            except OSError as error:
+                if not is_unreadable_file_error(error):
+                    raise
+        self._recency = OrderedDict.fromkeys(sorted(mtimes_ns, key=mtimes_ns.__getitem__))
         self._evict_excess(self._max_count)
 
     def save(self, weights: Weights, weights_hash: str) -> Path:
