@@ -17,3 +17,6 @@ named a later index.
 **Cost.** The flag always makes the replica recover, so using it on an intact single replica holds payouts until a confirmation.
 
 **Test.** `tests/replica/test_log_loss.py::test_accepted_loss_resumes_from_any_index_after_a_submission`.
+
+**An independent, model-run attempt to break the fix** found that a refused turn was not voided. See
+[F06](bug-F06-catching-up-survivor.md).

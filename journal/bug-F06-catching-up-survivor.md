@@ -32,3 +32,17 @@ are. The operator copies them from the archive, as the status says. Only the sim
 **Tests.** In `tests/replica/test_log_loss.py`: `test_survivor_that_was_catching_up_loses_no_entry`,
 `test_blob_is_not_abandoned_while_a_silent_replica_may_have_it` and
 `test_survivor_that_cannot_repair_a_committed_blob_votes_for_a_newer_backup`.
+
+**An independent, model-run attempt to break the fix** ended a log between a gate's refusal and its confirmation (the reproduction
+`refused_turn_keeps_abandoned_blob`). The turn stayed `refused` with its deposit locked, and `backup create` failed on a replica that
+reported no missing blob. The replica abandoned the segments of every open submission, but the leader voided only pending turns.
+
+- Under rules version 3, the leader voids such a refused turn too. The deposit is refunded, whatever the lost confirmation found.
+- The ledger permits that only with the single reason `outage`. I rejected permitting every `void_turn`: a gate timeout can follow the
+  refusal in one entry, and would let a cheater escape the confirmation.
+- It issues no priority ticket, and the receipt names none, because the turn had already left the pipeline.
+- **Open under rules version 2**, where no command of the leader closes a refused turn. By reading, the state lasts until the
+  confirmation times out or the operator activates version 3.
+
+The tests are `test_refused_turn_is_voided_if_its_segment_is_abandoned`, whose case for rules version 2 is expected to fail, and
+`tests/ledger/test_voided_refusals.py`.

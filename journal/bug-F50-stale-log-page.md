@@ -18,3 +18,6 @@ a page that is lost later.
 **Cost.** One binary search in memory for each entry that is read.
 
 **Test.** `tests/consensus/test_log_file_faults.py::test_replaced_entries_of_a_stale_page_are_never_read`.
+
+**An independent, model-run attempt to break the fix** saw `backup create` refuse the stale page, and the salvage end before it.
+The recovery after that exposed [F385](bug-F385-lost-commit-index.md).

@@ -4,13 +4,15 @@ from unittest.mock import patch
 
 import pytest
 
-from mirelay.protocol import commands
+from mirelay.protocol import commands, rules_versions
+from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
+from mirelay.protocol.subjects import compute_subject_hash
 from mirelay.replica.disk.commit_index import infer_commit_index
 from tests.consensus import simulator as consensus_simulator
 from tests.consensus.salvage import salvage_log
 from tests.deterministic import disasters, simulator
-from tests.deterministic.network_definition import OPERATOR_KEY
+from tests.deterministic.network_definition import OPERATOR_KEY, create_member
 from tests.replica.test_core import HOLDER, SEGMENT, SUBMISSION, Network
 
 
@@ -93,6 +95,58 @@ def test_accepted_loss_resumes_from_any_index_after_a_submission(replica_count, 
     disasters.wait_for_recovery(network)
     network.lose_power()  # No disk records the commit of the last entry yet.
     assert not require_recovery(network, entries[last_index - 1]).pending_turns
+
+
+def test_running_followers_do_not_wait_for_a_lost_commit_index():
+    network = Network()
+    entries, commit_index = network.checker.chain.entries, commit_fundings(network, 60)
+    disasters.stop_world(network)
+    for machine in network.followers:
+        disasters.erase_disk(machine)
+    with patch("mirelay.consensus.leader.MAX_BATCH_ENTRIES", 1):
+        disasters.start_machines(network)
+        nodes = [machine.process.node for machine in network.followers]
+        network.run_until(lambda: all(node.last_index for node in nodes), step_ms=1)
+    network.stop_machine(network.leader)
+    network.run_for(10_000)
+    assert not any(machine.process.core.is_serving for machine in network.followers)
+    last_index = commit_index - 30
+    assert all(node.last_index < last_index for node in nodes)
+    salvage_machine(network.leader, last_index)
+    disasters.accept_data_loss(network, network.leader)
+    assert require_recovery(network, entries[last_index - 1]).index < commit_index - 10
+
+
+NEEDS_RULES_3 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F06: rules version 2 cannot void a refused turn"
+)
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "rules_version"), [(1, 3), (3, 3), pytest.param(1, 2, marks=NEEDS_RULES_3)]
+)
+def test_refused_turn_is_voided_if_its_segment_is_abandoned(replica_count, rules_version):
+    with patch.object(rules_versions, "MAX_RULES_VERSION", rules_version):
+        network = Network(replica_count)
+    entries, state = network.checker.chain.entries, network.leader.process.core.get_ledger().state
+    network.commit_request(HOLDER, SUBMISSION)
+    validator_key = create_member(Role.VALIDATOR, 0).public_key
+    report = commands.ReportGate(1, compute_subject_hash(state.turns[1]), Reason("no_benefit"))
+    network.commit_request(validator_key, report)
+    last_index = commit_fundings(network, 3) - 1
+    assert network.get_turn_state() == "refused"
+    disasters.stop_world(network)
+    salvage_machine(network.leader, last_index)
+    del network.leader.blob_sizes[SEGMENT.hash]
+    for machine in network.followers:
+        disasters.erase_disk(machine)
+    disasters.start_machines(network)
+    disasters.accept_data_loss(network, network.leader)
+    network.run_until(network.has_converged, step_ms=50)
+    commit_fundings(network, 1)
+    assert network.get_turn_state() == "closed"
+    settlement = require_recovery(network, entries[last_index - 1]).turns[1].settlement
+    assert (settlement.outcome, settlement.forfeited) == ("voided", 0)
 
 
 @pytest.mark.parametrize("is_backup_newer", [False, True])

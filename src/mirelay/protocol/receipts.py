@@ -129,6 +129,7 @@ def _describe_evidence(turn: Turn, is_first_void: bool | None) -> Iterator[str]:
         if (
             settlement.outcome is Outcome.VOIDED
             and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
+            and turn.refusal is None
         ):
             ticket = _VOID_TICKETS[is_first_void]
             yield f"Unless the account was excluded, that entry issued {ticket}."

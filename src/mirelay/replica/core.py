@@ -390,10 +390,10 @@ class ReplicaCore:
         if not node.is_active or self.applied_index < node.commit_index:
             return False
         # A new leader's commit index can be outdated until it commits an entry of its own term.
+        # An entry of a later term follows `request.commit_index`, unless a disaster has lost it.
         return node.is_ready_leader or (
             request is not None
-            and self.applied_index >= request.commit_index
-            and self._applied_term >= request.term
+            and (self._applied_term, self.applied_index) >= (request.term, request.commit_index)
         )
 
     def _collect_receipts(self, entries: list[LedgerEntry]) -> list[RequestOutcome]:

@@ -9,11 +9,11 @@ from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.deadlines import has_expired_deadline
+from mirelay.ledger.rules.turns import LOST_SEGMENT_REASONS, is_voidable_refusal
 from mirelay.protocol import events
 from mirelay.protocol.commands import REQUEST_DECODER, LeaderCommand, OpenChallenge, VoidTurn
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -164,11 +164,12 @@ class Proposer:
             self._challenge_deadlines_ms[request_id] = deadline_ms
 
     def _void_abandoned_turns(self) -> list[VoidTurn]:
-        """A leader lacks the segment of a pending turn only after a `BlobAbandonment`."""
-        inventory = self._inventory
+        """A leader lacks the segment of an open turn only after a `BlobAbandonment`."""
+        inventory, state = self._inventory, self._state
+        refused_turns = [turn for turn in state.open_turns if is_voidable_refusal(state, turn)]
         return [
-            VoidTurn(turn.turn_id, (Reason("outage"),))
-            for turn in self._state.pending_turns
+            VoidTurn(turn.turn_id, LOST_SEGMENT_REASONS)
+            for turn in refused_turns + state.pending_turns
             if turn.submission is not None
             and not all(
                 inventory.is_stored(blob) or inventory.is_missing(blob.hash)

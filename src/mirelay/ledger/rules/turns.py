@@ -10,6 +10,8 @@ from mirelay.protocol.events import Event
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Turn, TurnState
 
+LOST_SEGMENT_REASONS = (Reason("outage"),)
+
 
 def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
     if state.get_turn(turn_id).account_id != account_id:
@@ -67,10 +69,18 @@ def record_disruption(state: LedgerState, command: commands.RecordDisruption) ->
     return [events.TurnDisrupted(turn.turn_id)]
 
 
+def is_voidable_refusal(state: LedgerState, turn: Turn) -> bool:
+    return turn.state is TurnState.REFUSED and state.rules_version >= 3
+
+
 def void_turn(state: LedgerState, command: commands.VoidTurn) -> list[Event]:
     turn = state.get_turn(command.turn_id)
-    if turn not in state.pending_turns:
+    # A gate timeout can follow the refusal in one entry, and must not prevent the confirmation.
+    is_refusal = command.reasons == LOST_SEGMENT_REASONS and is_voidable_refusal(state, turn)
+    if not is_refusal and turn not in state.pending_turns:
         raise RequestError(
             ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is {turn.state} and cannot be voided."
         )
-    return close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
+    result = close_turn(state, turn, Outcome.VOIDED, "network_fault", command.reasons)
+    # A refused turn has already left the pipeline, so its author gets no priority ticket.
+    return [item for item in result if not (is_refusal and isinstance(item, events.TicketIssued))]
