@@ -21,3 +21,10 @@ plan and exits with 1, since the entry can still be truncated: only a run that f
 log of an upgraded one.
 
 **Test.** `tests/end_to_end/test_revocation.py::test_reboot_during_a_replacement_yields_the_successor`.
+
+**An independent, model-run attempt to break the fix** found that this path wrote a deployed key again ([F23](bug-F23-leftover-plan.md)). It
+also suspected, by reading, that the path ignores `--host` and `--port`. A test confirmed that: a repetition with another port wrote the
+plan's directory and did not mention the address.
+- Fix: both paths share one check, which refuses an address that differs from the plan's before anything is written. The logged entry
+  names the plan's address, so the new one cannot be adopted. The check has no cost.
+- Test: `tests/end_to_end/test_leaderless_replacement.py::test_address_that_differs_from_the_plan_is_refused`.

@@ -94,16 +94,15 @@ async def replace_replica(
             "The only replica cannot be replaced, because no other one holds the ledger. "
             "Move its directory to the new machine, or restore a backup there."
         )
-    async with _start_replacement(operator, Role.REPLICA, index, output_directory) as replacement:
+    async with _start_replacement(
+        operator, Role.REPLICA, index, output_directory, address_fields
+    ) as replacement:
         unfinished = replacement.unfinished_plan
         addresses = [_parse_address(member) for member in replacement.replicas]
         previous = replacement.planned_address or addresses[index]
         address = msgspec.convert({**asdict(previous), **address_fields}, ReplicaSpecification)
-        if unfinished is not None and address != previous:
-            raise ReplacementError(
-                f"An unfinished replacement of replica {index} has the address {previous}. "
-                "Complete it by repeating the command without an address."
-            )
+        if unfinished is not None:
+            _require_planned_address(index, previous, address_fields)
         addresses[index] = address
         check_distinct_ports(addresses)
         plan = unfinished or replacement.create_plan(address)
@@ -117,7 +116,9 @@ async def replace_replica(
 async def replace_validator(
     operator: Operator, index: int, output_directory: Path, secret_data: Path
 ) -> Member:
-    async with _start_replacement(operator, Role.VALIDATOR, index, output_directory) as replacement:
+    async with _start_replacement(
+        operator, Role.VALIDATOR, index, output_directory, {}
+    ) as replacement:
         plan = replacement.unfinished_plan or replacement.create_plan(None)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             secret_data = await replacement.pack_secret_data(secret_data, Path(name))
@@ -270,11 +271,15 @@ def _create_writer(operator: Operator, replicas: Iterable[Member], plan: _Plan) 
 
 @asynccontextmanager
 async def _start_replacement(
-    operator: Operator, role: Role, index: int, output_directory: Path
+    operator: Operator,
+    role: Role,
+    index: int,
+    output_directory: Path,
+    address_fields: Mapping[str, object],
 ) -> AsyncIterator[_Replacement]:
     with lock_directory(operator.directory):
         await _deliver_awaited_successor(
-            operator, _PlanFile(operator, role, index), output_directory
+            operator, _PlanFile(operator, role, index), output_directory, address_fields
         )
         async with operator.connect_unconfirmed() as client:
             status = await client.get_status()
@@ -297,7 +302,10 @@ async def _start_replacement(
 
 
 async def _deliver_awaited_successor(
-    operator: Operator, plan_file: _PlanFile, output_directory: Path
+    operator: Operator,
+    plan_file: _PlanFile,
+    output_directory: Path,
+    address_fields: Mapping[str, object],
 ) -> None:
     """Write the plan's directory and raise, if its entry has fenced a voter and nobody leads."""
     plan = plan_file.load_plan()
@@ -313,6 +321,14 @@ async def _deliver_awaited_successor(
             if time.monotonic() > deadline:
                 break
             await asyncio.sleep(_POLL_INTERVAL_S)
+    if plan.is_delivered and not plan.has_key_in(output_directory):
+        raise ReplacementError(
+            f"The ledger has no leader, so replica {plan.member.index} cannot get a new key, and "
+            "its last key was written to an earlier output directory. Start all other replicas, "
+            "and that directory unless you want to revoke its key. Then repeat this command. If "
+            f"that directory never appeared, first set is_delivered to false in {plan_file.path}."
+        )
+    _require_planned_address(plan.member.index, plan.address, address_fields)
     if not plan.has_key_in(output_directory):
         with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
             writer = _create_writer(operator, plan.replicas, plan)
@@ -324,6 +340,16 @@ async def _deliver_awaited_successor(
         "old process for good, start a copy of that directory and all other replicas, and then "
         "repeat this command."
     )
+
+
+def _require_planned_address(
+    index: int, address: ReplicaSpecification, address_fields: Mapping[str, object]
+) -> None:
+    if msgspec.convert({**asdict(address), **address_fields}, ReplicaSpecification) != address:
+        raise ReplacementError(
+            f"An unfinished replacement of replica {index} has the address {address}. "
+            "Complete it by repeating the command without an address."
+        )
 
 
 async def _fetch_statuses(client: NetworkClient) -> list[ReplicaStatus]:
