@@ -22,3 +22,12 @@ file's hash, nothing can detect such an edit.
 **Cost.** One hash for each payment of a lost batch. No format changes.
 
 **Test.** `tests/operator/test_payouts.py::test_foreign_file_is_refused_and_not_recorded`.
+
+**An independent, model-run attempt to break the fix** showed that a later batch can detect such an edit, and did so too late (the reproduction
+`truncated_batch_is_recorded`). A copy of batch 1 lacked its last row, and there was no hash file. The exporter recorded it, blamed the
+intact batch 2, and then refused the right batch 1, because it recorded each file before it read the next.
+- Fix: it checks all consecutive files of lost batches before it records the first, also those beyond the requested number, and the error
+  names the earlier files too. The refusal for a missing file also precedes the first record.
+- Cost: a wrong later file blocks the recording of an intact earlier one, until it is replaced.
+- [F302](bug-F302-edited-payout-file.md) remains: the edit passes if no later file in the directory pays the same account.
+- Test: `tests/operator/test_edited_payout_files.py::test_later_files_are_checked_before_a_lost_batch_is_recorded`.

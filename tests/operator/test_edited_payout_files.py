@@ -32,3 +32,39 @@ async def test_edited_last_row_is_not_recorded(tmp_path, name, changes):
         await export_payouts(machine, 2, is_confirmed_unpaid=True)
     path.write_bytes(encode_payments(1, [first, last]))
     assert (await export_payouts(machine, 2, is_confirmed_unpaid=True)).payments == []
+
+
+@pytest.mark.parametrize(
+    ("number", "present_numbers", "message"),
+    [
+        *((number, (2, 3), r"payouts-2\.csv is not.*payouts-1\.csv") for number in (1, 2, 4)),
+        (4, (), "the ledger lacks batch 2"),
+        (2, (3,), r"payouts-3\.csv exists"),
+    ],
+)
+async def test_later_files_are_checked_before_a_lost_batch_is_recorded(
+    tmp_path, number, present_numbers, message
+):
+    driver = LedgerDriver.create_funded()
+    entry_count, payments = len(driver.entries), {}
+    for current in (1, 2, 3):
+        withdraw_credits(driver, 10)
+        withdraw_credits(driver, 7)
+        export = await export_payouts(MockMachine(driver, tmp_path / "exporter"), current)
+        payments[current] = export.payments
+    restore_ledger(driver, entry_count)
+    withdraw_credits(driver, 60)
+    machine = MockMachine(driver, tmp_path / "other")
+    (directory := machine.directory / "payouts").mkdir(parents=True)
+
+    def write_files(batches):
+        for current, rows in batches.items():
+            (directory / f"payouts-{current}.csv").write_bytes(encode_payments(current, rows))
+
+    write_files({1: payments[1][:1]} | {item: payments[item] for item in present_numbers})
+    with pytest.raises(PayoutError, match=message):
+        await export_payouts(machine, number)
+    assert not driver.state.payout_batches
+    write_files(payments)
+    (payment,) = (await export_payouts(machine, 4, is_confirmed_unpaid=True)).payments
+    assert payment.amount == 9

@@ -79,6 +79,12 @@ class PayoutBook:
         for payment in payments:
             self._paid_totals[payment.account_id] += payment.amount
 
+    def copy_paid_totals(self) -> "PayoutBook":
+        """Return a book without withdrawals, which suffices for `is_next_batch`."""
+        book = PayoutBook(self._network_id, ())
+        book._paid_totals = self._paid_totals.copy()
+        return book
+
     def is_next_batch(self, payments: Sequence[Payment]) -> bool:
         """Whether `payments` exist, and their ids continue the paid totals of this network."""
         amounts: Counter[str] = Counter()
@@ -123,26 +129,20 @@ class _Exporter:
         batches = await _read_pages(self._client.get_payout_batches)
         withdrawals = await _read_pages(self._client.get_withdrawals)
         book = PayoutBook(self._client.network_id, withdrawals)
+        lost_batches: dict[int, list[Payment]] = {}
         for current in range(1, number + 1):
             is_new = False
+            if current == len(batches) + 1:
+                lost_batches = self._load_lost_batches(book, current, number)
             if current <= len(batches):
                 payments = self._recover_payments(book, batches[current - 1])
-            elif (archived := self._load_payments(current)) is not None:
+            elif current in lost_batches:
                 # A restore has removed the batch. It pays no further withdrawal of this ledger.
-                payments = archived
-                self._require_next_batch(book, current, payments)
-                self._require_stored_hash(current, payments)
+                payments = lost_batches[current]
                 await self._record_batch(
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
-            elif current < number:
-                raise PayoutError(
-                    f"Batch {number} cannot follow, because the ledger lacks batch {current}. If "
-                    f"that was exported before the ledger was restored, copy its file to "
-                    f"{self._get_path(current)}. Otherwise export batch {current}."
-                )
             elif payments := book.list_due_payments(len(withdrawals)):
-                self._require_no_later_file(number)
                 await self._record_batch(current, len(withdrawals), payments, origin)
                 is_new = True
             else:
@@ -154,6 +154,28 @@ class _Exporter:
                 write_file_atomically(self._get_hash_path(current), file_hash.encode())
                 write_file_atomically(path, encode_payments(current, payments))
         return PayoutExport(number, is_new, payments)
+
+    def _load_lost_batches(
+        self, book: PayoutBook, first_number: int, number: int
+    ) -> dict[int, list[Payment]]:
+        """Check every file before any is recorded: later ids can reveal an edited earlier file."""
+        book, current = book.copy_paid_totals(), first_number
+        batches: dict[int, list[Payment]] = {}
+        while (payments := self._load_payments(current)) is not None:
+            self._require_next_batch(book, current, payments, batches)
+            self._require_stored_hash(current, payments)
+            book.record_payments(payments)
+            batches[current] = payments
+            current += 1
+        if current < number:
+            raise PayoutError(
+                f"Batch {number} cannot follow, because the ledger lacks batch {current}. If "
+                f"that was exported before the ledger was restored, copy its file to "
+                f"{self._get_path(current)}. Otherwise export batch {current}."
+            )
+        if current == number:
+            self._require_no_later_file(number)
+        return batches
 
     def _recover_payments(self, book: PayoutBook, batch: PayoutBatch) -> list[Payment]:
         payments = book.list_due_payments(batch.withdrawal_count)
@@ -174,12 +196,20 @@ class _Exporter:
             "by payment_id."
         )
 
-    def _require_next_batch(self, book: PayoutBook, number: int, payments: list[Payment]) -> None:
+    def _require_next_batch(
+        self,
+        book: PayoutBook,
+        number: int,
+        payments: list[Payment],
+        unrecorded_numbers: Iterable[int] = (),
+    ) -> None:
         if not book.is_next_batch(payments):
+            file_names = ", ".join(map(get_file_name, unrecorded_numbers))
             raise PayoutError(
                 f"{self._get_path(number)} is not batch {number} of this network: it has no "
                 f"payments, or a payment_id does not follow from network {self._client.network_id} "
                 "and the earlier batches. Replace it with the file that was exported for this one."
+                + (f" If it is that file, replace the earlier {file_names}." if file_names else "")
             )
 
     def _require_stored_hash(self, number: int, payments: list[Payment]) -> None:
