@@ -36,3 +36,15 @@ Clients import the certificate module, which took 58 ms in one measurement on a 
 
 **Tests.** In `tests/end_to_end/test_revocation.py`: `test_clients_refuse_a_revoked_certificate`,
 `test_uninformed_members_ignore_a_revoked_certificate` and `test_accepted_restore_admits_the_keys_that_the_network_runs_on`.
+
+**An independent, model-run attempt to break the fix** found that a short command could reach a current replica and learn nothing (the
+reproduction `withdraw_learns_no_replacement`). While three replicas moved one at a time, 3 of 12 withdrawals stored no revocation, and
+2 more failed. The announcement only woke a background task, which the end of the command cancelled.
+- Fix: a client with a generation file fetches the members before it closes, if any response announced more replacements than it has
+  fetched. It does so after a refusal too, but not after a cancellation or another error. A failure is only logged, because the
+  command's request is already applied. In one run with the fix, all 12 withdrawals stored the revocation.
+- Rejected: testing `is_outdated`, which the next response of a replica that does not serve resets. Comparing with the stored generations
+  would save a request, but a client can know a generation without its address.
+- Cost: once a replica was replaced, such a client makes one more request if it has not read the members. Closing can take up to three
+  silence timeouts if addresses are silent.
+- Test: `tests/client/test_member_refresh.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import math
 import ssl
 import time
@@ -11,7 +12,7 @@ from collections.abc import Callable
 from typing import Self
 
 from mirelay.client.calls import Call, Observer, Response, create_json_decoder
-from mirelay.client.checkpoint_file import CheckpointFile
+from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.download_rates import DownloadRates
 from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
@@ -44,6 +45,10 @@ DEFAULT_TIMEOUT_S = 30.0
 _MEMBER_REFRESH_INTERVAL_S = 2.0
 _REBUILD_TIMEOUT_S = 600.0
 _BUSY_RETRY_DELAY_S = 2.0
+# `learn_revocations` can wait twice for the silent address of a replaced replica.
+_FINAL_REFRESH_TIMEOUT_S = 3 * SILENCE_TIMEOUT_S
+
+_logger = logging.getLogger(__name__)
 
 
 class BaseClient:
@@ -101,10 +106,30 @@ class BaseClient:
         self._refresh_task = asyncio.create_task(self._refresh_members())
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
+    async def __aexit__(self, exception_type: object, error: object, traceback: object) -> None:
         self._refresh_task.cancel()
         await asyncio.wait([self._refresh_task])
-        await self._transport.connections.close()
+        try:
+            if error is None or isinstance(error, RequestError):
+                await self._store_announced_replacements()
+        finally:
+            await self._transport.connections.close()
+
+    async def _store_announced_replacements(self) -> None:
+        """A short command ends before `_refresh_members`. A failure must not hide its result."""
+        if not self._membership.may_have_outdated_files:
+            return
+        try:
+            async with asyncio.timeout(_FINAL_REFRESH_TIMEOUT_S):
+                await self.get_network()
+        except (
+            NetworkUnavailableError,
+            RequestError,
+            HistoryDivergedError,
+            CheckpointFileError,
+            OSError,
+        ) as error:
+            _logger.warning("Cannot fetch the replaced replicas: %r", error)
 
     @property
     def index(self) -> int:

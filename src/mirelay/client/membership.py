@@ -21,6 +21,7 @@ class Membership:
     ) -> None:
         self.members: Sequence[Member] = ()
         self.announced_replacement_count = 0  # From the header of the last response.
+        self._max_announced_count = 0
         self._replacement_count = 0
         self._is_internal = is_internal
         self._on_urls_changed = on_urls_changed
@@ -35,7 +36,16 @@ class Membership:
     def is_outdated(self) -> bool:
         return self.announced_replacement_count > self._replacement_count
 
+    @property
+    def may_have_outdated_files(self) -> bool:
+        """Unlike `is_outdated`, it survives the response of a replica that does not serve."""
+        return (
+            self._generation_file is not None
+            and self._max_announced_count > self._replacement_count
+        )
+
     def record_announcement(self, replacement_count: int) -> None:
+        self._max_announced_count = max(self._max_announced_count, replacement_count)
         self.announced_replacement_count = replacement_count
         self.may_lack_revocations |= replacement_count > self.generations.total()
 
