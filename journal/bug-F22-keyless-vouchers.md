@@ -25,3 +25,9 @@ the upgrade must keep vouchers valid. A restored backup of 0.1.0 looks the same,
 are not lost, but each owner must ask for a new one.
 
 **Test.** `tests/end_to_end/test_lost_entries.py::test_published_keyless_voucher_is_refused_and_can_be_reissued`.
+
+**An independent, model-run attempt to break the fix** restored a backup that 0.1.0 had written. Between the first
+`accept-restore` and `activate-rules`, another account withdrew 5,000 credits (the reproduction `old_backup_admits_keyless_voucher`).
+This is open, and no fix was built. Counting a cold start under rules 1 would end all vouchers at an ordinary upgrade. A marker
+from `backup restore` reaches only the restored replica, which need not lead, and rules 2 have no entry for it.
+`docs/recovery.md` states the gap, and how to avoid it. `tests/releases/test_restored_vouchers.py` is an expected failure.

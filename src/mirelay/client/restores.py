@@ -1,5 +1,6 @@
 """Detects that a ledger lacks a stored checkpoint, and finds the checkpoint to replace it."""
 
+import asyncio
 import contextlib
 from typing import cast
 
@@ -7,17 +8,52 @@ import msgspec
 
 from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.confirmed_reads import confirm_current_view
-from mirelay.client.errors import HistoryDivergedError
+from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import Invite
+
+_MEMBERS_TIMEOUT_S = 10.0
 
 
 class Restore(msgspec.Struct, frozen=True):
     lost_checkpoint: Checkpoint
     checkpoint: Checkpoint  # The head of the restored ledger.
     version: int
+
+
+async def find_restored_urls(invite: Invite) -> tuple[str, ...]:
+    """Return `invite.urls`, with the ledger's URL for each replica that answers only there.
+
+    A stored URL can come from a replacement that the restore lost.
+    """
+    urls = list(invite.urls)
+    if unreachable_ids := await _find_unreachable_ids(invite):
+        with contextlib.suppress(NetworkUnavailableError):
+            async with NetworkClient(invite, timeout_s=_MEMBERS_TIMEOUT_S) as client:
+                for member in (await client.get_network()).members:
+                    if member.role is Role.REPLICA and member.index in unreachable_ids:
+                        urls[member.index] = member.url or urls[member.index]
+    if tuple(urls) != invite.urls:
+        for index in await _find_unreachable_ids(msgspec.structs.replace(invite, urls=tuple(urls))):
+            urls[index] = invite.urls[index]
+    return tuple(urls)
+
+
+async def _find_unreachable_ids(invite: Invite) -> set[int]:
+    replica_ids = set(range(len(invite.urls)))
+
+    async def probe_replica(replica_id: int) -> None:
+        with contextlib.suppress(NetworkUnavailableError, RequestError):
+            async with NetworkClient(invite) as client:
+                if (await client.get_replica_status(replica_id)).replica_id == replica_id:
+                    replica_ids.remove(replica_id)
+
+    await asyncio.gather(*map(probe_replica, replica_ids))
+    return replica_ids
 
 
 async def detect_restore(

@@ -1,12 +1,13 @@
 """Moves a state directory to a ledger that was restored from a backup."""
 
-from mirelay.client.restores import Restore, detect_restore
+from mirelay.client.restores import Restore, detect_restore, find_restored_urls
 from mirelay.contributor.state import StateDirectory
 
 
 async def accept_restore(directory: StateDirectory) -> Restore | None:
     """Return None, and discard nothing, if the ledger contains the directory's checkpoint."""
     with directory.lock_device():
+        directory.save_urls(await find_restored_urls(directory.load_current_invite()))
         restore = await detect_restore(
             directory.load_current_invite(), directory.checkpoint_file, directory.generation_file
         )

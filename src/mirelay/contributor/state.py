@@ -117,6 +117,9 @@ class StateDirectory:
         invite = self.load_invite()
         return msgspec.structs.replace(invite, urls=self._get_learned_urls().load_urls())
 
+    def save_urls(self, urls: tuple[str, ...]) -> None:
+        self._get_learned_urls().save_urls(urls)
+
     def load_key(self) -> SigningKey:
         try:
             return load_key(self.key_path)

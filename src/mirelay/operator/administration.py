@@ -15,7 +15,7 @@ from mirelay.client.confirmed_reads import confirm_current_view
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
-from mirelay.client.restores import Restore, detect_restore
+from mirelay.client.restores import Restore, detect_restore, find_restored_urls
 from mirelay.operator.health import fetch_replica_health
 from mirelay.operator.layout import (
     CA_KEY_FILE,
@@ -177,6 +177,8 @@ class Operator:
 
     async def accept_restore(self) -> Restore | None:
         """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
+        if (urls := await find_restored_urls(self.invite)) != self.invite.urls:
+            self.save_urls(urls)
         async with self.create_client(uses_checkpoint=False) as client:
             await require_common_history(client)
         restore = await detect_restore(self.invite, self._checkpoint_file, self.generation_file)
