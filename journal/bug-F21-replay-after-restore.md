@@ -31,3 +31,16 @@ the first restore can be replayed in the second one until the command has run th
 `state_conflict` instead, and succeeds when the command is repeated. A client that signs no checkpoint is refused from then on.
 
 **Test.** `tests/end_to_end/test_lost_entries.py::test_lost_requests_with_a_surviving_checkpoint_are_not_replayed`.
+
+**An independent, model-run attempt to break the fix** needed only one restore under rules 2 (the reproduction
+`reboot_after_backup_allows_replay`). A reboot right after the backup had the same cold start entry as the restore, so a lost
+withdrawal was paid twice.
+
+The bytes of that entry are fixed, so the leader's first proposal after it has a `requeue_ticket` for a random account. Rules 2
+refuse that command in this release and the previous one, and it changes only the hash. A checkpoint must be at or after the first
+entry with a request or a refusal since the cold start. In a log of the previous release, that is usually an old entry, so a
+rolling upgrade adds nothing. A tick with a random time was rejected: few values fit without moving deadlines. This also closes what
+[F303](bug-F303-second-restore-replay.md) left open, provided that a replica of this release leads after the restore.
+
+It costs one entry for each cold start under rules 2, and requests get `replica_recovering` until that commits. The state has one
+more field, so older state snapshots are rebuilt. The test is `test_rules_2_refuse_a_lost_request_after_an_identical_cold_start`.

@@ -60,6 +60,9 @@ class LedgerState(Struct, kw_only=True):
     are_payouts_held: bool = False  # From a cold start until the next confirmed batch.
     # The last cold start or accepted restore. Entries may have been lost just before it.
     cold_start_index: int = 0
+    # The first entry from there on whose hash no lost history has, or None until it is applied.
+    # Before rules 3, a cold start has no nonce, so it is the next entry with a request or refusal.
+    min_checkpoint_index: int | None = 0
     are_keyless_vouchers_suspended: bool = False
     agreed_deposits: Table[str, int] = field(default_factory=Table)
     tickets: Table[str, Ticket] = field(default_factory=Table)
@@ -233,6 +236,7 @@ class LedgerState(Struct, kw_only=True):
         match event:  # Cases are tried in order, so the most frequent events come first.
             case events.RequestApplied():
                 self.receipts[event.request_id] = Receipt(event.request_id, self.index)
+                self._record_min_checkpoint()
             case events.Transfer():
                 self.balances.apply_transfer(event)
             case events.VoucherRedeemed():
@@ -318,6 +322,7 @@ class LedgerState(Struct, kw_only=True):
         self.are_payouts_held = is_held
         if is_held:
             self.cold_start_index = self.index
+            self.min_checkpoint_index = self.index if self.rules_version >= 3 else None
             # The upgrade from rules 1 stops all replicas, and must keep every voucher valid.
             self.are_keyless_vouchers_suspended = self.rules_version > 1
 
@@ -327,7 +332,12 @@ class LedgerState(Struct, kw_only=True):
         else:
             del self.exclusions[event.account_id]
 
+    def _record_min_checkpoint(self) -> None:
+        if self.min_checkpoint_index is None:
+            self.min_checkpoint_index = self.index
+
     def _record_refusal(self, event: events.CommandRefused) -> None:
+        self._record_min_checkpoint()
         if event.request_id is not None:
             message = f"Entry {self.index} refused the request: {event.code.replace('_', ' ')}."
             receipt = Receipt(event.request_id, self.index, ErrorBody(event.code, message))

@@ -26,7 +26,12 @@ def refuse_lost_request(
     if isinstance(request, commands.RedeemVoucher) and state.are_keyless_vouchers_suspended:
         _refuse_keyless_voucher(state, message, request)
     if not isinstance(request, _ReplayableRequest):
-        _require_recent_checkpoint(state.cold_start_index, message, request)
+        if state.min_checkpoint_index is None:
+            raise RequestError(
+                ErrorCode.REPLICA_RECOVERING,
+                f"The cold start at index {state.cold_start_index} has no committed nonce yet.",
+            )
+        _require_recent_checkpoint(state.min_checkpoint_index, message, request)
 
 
 def _require_recent_checkpoint(

@@ -11,7 +11,13 @@ from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.deadlines import has_expired_deadline
 from mirelay.ledger.rules.turns import LOST_SEGMENT_REASONS, is_voidable_refusal
 from mirelay.protocol import events
-from mirelay.protocol.commands import REQUEST_DECODER, LeaderCommand, OpenChallenge, VoidTurn
+from mirelay.protocol.commands import (
+    REQUEST_DECODER,
+    LeaderCommand,
+    OpenChallenge,
+    RequeueTicket,
+    VoidTurn,
+)
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
@@ -80,6 +86,7 @@ class Proposer:
         self.rules_support = RulesSupport(state)
         self._inventory = inventory
         self._entry_reader = entry_reader
+        self._random = random
         self._clock = LedgerClock(state.time_ms, node.quorum_contact_ms)
         self._start_ms = state.time_ms
         self.scheduler = Scheduler(state, self._clock, random)
@@ -147,6 +154,9 @@ class Proposer:
         # First, because a disruption lowers the fee of a withdrawal in the batch.
         disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
         disruptions += self._void_abandoned_turns()  # Before a verdict in the batch accepts one.
+        if state.min_checkpoint_index is None:
+            # Rules 2 have no command with a nonce. They refuse this one, which changes nothing.
+            disruptions.insert(0, RequeueTicket(self._random.randbytes(32).hex()))
         planned = self.scheduler.plan_commands()
         if batch or disruptions or planned or self._is_tick_due():
             entry = self._decide_entry(disruptions, batch, planned, refusals)
