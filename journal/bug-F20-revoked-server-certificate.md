@@ -48,3 +48,6 @@ reproduction `withdraw_learns_no_replacement`). While three replicas moved one a
 - Cost: once a replica was replaced, such a client makes one more request if it has not read the members. Closing can take up to three
   silence timeouts if addresses are silent.
 - Test: `tests/client/test_member_refresh.py`.
+
+**An independent, model-run attempt to break the fix** also showed that `accept-restore` found no majority after a restore had lost
+two moves. [F381](bug-F381-restore-keeps-lost-addresses.md) has the fix, and the case that remains.

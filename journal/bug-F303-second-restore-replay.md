@@ -9,7 +9,7 @@
 **Fix.** Under rules version 3, `record_cold_start` has a `nonce`: the term and the boot nonce of its `Rejoin`. A single replica's
 boot nonce is random, and a cluster's [term](bug-F201-returning-lost-history.md) comes from the clock.
 
-**Cost.** One field. Rules version 2 fixes the bytes of that entry, so a backup with those rules stays exposed until
-`accept-restore` has run.
+**Cost.** One field. Rules version 2 fixes the bytes of that entry, so a backup with those rules stayed exposed until
+the second fix of [F21](bug-F21-replay-after-restore.md).
 
 **Test.** `tests/end_to_end/test_lost_entries.py::test_request_from_the_first_restore_of_a_backup_is_not_replayed`.
