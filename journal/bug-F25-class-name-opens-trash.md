@@ -17,4 +17,5 @@ Refusing such class names in `network init` was rejected: it protects nobody on 
 **Tests.** `test_class_name_does_not_open_an_excluded_directory` in `tests/tasks/test_private_files.py`, and
 `test_each_call_follows_the_photo_directory` in `tests/contributor/test_changing_data.py`.
 
-**An independent, model-run attempt to break the fix** found that a custom subclass's `load_dataset` was bypassed. It is called again, so such a task decides for itself which directories it opens.
+**An independent, model-run attempt to break the fix** found that a custom subclass's `load_dataset` was bypassed. Calling it again dropped the contributor's arguments, and a second attempt
+trained on the trash through a subclass that only called `super()`. A context variable now carries them past the override (`test_subclass_of_a_photo_task_does_not_open_the_trash`).

@@ -19,3 +19,6 @@ revoked server at a stored address can name other addresses for replicas that ar
 **Cost.** Up to two status requests for each replica, and one read, in `accept-restore` only.
 
 **Test.** `tests/end_to_end/test_restored_addresses.py`. The case in which all three replicas had moved is an expected failure.
+
+**An independent, model-run attempt to break the fix** found that validators kept the lost addresses, so the loss of the one unmoved replica stopped the chain.
+A validator with learned URLs now makes the same probe at its start, which can delay it by the timeout of a silent address. The same test covers it.

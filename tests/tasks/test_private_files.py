@@ -11,9 +11,9 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tls import create_authority
 from mirelay.protocol.tokens import Invite
 from mirelay.tasks.photos.decoding import SkipReason
-from mirelay.tasks.photos.options import PhotoOptions
+from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
 from mirelay.tasks.photos.scanning import scan_directory
-from mirelay.tasks.photos.tasks import MaskedPhotoTask
+from mirelay.tasks.photos.tasks import MaskedPhotoTask, PhotoClassTask
 from mirelay.tasks.text.dataset import load_text
 from tests.tasks.photo_files import write_photos
 
@@ -108,3 +108,17 @@ def test_subclass_of_a_photo_task_selects_a_contributors_files(tmp_path):
 
     write_photos(write_photos(tmp_path, [0, 1]) / "shared", [2])
     assert len(SharedPhotoTask(PhotoOptions()).load_contributed_dataset(tmp_path, False)) == 1
+
+
+def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path):
+    class CustomTask(PhotoClassTask):
+        def load_dataset(self, path):
+            return super().load_dataset(path)
+
+    write_photos(tmp_path / "glass", [0, 1])
+    write_photos(tmp_path / "Trash", [2])
+    task = CustomTask(PhotoClassOptions(class_names=("glass", "trash")))
+    assert len(task.load_contributed_dataset(tmp_path, False)) == 2
+    write_photos(tmp_path / "glass" / "new", [3])
+    assert len(task.load_contributed_dataset(tmp_path, True)) == 2
+    assert len(task.load_dataset(tmp_path)) == 4  # The operator's own class directory.

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import ssl
+from collections.abc import Callable
+from functools import partial
 from typing import cast
 
 import msgspec
@@ -25,30 +28,38 @@ class Restore(msgspec.Struct, frozen=True):
     version: int
 
 
-async def find_restored_urls(invite: Invite) -> tuple[str, ...]:
+async def find_restored_urls(
+    invite: Invite, internal_context: ssl.SSLContext | None = None
+) -> tuple[str, ...]:
     """Return `invite.urls`, with the ledger's URL for each replica that answers only there.
 
-    A stored URL can come from a replacement that the restore lost.
+    A stored URL can come from a replacement that the restore lost. `internal_context` has the
+    client certificate if `invite.urls` are the internal ports.
     """
-    urls = list(invite.urls)
-    if unreachable_ids := await _find_unreachable_ids(invite):
+    urls, is_internal = list(invite.urls), internal_context is not None
+    create_client = partial(NetworkClient, ssl_context=internal_context, is_internal=is_internal)
+    if unreachable_ids := await _find_unreachable_ids(invite, create_client):
         with contextlib.suppress(NetworkUnavailableError):
-            async with NetworkClient(invite, timeout_s=_MEMBERS_TIMEOUT_S) as client:
+            async with create_client(invite, timeout_s=_MEMBERS_TIMEOUT_S) as client:
                 for member in (await client.get_network()).members:
                     if member.role is Role.REPLICA and member.index in unreachable_ids:
-                        urls[member.index] = member.url or urls[member.index]
+                        url = member.internal_url if is_internal else member.url
+                        urls[member.index] = url or urls[member.index]
     if tuple(urls) != invite.urls:
-        for index in await _find_unreachable_ids(msgspec.structs.replace(invite, urls=tuple(urls))):
+        restored_invite = msgspec.structs.replace(invite, urls=tuple(urls))
+        for index in await _find_unreachable_ids(restored_invite, create_client):
             urls[index] = invite.urls[index]
     return tuple(urls)
 
 
-async def _find_unreachable_ids(invite: Invite) -> set[int]:
+async def _find_unreachable_ids(
+    invite: Invite, create_client: Callable[[Invite], NetworkClient]
+) -> set[int]:
     replica_ids = set(range(len(invite.urls)))
 
     async def probe_replica(replica_id: int) -> None:
         with contextlib.suppress(NetworkUnavailableError, RequestError):
-            async with NetworkClient(invite) as client:
+            async with create_client(invite) as client:
                 if (await client.get_replica_status(replica_id)).replica_id == replica_id:
                     replica_ids.remove(replica_id)
 

@@ -31,7 +31,11 @@ from mirelay.storage.keys import load_key
 from mirelay.tasks.heap import retain_freed_memory
 from mirelay.tasks.task import TaskError
 from mirelay.validation.copies import CopyDetector
-from mirelay.validator.connection import create_validator_client
+from mirelay.validator.connection import (
+    create_validator_client,
+    has_learned_urls,
+    store_restored_urls,
+)
 from mirelay.validator.findings import describe_verdict
 from mirelay.validator.following import ChainFollower
 from mirelay.validator.health import ValidatorHealth, check_disk
@@ -64,6 +68,11 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
         ThreadPoolExecutor(1, "gate") as gate_executor,
         ThreadPoolExecutor(1, "review") as review_executor,
     ):
+        if has_learned_urls(config):
+            async with create_validator_client(config) as client:
+                await _wait_for_genesis(client)
+            async with _suppress_transient_error("Storing the replicas' URLs"):
+                await store_restored_urls(config)
         async with create_validator_client(config, observer) as client:
             genesis = await _wait_for_genesis(client)
             workers = (

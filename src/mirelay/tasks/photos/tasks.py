@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Sequence
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
@@ -49,6 +50,10 @@ def create_class_task(**options: Any) -> "PhotoClassTask":
     return BackboneTask(class_options, class_options.backbone)
 
 
+# A subclass's `load_dataset` takes only a path, so it cannot pass these on to `super()`.
+_loader_arguments = ContextVar[dict[str, bool]]("loader_arguments")
+
+
 class _PhotoTask:
     head_prefix = "head."
 
@@ -82,14 +87,15 @@ class _PhotoTask:
         return defaults | {name: value for name, value in given.items() if value}
 
     def load_dataset(self, path: Path) -> Dataset:
-        return load_photos(path, self._options)
+        return load_photos(path, self._options, **_loader_arguments.get({}))
 
     def load_contributed_dataset(self, path: Path, ignores_new_files: bool) -> Dataset:
-        if type(self).load_dataset is not _PhotoTask.load_dataset:  # Of a custom task.
+        arguments = {"is_contributed": True, "ignores_new_files": ignores_new_files}
+        token = _loader_arguments.set(arguments)
+        try:
             return self.load_dataset(path)
-        return load_photos(
-            path, self._options, is_contributed=True, ignores_new_files=ignores_new_files
-        )
+        finally:
+            _loader_arguments.reset(token)
 
     def pack_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_photos(source, self._options), self._options, destination)
