@@ -78,6 +78,26 @@ async def test_read_of_a_called_device_leaves_a_slow_replica(mock, client):
     assert len(await asyncio.wait_for(client.get_ledger(1), TIMEOUT_S)) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F396: only a lost hedge moves reads")
+async def test_reads_of_a_called_device_leave_a_congested_replica(mock, client, monkeypatch):
+    delayed_paths = []
+
+    async def delay_response(request, handler):
+        delayed_paths.append(request.path)
+        await asyncio.sleep(0.4)
+        return await handler(request)
+
+    client.retry_policy.record_presence_reply(REPLY)
+    mock.interceptors = {1: withhold_response, 2: withhold_response}
+    await client.get_versions(0)
+    mock.interceptors = {0: delay_response}
+    # The delay is below `HEDGE_DELAY_S`, and must stay below it on a loaded machine.
+    monkeypatch.setattr(failover, "HEDGE_DELAY_S", TIMEOUT_S)
+    for _ in range(6):
+        await client.get_versions(0)
+    assert len(delayed_paths) <= 2
+
+
 async def test_download_resumes_after_each_truncated_response(mock, client, tmp_path):
     mock.intercept_all(truncate_bodies(mock, 30_000))
     download = download_blob(client, mock.add_blob(DATA), tmp_path / "blob")
