@@ -1,6 +1,7 @@
 """Everything before the first process starts: datasets, calibration and the network's files."""
 
 import asyncio
+import math
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -163,7 +164,12 @@ def prepare_inputs(
             save_initial_model(model, model_directory)
     if model_directory is not None and scenario.dataset is not None:
         _pin_training_data(model_directory, training_data.compute_fingerprint(), is_saved)
-    turn_example_count = runner.count_required_examples(model.calibration.step_count)
+    # A shard covers every turn at the calibrated speed, and its share of them at the highest.
+    shared_step_count = math.ceil(
+        model.calibration.max_step_count / scenario.population.honest_count
+    )
+    step_count = max(model.calibration.step_count, shared_step_count)
+    turn_example_count = runner.count_required_examples(step_count)
     return PreparedInputs(
         specification,
         model,
