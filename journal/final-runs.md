@@ -16,4 +16,4 @@ All ran on one 32-core machine beside other tests, mostly at a load average of 2
 | CI | ac1af4e | **Failed** one test: [F397](bug-F397-exhausted-synthetic-shard.md). |
 
 The reproduction of F08 needs 451 versions. In five of six repetitions, the chain ended at version 382 to 421. That looked like a stall, but in the two whose logs were read, both
-contributors had used their million examples, because a faster machine trains more in each turn.
+contributors had used their million examples, because a faster machine trains more in each turn. With two million each, it passed.
