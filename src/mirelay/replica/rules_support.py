@@ -1,5 +1,7 @@
 """The newest rules that each operator process has reported to this leader."""
 
+from collections.abc import Collection
+
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
@@ -22,10 +24,23 @@ class RulesSupport:
             error = UpgradeRequiredError("rules_version", active_version, max_rules_version)
             raise RequestError(ErrorCode.UNSUPPORTED_VERSION, str(error))
 
-    def require_support(self, rules_version: int) -> None:
-        """Refuse an activation that would stop a replica or a validator."""
+    def require_support(self, rules_version: int, exempt_members: Collection[str] = ()) -> None:
+        """Refuse an activation that would stop a replica or a validator, unless it is exempt."""
+        members = {f"{item.role}-{item.index}": item for item in self._state.members.values()}
+        if unknown_names := sorted(set(exempt_members) - members.keys()):
+            raise RequestError(
+                ErrorCode.NOT_FOUND,
+                f"There is no member {unknown_names[0]}, expected one of {', '.join(members)}.",
+            )
+        replica_names = {name for name, item in members.items() if item.role is Role.REPLICA}
+        if len(replica_names.difference(exempt_members)) <= len(replica_names) // 2:
+            raise RequestError(
+                ErrorCode.STATE_CONFLICT,
+                f"A majority of the {len(replica_names)} replicas must support "
+                f"rules_version={rules_version}. Exempt fewer replicas.",
+            )
         problems = []
-        for member in self._state.members.values():
+        for member in (item for name, item in members.items() if name not in exempt_members):
             if (max_version := self._max_versions.get(member)) is None:
                 problems.append(f"{member.role} {member.index} has not reported to the leader")
             elif max_version < rules_version:
@@ -34,5 +49,6 @@ class RulesSupport:
             raise RequestError(
                 ErrorCode.STATE_CONFLICT,
                 f"Cannot activate rules_version={rules_version}: {', '.join(problems)}. "
-                "Upgrade and start every replica and validator first.",
+                "Upgrade and start every replica and validator first, or name each one that you "
+                "will replace, as in `--except validator-0`.",
             )
