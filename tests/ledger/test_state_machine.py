@@ -266,11 +266,16 @@ class LedgerMachine(RuleBasedStateMachine):
         if (driver := self.driver) is None:
             return
         if len(driver.entries) % 2:
-            # Closing needs no validator and no leader command to release every credit.
+            # Without a validator or a leader command, only challenged rewards stay open.
+            disputed = [t for t in driver.state.open_turns if t.audit and t.open_challenge_count]
+            bonds = [c.bond for t in disputed for c in driver.state.get_challenges(t.turn_id)]
             driver.send(OPERATOR, commands.CloseNetwork(""))
             driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms)
             books = driver.get_books()
-            assert (books.locked, books.reserved_rewards, driver.state.tickets) == (0, 0, {})
+            assert (driver.state.open_turns, driver.state.tickets) == (disputed, {})
+            assert books.locked == sum(bonds) + sum(turn.deposit for turn in disputed)
+            terms = map(driver.state.get_terms, disputed)
+            assert books.reserved_rewards == sum(item.max_reward for item in terms)
         for turn in driver.state.pending_turns:
             driver.apply(commands.VoidTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):

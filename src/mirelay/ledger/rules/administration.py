@@ -2,7 +2,7 @@
 
 from mirelay.ledger.rules.eligibility import require_open_network
 from mirelay.ledger.rules.review import close_challenge
-from mirelay.ledger.rules.settlement import close_turn, pay_turn
+from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
@@ -83,24 +83,19 @@ def close_network(state: LedgerState, request: commands.CloseNetwork) -> list[Ev
 def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
     """Return the last deposits and bonds of a closed network whose validators have stopped.
 
-    Call it after the turns that are due have been paid. The bond of an untested challenge is
-    returned, so that challenge must not cost an audited turn its reward.
+    Call it after the turns that are due have been paid. From rules 3 on, an audited turn waits for
+    its challenges: only a validator can tell whether its reward is earned.
     """
     result: list[Event] = []
     if state.closure is None:
         return result
-    for turn in state.open_turns:
+    for turn in state.unaudited_turns if state.rules_version >= 3 else state.open_turns:
         timeout_ms = state.get_terms(turn).gate_timeout_ms
         if time_ms >= max(turn.window_end_ms or 0, state.closure.time_ms) + timeout_ms:
             reason = Reason("verdict_overdue", {"timeout_ms": timeout_ms})
-            challenges = state.get_challenges(turn.turn_id)
-            for challenge in challenges:
+            for challenge in state.get_challenges(turn.turn_id):
                 result += close_challenge(challenge, None, (reason,))
-            is_suspected = any(challenge.support for challenge in challenges)
-            if state.rules_version >= 3 and turn.reward is not None and not is_suspected:
-                result += pay_turn(state, turn, turn.reward)
-            else:
-                result += _void_turn(state, turn, reason)
+            result += _void_turn(state, turn, reason)
     return result
 
 

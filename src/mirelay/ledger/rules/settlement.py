@@ -60,13 +60,11 @@ def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
     for turn in state.open_turns:
         is_window_closed = turn.window_end_ms is not None and time_ms >= turn.window_end_ms
         if is_window_closed and turn.reward is not None and not turn.open_challenge_count:
-            result += pay_turn(state, turn, turn.reward)
+            reasons = (Reason("checks_passed"),)
+            result += close_turn(
+                state, turn, Outcome.PAID, "checks_passed", reasons, reward=turn.reward
+            )
     return result
-
-
-def pay_turn(state: LedgerState, turn: Turn, reward: int) -> list[Event]:
-    reasons = (Reason("checks_passed"),)
-    return close_turn(state, turn, Outcome.PAID, "checks_passed", reasons, reward=reward)
 
 
 def abandon_turn(
