@@ -29,14 +29,19 @@ class Replay:
         commands = [{"type": "record_cold_start"}] if is_cold_start else []
         return self._append_entry(self._time_ms, commands)
 
-    def create_upgrade_body(self) -> bytes:
+    def create_upgrade_body(self, *, is_restored: bool = False) -> bytes:
         if self._state is None:
             raise ValueError("The ledger has no entry of format 1 to upgrade from.")
-        return upgrade.create_upgrade_body(self._state, self.index + 1, self._hash)
+        return upgrade.create_upgrade_body(
+            self._state, self.index + 1, self._hash, is_restored=is_restored
+        )
+
+    def is_upgrade_body(self, body: bytes) -> bool:
+        return any(body == self.create_upgrade_body(is_restored=flag) for flag in (False, True))
 
     def append_fee_entry(self, body: bytes) -> bytes:
         """Append a result of `create_upgrade_body` that keeps rules version 1, and return it."""
-        if self._state is None or body != self.create_upgrade_body():
+        if self._state is None or not self.is_upgrade_body(body):
             raise ValueError(f"Entry {self.index + 1} is not the next entry of the upgrade.")
         self.index, self._hash = self.index + 1, blake3(body).hexdigest()
         upgrade.apply_fee_entry(self._state, self.index)

@@ -15,9 +15,13 @@ _MAX_BODY_BYTES = 1 << 20
 _FEES_PER_ENTRY = 4096
 
 
-def create_upgrade_body(state: State, index: int, previous_hash: str) -> bytes:
+def create_upgrade_body(
+    state: State, index: int, previous_hash: str, *, is_restored: bool = False
+) -> bytes:
     """Return the next entry of the upgrade. This does not change `state`."""
     events = settlement.emit_event("rules_activated", rules_version=2) + _settle_turns(state)
+    if is_restored:  # Under rules 2, this also suspends the vouchers that lost entries published.
+        events += settlement.emit_event("payout_hold_changed", is_held=True)
     body = _encode_body(state, index, previous_hash, 2, events)
     if len(body) <= _MAX_BODY_BYTES or not (fees := _select_fees(state)):
         return body

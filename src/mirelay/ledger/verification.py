@@ -143,10 +143,10 @@ def _check_index(ledger: Ledger | None, entry: LedgerEntry) -> None:
 
 def _check_format_1(replay: Replay, entry: LedgerEntry) -> None:
     if entry.format_version == 1:
-        expected_body = replay.append_proposal(entry.body, verify_signatures=True)
+        is_valid = entry.body == replay.append_proposal(entry.body, verify_signatures=True)
     else:
-        expected_body = replay.create_upgrade_body()
-    if entry.body != expected_body:
+        is_valid = replay.is_upgrade_body(entry.body)
+    if not is_valid:
         raise LedgerVerificationError(
             f"The events of entry {entry.index} do not follow from its commands under format 1."
         )

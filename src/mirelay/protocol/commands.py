@@ -183,6 +183,10 @@ class ActivateRules(_Request, frozen=True, tag="activate_rules"):
     """Switch to later rules, for good. Open turns keep those under which they were assigned."""
 
     rules_version: Positive
+    # Members, such as "validator-0", that need not support the rules. Earlier releases lack this.
+    exempt_members: Annotated[tuple[Identifier, ...], Meta(max_length=128)] | msgspec.UnsetType = (
+        msgspec.UNSET
+    )
 
 
 class SetExcluded(_Request, frozen=True, tag="set_excluded"):

@@ -13,6 +13,7 @@ from mirelay.ledger.rules.turns import LOST_SEGMENT_REASONS, is_voidable_refusal
 from mirelay.protocol import events
 from mirelay.protocol.commands import (
     REQUEST_DECODER,
+    ActivateRules,
     LeaderCommand,
     OpenChallenge,
     RequeueTicket,
@@ -283,7 +284,9 @@ class Proposer:
     def _check_request(self, message: SignedMessage) -> None:
         for event in decide_command(self._state, message):
             if isinstance(event, events.RulesActivated):
-                self.rules_support.require_support(event.rules_version)
+                request = cast(ActivateRules, REQUEST_DECODER.decode(message.payload))
+                exempt_members = request.exempt_members or ()
+                self.rules_support.require_support(event.rules_version, exempt_members)
         for blob in decode_operation(message.payload).named_blobs:
             if not self._inventory.is_stored(blob):
                 raise RequestError(
