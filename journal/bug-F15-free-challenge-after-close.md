@@ -20,3 +20,4 @@ true challenge is not tested and its turn is paid, so the manual says to keep on
 **Test.** `tests/ledger/test_overdue_challenges.py`, which fails without the fix and also pins the result under version 2.
 
 **Regression.** An independent, model-run attempt to break this fix got a backdoor paid: [F293](bug-F293-untested-challenge-is-paid.md).
+Its fix replaces the one above: the turn waits for a validator, and is paid after the dismissal.

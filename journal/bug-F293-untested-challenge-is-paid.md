@@ -1,13 +1,20 @@
-# F293: a closed network pays a turn with an untested challenge (open)
+# F293: a closed network paid a turn with an untested challenge
 
 **Found by** an independent, model-run attempt to break the fix of [F15](bug-F15-free-challenge-after-close.md).
 
 **How it showed.** After `close`, the only validator was down for the window and `gate_timeout_ms`. A backdoor with a true, timely challenge earned 12. 6b06b76 voids it.
 
-**Cause.** Without a validator, the ledger cannot tell this challenge from the false one of F15, and it must settle the turn at the timeout.
+**Cause.** The ledger settled the turn at a timeout. Without a validator, this challenge and the false one of F15 differ only in text that the ledger
+cannot evaluate. So any settlement is wrong for one of them.
 
-**Not fixed,** for lack of time. The fix of F15 stays: before it, any stranger could cancel every pending reward for free.
+**Fix.** Under rules version 3, an audited turn has no timeout. It waits for its challenges as in an open network, and `network status` reports `no_validator`.
+On real processes, the validator returned 45 s after the challenge. A false challenge lost its bond, and the turn was paid 100. A true one overturned the backdoor.
+A supported challenge that awaits its confirmation no longer cancels the reward either. A turn without an audit is still voided.
 
-**Next to try.** Return the deposit at the timeout, and keep the reward and the bond until a validator or the operator decides. That splits a turn's settlement into two events.
+**Rejected.** Returning the deposit at the timeout, and keeping only the reward and the bond. An overturned turn would then keep its deposit, and the award would have no source.
 
-**Test.** `tests/ledger/test_overdue_challenges.py::test_turn_is_not_paid_before_its_challenge_has_a_verdict` is expected to fail.
+**Cost.** A challenge locks that turn's deposit and reward, and its own bond, until the operator starts a validator. The bond doubles with each open challenge,
+and a false one is then lost.
+
+**Tests.** `tests/ledger/test_overdue_challenges.py`; four of five fail without the fix. F15's test required the payment at the timeout, on the history of this bug. It now
+requires it after the dismissal, with the loss of the bond. The random histories of `test_state_machine.py` require that closing releases everything except those turns.
