@@ -2,7 +2,7 @@
 
 import pytest
 
-from mirelay.consensus.commit_timer import COMMIT_TIMEOUT_MS
+from mirelay.consensus.commit_timer import COMMIT_TIMEOUT_MS, CommitTimer
 from mirelay.consensus.messages import AppendRequest
 from tests.consensus.cluster import BLOB_PREFIX
 from tests.consensus.test_availability import start_cluster
@@ -61,7 +61,6 @@ def test_disks_that_are_slower_than_the_timeout_still_commit():
     assert cluster.checker.history[index - 1].payload == b"entry"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F370: any progress keeps a leader")
 def test_leader_with_a_narrow_uplink_is_replaced_within_five_minutes():
     cluster, leader_id, follower_ids = start_cluster()
     propose_unavailable_blob(cluster, leader_id)
@@ -70,3 +69,35 @@ def test_leader_with_a_narrow_uplink_is_replaced_within_five_minutes():
             cluster.get_node(follower_id).record_fetched_bytes(30_000)
         cluster.run_for(1000)
     assert not cluster.get_node(leader_id).is_leader
+
+
+def test_long_transfer_at_10_mbit_per_s_keeps_the_leader():
+    cluster, leader_id, (follower_id, _) = start_cluster()
+    propose_unavailable_blob(cluster, leader_id)
+    for _ in range(300):
+        cluster.get_node(follower_id).record_fetched_bytes(1_250_000)
+        cluster.run_for(1000)
+    assert cluster.get_node(leader_id).is_leader
+
+
+def list_expiry_times_s(get_indexes, duration_s):
+    """`get_indexes` returns the follower's, the committed and the last index at a time."""
+    timer, times_s = CommitTimer(3), []
+    for time_s in range(duration_s):
+        follower_index, commit_index, last_index = get_indexes(time_s)
+        timer.record_progress(0, last_index, 0, 1000 * time_s)
+        timer.record_progress(1, follower_index, 0, 1000 * time_s)
+        if timer.check_expiry(commit_index, last_index, 1000 * time_s):
+            times_s.append(time_s)
+            timer.record_election(1000 * time_s)
+    return times_s
+
+
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(8, 0), (18, 1), (35, 2)])
+def test_backlog_deposes_the_leader_until_the_timeout_covers_it(delay_s, expected_count):
+    times_s = list_expiry_times_s(lambda time_s: (time_s, time_s, time_s + delay_s), 7200)
+    assert len(times_s) == expected_count
+
+
+def test_follower_that_catches_up_does_not_depose_the_leader():
+    assert list_expiry_times_s(lambda time_s: (time_s, 1000, 1001), 900) == []

@@ -3,6 +3,7 @@
 from contextlib import closing
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from mirelay.consensus.log import HardState, LogLoss, LogWrite, WriteId
@@ -81,3 +82,12 @@ def test_disk_that_returns_from_another_machine_recovers_without_a_loss(log_path
     with closing(SqliteLogStore(log_path)) as log:
         assert not trust.check_disk(log, counter, False)
     assert read_log_loss(log_path) is None
+
+
+def test_write_that_is_lost_during_a_downgrade_is_recorded(log_path, counter, tmp_path):
+    counter.record_state(HardState(HARD_STATE.term - 1, write_id=WriteId(4, 9)))
+    # Commit 6b06b76 writes only this file.
+    (tmp_path / "counter").write_bytes(msgspec.json.encode((1, WriteId(5, 3))))
+    with closing(SqliteLogStore(log_path)) as log:
+        assert not trust.check_disk(log, counter, False)
+    assert read_log_loss(log_path) == LogLoss()

@@ -61,6 +61,7 @@ class WriteCounter:
     def __init__(self, path: Path | None) -> None:
         self._path = path
         self._recorded_state: HardState | None = None
+        self._recorded_term_data = b""
 
     def has_lost_writes(self, hard_state: HardState) -> bool:
         """Whether the counter contradicts `hard_state`. After a reboot, there is no counter."""
@@ -70,28 +71,25 @@ class WriteCounter:
     def is_superseded(self, hard_state: HardState) -> bool:
         """Whether the disk has entered a later term, on a machine with another counter."""
         try:
-            return hard_state.term > int(Path(f"{self._path}{_TERM_SUFFIX}").read_bytes())
-        except (FileNotFoundError, ValueError):
-            return False
-
-    def is_disk_current(self, hard_state: HardState) -> bool:
-        if self._path is None:
-            return False
-        try:
-            data = self._path.read_bytes()
-            version, write_id = msgspec.json.decode(data, type=tuple[int, WriteId | None])
+            data = Path(f"{self._path}{_TERM_SUFFIX}").read_bytes()
+            term, boot_nonce = msgspec.json.decode(data, type=tuple[int, int | None])
         except (FileNotFoundError, msgspec.DecodeError):
             return False
-        return version == COUNTER_FORMAT_VERSION and is_state_current(hard_state, write_id)
+        # After a downgrade, the counter advances without that file.
+        return hard_state.term > term and boot_nonce == _get_boot_nonce(self._read_write_id())
+
+    def is_disk_current(self, hard_state: HardState) -> bool:
+        return is_state_current(hard_state, self._read_write_id())
 
     def record_state(self, hard_state: HardState) -> None:
         if self._path is None or hard_state == self._recorded_state:
             return
         # systemd deletes a user's files in /dev/shm when that user logs out.
         self._path.parent.mkdir(mode=0o700, exist_ok=True)
-        if self._recorded_state is None or self._recorded_state.term != hard_state.term:
-            term_path = Path(f"{self._path}{_TERM_SUFFIX}")
-            write_file_atomically(term_path, b"%d" % hard_state.term, mode=0o600)
+        term_data = msgspec.json.encode((hard_state.term, _get_boot_nonce(hard_state.write_id)))
+        if self._recorded_state is None or term_data != self._recorded_term_data:
+            write_file_atomically(Path(f"{self._path}{_TERM_SUFFIX}"), term_data, mode=0o600)
+            self._recorded_term_data = term_data
         data = msgspec.json.encode((COUNTER_FORMAT_VERSION, hard_state.write_id))
         write_file_atomically(self._path, data, mode=0o600)
         self._recorded_state = hard_state
@@ -101,3 +99,17 @@ class WriteCounter:
         if self._path is not None:
             self._path.unlink(missing_ok=True)
             Path(f"{self._path}{_TERM_SUFFIX}").unlink(missing_ok=True)
+
+    def _read_write_id(self) -> WriteId | None:
+        if self._path is None:
+            return None
+        try:
+            data = self._path.read_bytes()
+            version, write_id = msgspec.json.decode(data, type=tuple[int, WriteId | None])
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+        return write_id if version == COUNTER_FORMAT_VERSION else None
+
+
+def _get_boot_nonce(write_id: WriteId | None) -> int | None:
+    return write_id.boot_nonce if write_id else None
