@@ -35,4 +35,16 @@ An independent, model-run attempt to break it showed that contributors who start
 After 12 counted refusals without an acceptance, every refusal is now waived until a turn passes. The report counts all consecutive refusals. The cost: four accounts that are alone in a network
 get free refusals after 11 fees, for up to 512 turns. The test of a repeater therefore has an accepted turn before it. `test_waiver_and_stall_outlast_retries_until_a_turn_passes` fails without the change.
 
-Three accounts still start no waiver, because `test_cheaters_keep_paying` has the same history. `test_three_accounts_that_are_always_refused_stop_paying` is expected to fail.
+## Two or three accounts
+
+They never reached 12 counted refusals, and paid for ever. The limit of three per account protected little: with a fourth account, cheaters had the
+same waiver for the same 11 fees. Consecutive refusals now count up to 6 per account, so two accounts suffice, at that price. One acceptance still ends the waiver.
+`test_three_accounts_that_are_always_refused_stop_paying` and `test_waiver_has_the_same_price_for_any_number_of_accounts` fail without the change.
+
+`test_cheaters_keep_paying` had three accounts alone with the same history, and the opposite assertion. It now has one account alone. Two new tests require
+that three cheaters pay every fee while any turn passes, and that a stranger's refusals give one cheater no waiver.
+
+**Cost.** Two cheaters that are alone in a network get free refusals after 11 fees, now without the limit of 512 turns.
+
+**Impossible for one account.** A sole contributor whom the gate always refuses sends what a sole cheater sends, and no contributor may claim an excuse alone.
+The stock client stops after three losses.

@@ -68,7 +68,7 @@ class LedgerChecker:
         self._applied_indexes: dict[str, int] = {}
         self._redeemed_serials: set[str] = set()
         self._last_dropout_index = 0
-        self._refused_ids: list[int] = []  # Of the counted refusals since the last acceptance.
+        self._refusals: list[tuple[int, str]] = []  # Since the last acceptance, with the account.
         self._refusal_counts: Counter[str] = Counter()  # Consecutive ones, by account.
         self._verdicts: list[tuple[int, str | None]] = []  # With the account of a counted refusal.
 
@@ -193,9 +193,10 @@ class LedgerChecker:
         counts[account_id] = counts[account_id] + 1 if is_refused else 0
         is_counted = 1 <= counts[account_id] <= 3
         self._verdicts.append((turn_id, account_id if is_counted else None))
-        recent_ids = [key for key in self._refused_ids if is_refused and key > turn_id - 512]
-        self._refused_ids = recent_ids + [turn_id] * is_counted
-        if len(self._refused_ids) >= 12:
+        refusals = [*self._refusals, (turn_id, account_id)] if is_refused else []
+        self._refusals = [(key, item) for key, item in refusals if key > turn_id - 512]
+        totals = Counter(item for _, item in self._refusals)
+        if sum(min(total, 6) for total in totals.values()) >= 12:
             turn["is_waived"] = True
         for length, min_count in ((12, 12), (128, 32)):
             ids = [item for key, item in self._verdicts[-length:] if item and key > turn_id - 512]

@@ -65,9 +65,21 @@ def test_three_accounts_that_are_always_refused_are_a_stall(driver):
     assert list_stall_codes(driver) == ["gate_refusals"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F281: a waiver needs four accounts")
 def test_three_accounts_that_are_always_refused_stop_paying(driver):
     assert run_turns(driver, add_accounts(driver, 3), "r" * 18)[-1] == 0
+
+
+@pytest.mark.parametrize("account_count", [2, 3, 4])
+def test_waiver_has_the_same_price_for_any_number_of_accounts(driver, account_count):
+    keys = add_accounts(driver, account_count)
+    assert run_turns(driver, keys, "r" * 60) == [10] * 11 + [0] * 49
+    assert list_stall_codes(driver) == ["gate_refusals"]
+    assert run_turns(driver, keys, "a" + "r" * 11) == [10] * 11
+
+
+def test_one_account_cannot_start_a_waiver_with_the_refusals_of_a_stranger(driver):
+    cheater, stranger = add_accounts(driver, 2)
+    assert run_turns(driver, [cheater] * 20 + [stranger] * 3, "r" * 43) == [10] * 43
 
 
 def test_gate_that_refuses_a_third_stops_charging(driver):
@@ -85,11 +97,20 @@ def test_rules_2_report_the_stall_and_keep_their_fees():
 
 @pytest.mark.parametrize(
     ("account_count", "verdicts"),
-    [(3, "r" * 60), (20, "ar" * 80), (2, "aarrrrrr" * 10), (150, "aaaar" * 30)],
-    ids=["three alone", "ten with half", "two that also train", "a fifth with new accounts"],
+    [
+        pytest.param(1, "r" * 60, id="one alone"),
+        pytest.param(20, "ar" * 80, id="ten with half"),
+        pytest.param(2, "aarrrrrr" * 10, id="two that also train"),
+        pytest.param(150, "aaaar" * 30, id="a fifth with new accounts"),
+    ],
 )
 def test_cheaters_keep_paying(driver, account_count, verdicts):
     assert set(run_turns(driver, add_accounts(driver, account_count), verdicts)) == {10}
+
+
+def test_three_cheaters_keep_paying_while_any_turn_passes(driver):
+    keys = [*add_accounts(driver, 3) * 3, HOLDER]
+    assert run_turns(driver, keys, ("r" * 9 + "a") * 7) == [10] * 63
 
 
 def test_waiver_covers_neither_a_repeater_nor_a_delay_nor_a_forfeit(driver):

@@ -1,6 +1,7 @@
 """Detects a gate that refuses honest turns (journal/bug-F281-gate-charges-honest-turns.md)."""
 
 import bisect
+from collections import Counter
 from collections.abc import Iterator
 from itertools import islice, takewhile
 
@@ -11,6 +12,7 @@ from mirelay.protocol.records import Turn
 _MIN_REFUSAL_COUNTS = {12: 12, 128: 32}
 _SEARCHED_TURN_COUNT = 512
 _MIN_ACCOUNT_COUNT = 3
+_MIN_CONSECUTIVE_ACCOUNT_COUNT = 2  # Suffices while no turn passes.
 _MAX_CONSECUTIVE_REFUSAL_COUNT = 3  # Of one account. The stock client then stops.
 
 
@@ -22,7 +24,9 @@ def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
         return True
     # While no turn passes, an account that tries again is no more at fault than before.
     refusals = _list_consecutive_refusals(state, turn.turn_id, 0)
-    return sum(_is_counted_refusal(state, item) for item in refusals) >= min(_MIN_REFUSAL_COUNTS)
+    counts, min_count = Counter(item.account_id for item in refusals), min(_MIN_REFUSAL_COUNTS)
+    quota = min_count // _MIN_CONSECUTIVE_ACCOUNT_COUNT
+    return sum(min(count, quota) for count in counts.values()) >= min_count
 
 
 def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
@@ -33,7 +37,8 @@ def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revisi
     )
     refusals = [turn for turn in unaccepted_turns if turn.refusal]  # Inconclusive ones too.
     account_count = len({turn.account_id for turn in refusals})
-    if len(refusals) >= min(_MIN_REFUSAL_COUNTS) and account_count >= _MIN_ACCOUNT_COUNT:
+    is_shared = account_count >= _MIN_CONSECUTIVE_ACCOUNT_COUNT
+    if len(refusals) >= min(_MIN_REFUSAL_COUNTS) and is_shared:
         return True
     return _exceeds_refusal_rate(state, last_turn_id, min_recipe_revision)
 

@@ -14,7 +14,7 @@ def is_inconclusive_refusal(event: Event) -> bool:
 def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
     consecutive_counts: Counter[str] = Counter()
     verdicts: list[tuple[int, str | None]] = []  # With the account of a refusal that counts.
-    counted_ids: list[int] = []  # Since the last acceptance.
+    refusals: list[tuple[int, str]] = []  # Since the last acceptance.
     waived_ids = set()
     for event in ledger.merge_events("version_accepted", "turn_refused"):
         if is_inconclusive_refusal(event):
@@ -24,12 +24,11 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
             count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0
             consecutive_counts[account_id] = count
             verdicts.append((turn_id, account_id if 1 <= count <= 3 else None))
-            counted_ids = [key for key in counted_ids if count and key > turn_id - 512]
-            if 1 <= count <= 3:
-                counted_ids.append(turn_id)
+            refusals.append((turn_id, account_id))
+            refusals = [(key, item) for key, item in refusals if count and key > turn_id - 512]
             if ledger.get_entry(assigned.index)["rules_version"] < 3:
                 continue
-            if len(counted_ids) >= 12:
+            if sum(min(total, 6) for total in Counter(item for _, item in refusals).values()) >= 12:
                 waived_ids.add(turn_id)
             if verdicts[-1][1] is None:
                 continue
