@@ -27,5 +27,5 @@ The Synology, QNAP and Windows names were checked against public exclusion lists
 and `.lrdata` against Adobe's forum. **Most translations and several bundle names are unverified**, and no
 real export was available.
 
-Not recognized: the hidden attribute of macOS and Windows, a sidecar in another part of a split export,
+Not recognized: a sidecar in another part of a split export,
 and a deletion that only a program's database records, outside a bundle.

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from mirelay.tasks.photos.decoding import CLASS_PREFIX, SkipReason
 from mirelay.tasks.photos.exclusions import find_exclusion
+from mirelay.tasks.photos.hidden_files import is_marked_hidden
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.photos.sidecars import SidecarExclusions
 from mirelay.tasks.task import TaskError
@@ -98,7 +99,7 @@ class _Scanner:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
 
     def _find_directory_exclusion(self, directory: Path) -> SkipReason | None:
-        reason = find_exclusion(directory)
+        reason = _find_directory_reason(directory)
         if reason and self._has_classes and directory.parent == self._root:
             return SkipReason.EXCLUDED_CLASS if self._is_contributed else None
         return reason
@@ -120,7 +121,7 @@ class _Scanner:
         class_name = link.relative_to(self._root).parts[0] if is_class_exempt else None
         for directory in reversed(target.parents):
             is_selected = link.is_relative_to(directory) or directory.name == class_name
-            if not is_selected and (reason := find_exclusion(directory)):
+            if not is_selected and (reason := _find_directory_reason(directory)):
                 return reason
         return self._find_file_exclusion(target)
 
@@ -128,7 +129,13 @@ class _Scanner:
         if path.name.startswith("."):
             # Android renames a deleted photo in its own directory.
             return SkipReason.DELETED if path.name.startswith(".trashed-") else SkipReason.HIDDEN
+        if is_marked_hidden(path):
+            return SkipReason.HIDDEN
         return self._load_sidecars(path.parent).find_exclusion(path)
+
+
+def _find_directory_reason(directory: Path) -> SkipReason | None:
+    return find_exclusion(directory) or (SkipReason.HIDDEN if is_marked_hidden(directory) else None)
 
 
 def _list_entries(directory: bytes) -> list[os.DirEntry[bytes]]:
