@@ -154,6 +154,11 @@ WRITES = {
     "out": lambda weight: torch.neg(weight, out=weight.data),
     "list": lambda weight: torch._foreach_mul_([weight.data], 2),
     "max_norm": lambda weight: nn.functional.embedding(torch.arange(4), weight, max_norm=0.1),
+    "numpy": lambda weight: weight.numpy().fill(0),
+    "numpy-row": lambda weight: weight[1].detach().numpy().fill(0),
+    "asarray": lambda weight: np.asarray(weight.data).fill(0),
+    "from_numpy": lambda weight: torch.from_numpy(weight.detach().numpy()[1:]).zero_(),
+    "dlpack": lambda weight: np.from_dlpack(weight.detach()).fill(0),
 }
 
 
