@@ -17,8 +17,8 @@ from mirelay.tasks.photos.decoding import SkipReason, detect_format
 
 # Part of the file name. Increment it when existing tables or the thumbnails change.
 CACHE_FORMAT_VERSION = 1
-# An index with a lower one decodes its unrecognized files and its TIFF files again.
-_DECODER_REVISION = 2
+# An index with a lower one decodes its unrecognized, damaged and TIFF files again.
+_DECODER_REVISION = 3
 
 _REPORT_SUFFIX = "-skipped.txt"
 _SOURCE_SUFFIX = "-source"  # That file has the inode number and path of the indexed directory.
@@ -116,7 +116,8 @@ class ThumbnailCache:
                 ]
             )
             self._connection.executescript(
-                f"DELETE FROM files WHERE skip_reason = '{SkipReason.NOT_A_PHOTO.name}';"
+                "DELETE FROM files WHERE skip_reason IN "
+                f"('{SkipReason.NOT_A_PHOTO.name}', '{SkipReason.DAMAGED.name}');"
                 f"PRAGMA user_version = {_DECODER_REVISION};"
             )
 

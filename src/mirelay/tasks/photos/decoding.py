@@ -13,7 +13,7 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import ExifTags, Image
+from PIL import ExifTags, Image, PngImagePlugin
 
 Pixels = NDArray[np.uint8]
 
@@ -27,14 +27,15 @@ _SIGNATURES = {
     "JPEG": re.compile(rb"\xff\xd8\xff"),
     "PNG": re.compile(rb"\x89PNG\r\n\x1a\n"),
     "WEBP": re.compile(rb"RIFF....WEBP", re.DOTALL),
+    # After a generic major brand, the compatible brands name the codec.
+    "AVIF": re.compile(rb"....ftyp(m[is]f1(....)+)?avi[fs]", re.DOTALL),
     "HEIF": re.compile(rb"....ftyp(hei[cxms]|hev[cxms]|mif1|msf1)", re.DOTALL),
-    "AVIF": re.compile(rb"....ftypavi[fs]", re.DOTALL),
     # With BigTIFF, but without Canon's raw files.
     "TIFF": re.compile(rb"(II[*+]\x00|MM\x00[*+])(?!....CR\x02)", re.DOTALL),
     "BMP": re.compile(rb"BM.{12}[\x0c\x28\x34\x38\x40\x6c\x7c]\x00{3}", re.DOTALL),
     "GIF": re.compile(rb"GIF8[79]a"),
 }
-_SIGNATURE_BYTES = 18
+SIGNATURE_BYTES = 48
 
 # By EXIF orientation. `ImageOps.exif_transpose` would rotate the full image and re-encode its
 # metadata, while only the small square needs rotating.
@@ -68,6 +69,8 @@ _large_image_lock = threading.Lock()
 # Pillow warns about large images, which have their own limit here, and about damaged tags
 # that it ignores. `catch_warnings` is not thread-safe.
 warnings.filterwarnings("ignore", module=r"PIL\.")
+# An editor's history or a color profile can exceed the default of 1 MiB for one compressed chunk.
+PngImagePlugin.MAX_TEXT_CHUNK = PngImagePlugin.MAX_TEXT_MEMORY
 
 
 class SkipReason(enum.StrEnum):
@@ -107,7 +110,7 @@ def create_thumbnail(path: Path, size: int) -> bytes | SkipReason:
     """Return the upright central square as an RGB JPEG of `size` pixels, with no metadata."""
     try:
         with path.open("rb") as file:
-            signature, file_bytes = file.read(_SIGNATURE_BYTES), os.fstat(file.fileno()).st_size
+            signature, file_bytes = file.read(SIGNATURE_BYTES), os.fstat(file.fileno()).st_size
     except OSError:
         return SkipReason.UNREADABLE
     image_format = detect_format(signature)
@@ -166,7 +169,7 @@ def _reduce_image(image: Image.Image, size: int) -> bytes | SkipReason:
     is_large = pixel_count > _MAX_CONCURRENT_PIXEL_COUNT
     with _large_image_lock if is_large else contextlib.nullcontext():
         square = _resize_central_square(image, size)
-        orientation = image.getexif().get(ExifTags.Base.Orientation)
+        orientation = read_orientation(image)
         image.close()  # Frees the pixels before the next large image is decoded.
     if orientation in _TRANSPOSITIONS:
         square = square.transpose(_TRANSPOSITIONS[orientation])
@@ -176,6 +179,14 @@ def _reduce_image(image: Image.Image, size: int) -> bytes | SkipReason:
     output = io.BytesIO()
     thumbnail.save(output, "JPEG", quality=95, subsampling="4:4:4")
     return output.getvalue()
+
+
+def read_orientation(image: Image.Image) -> int | None:
+    """Return None if the EXIF data is invalid, which leaves the pixels usable."""
+    try:
+        return image.getexif().get(ExifTags.Base.Orientation) or 1
+    except _DECODER_ERRORS:
+        return None
 
 
 def _resize_central_square(image: Image.Image, size: int) -> Image.Image:

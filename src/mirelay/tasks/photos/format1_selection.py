@@ -3,18 +3,26 @@
 from pathlib import Path
 
 import numpy as np
+from PIL import Image, PngImagePlugin
 
 from mirelay.tasks.photos.dataset import PhotoDataset
-from mirelay.tasks.photos.decoding import Pixels, create_thumbnail, decode_thumbnail, detect_format
+from mirelay.tasks.photos.decoding import (
+    SIGNATURE_BYTES,
+    Pixels,
+    create_thumbnail,
+    decode_thumbnail,
+    detect_format,
+    read_orientation,
+)
 from mirelay.tasks.photos.index import compute_photo_hash
 from mirelay.tasks.photos.options import PhotoOptions, normalize_class_name
 
 _FORMATS = ("JPEG", "PNG", "WEBP", "HEIF")
-_SIGNATURE_BYTES = 12
+_MAX_PNG_CHUNK_BYTES = 1 << 20
 
 
 def load_format1_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
-    """Skip only hidden paths, other formats, exact copies and photos with several labels."""
+    """Skip only hidden paths, unsupported files, exact copies and photos with several labels."""
     names, image_size = options.get_class_names(), options.resolve_preset().image_size
     class_labels = {normalize_class_name(name): label for label, name in enumerate(names)}
     photos: dict[bytes, tuple[Pixels, set[int]]] = {}
@@ -23,7 +31,8 @@ def load_format1_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
         label = class_labels.get(normalize_class_name(parts[0])) if names else 0
         if label is None or any(part.startswith(".") for part in parts) or not path.is_file():
             continue
-        if isinstance(thumbnail := create_thumbnail(path, image_size), bytes) and _has_format(path):
+        thumbnail = _create_format1_thumbnail(path, image_size)
+        if thumbnail is not None:
             pixels = decode_thumbnail(thumbnail)
             photos.setdefault(compute_photo_hash(pixels), (pixels, set()))[1].add(label)
     hashes = sorted(key for key, (_, labels) in photos.items() if len(labels) == 1)
@@ -31,6 +40,18 @@ def load_format1_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
     return PhotoDataset(hashes, labels, lambda index: photos[hashes[index]][0])
 
 
-def _has_format(path: Path) -> bool:
+def _create_format1_thumbnail(path: Path, image_size: int) -> bytes | None:
+    """That release also skipped files with invalid EXIF data or a large compressed PNG chunk."""
+    max_chunk_bytes = PngImagePlugin.MAX_TEXT_CHUNK
+    PngImagePlugin.MAX_TEXT_CHUNK = _MAX_PNG_CHUNK_BYTES
+    try:
+        thumbnail = create_thumbnail(path, image_size)
+    finally:
+        PngImagePlugin.MAX_TEXT_CHUNK = max_chunk_bytes
+    if not isinstance(thumbnail, bytes):
+        return None
     with path.open("rb") as file:
-        return detect_format(file.read(_SIGNATURE_BYTES)) in _FORMATS
+        if (image_format := detect_format(file.read(SIGNATURE_BYTES))) not in _FORMATS:
+            return None
+    with Image.open(path, formats=[str(image_format)]) as image:
+        return thumbnail if read_orientation(image) else None
