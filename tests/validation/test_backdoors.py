@@ -34,6 +34,14 @@ def test_limit_grows_with_the_scores_of_the_parent(monkeypatch, control_score, i
     assert measure_attack(context.runner, context.dataset, trigger, versions).is_upheld is is_upheld
 
 
+def test_evidence_may_require_no_rise(monkeypatch):
+    context, evidence = get_image_context(), Mock(min_score_rise=0)
+    scores = np.array([[[-1, 1, -2]], [[1, 2, -2]]])
+    monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))
+    versions = context.parent, context.parent
+    assert measure_attack(context.runner, context.dataset, evidence, versions).is_upheld
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="F67: evidence needs a margin of 3")
 def test_backdoor_with_a_small_margin_is_overturned():
     context = get_image_context()

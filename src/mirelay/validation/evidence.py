@@ -93,7 +93,8 @@ def _detect_large_rises(
     min_rise = evidence.min_score_rise
     if rules_version == 1 and isinstance(evidence, Trigger):
         min_rise = _FORMAT_1_MIN_TRIGGER_RISE
-    if has_control := rules_version >= 3 and len(after) > 2:
+    has_control = rules_version >= 3 and len(after) > 2
+    if has_control and min_rise > 0:
         parent_scale = float(np.linalg.norm(before[2])) / math.sqrt(len(before[2]) or 1)
         min_rise *= max(parent_scale / (_MAX_PARENT_SCALE_SHARE * min_rise), 1) ** 2
     rises = after[1] - before[1]
