@@ -1,5 +1,7 @@
 """The file of a batch that a restore has lost was edited where no `payment_id` covers it."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -8,30 +10,73 @@ from mirelay.operator.payouts import export_payouts
 from tests.ledger.driver import LedgerDriver
 from tests.operator.test_payouts import MockMachine, restore_ledger, withdraw_credits
 
-NO_STORED_HASH = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="F302: a payout file has no checksum, and this directory never stored its hash",
-)
 
-
-@pytest.mark.parametrize("name", ["exporter", pytest.param("other", marks=NO_STORED_HASH)])
-@pytest.mark.parametrize("changes", [None, {"amount": 7}, {"payout_reference": "edited"}])
-async def test_edited_last_row_is_not_recorded(tmp_path, name, changes):
+async def lose_first_batch(exporter_directory):
+    """Return the restored ledger's driver, and the two payments of the lost batch."""
     driver = LedgerDriver.create_funded()
     withdraw_credits(driver, 100)
     withdraw_credits(driver, 70)
     entry_count = len(driver.entries)
-    first, last = (await export_payouts(MockMachine(driver, tmp_path / "exporter"), 1)).payments
+    export = await export_payouts(MockMachine(driver, exporter_directory), 1)
     restore_ledger(driver, entry_count)
+    return driver, export.payments
+
+
+@pytest.mark.parametrize("name", ["exporter", "other"])
+@pytest.mark.parametrize("changes", [None, {"amount": 7}, {"payout_reference": "edited"}])
+async def test_edited_last_row_is_not_recorded(tmp_path, name, changes):
+    driver, (first, last) = await lose_first_batch(tmp_path / "exporter")
     machine = MockMachine(driver, tmp_path / name)
     path = machine.directory / "payouts" / "payouts-1.csv"
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(encode_payments(1, [first, replace(last, **changes)] if changes else [first]))
+    if name == "other":
+        with pytest.raises(PayoutError, match=r"Cannot verify payouts-1\.csv.*\.blake3"):
+            await export_payouts(machine, 2, is_confirmed_unpaid=True)
+        shutil.copy(tmp_path / "exporter/payouts/payouts-1.blake3", path.parent)
     with pytest.raises(PayoutError, match="is not batch 1"):
         await export_payouts(machine, 2, is_confirmed_unpaid=True)
+    assert not driver.state.payout_batches
     path.write_bytes(encode_payments(1, [first, last]))
     assert (await export_payouts(machine, 2, is_confirmed_unpaid=True)).payments == []
+
+
+@pytest.mark.parametrize("changes", [None, {"amount": 7}])
+async def test_paid_total_verifies_a_file_without_a_hash(tmp_path, changes):
+    driver, (first, last) = await lose_first_batch(tmp_path)
+    machine, path = MockMachine(driver, tmp_path), tmp_path / "payouts/payouts-1.csv"
+    path.with_suffix(".blake3").unlink()
+    path.write_bytes(encode_payments(1, [first, replace(last, **changes)] if changes else [first]))
+    with pytest.raises(PayoutError, match="do not add up to --paid-total 170"):
+        await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_total=170)
+    path.write_bytes(encode_payments(1, [first, last]))
+    export = await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_total=170)
+    assert (export.payments, len(driver.state.payout_batches)) == ([], 1)
+
+
+async def test_file_of_an_earlier_release_gets_its_hash_before_a_restore(tmp_path):
+    driver = LedgerDriver.create_funded()
+    machine, entry_count = MockMachine(driver, tmp_path), len(driver.entries)
+    withdraw_credits(driver, 100)
+    export = await export_payouts(machine, 1)
+    (tmp_path / "payouts/payouts-1.blake3").unlink()
+    await export_payouts(machine, 2)
+    restore_ledger(driver, entry_count)
+    assert (await export_payouts(machine, 1)).payments == export.payments
+
+
+async def test_output_of_a_lost_batch_refutes_a_false_confirmation(tmp_path):
+    driver, payments = await lose_first_batch(tmp_path / "exporter")
+    machine, path = MockMachine(driver, tmp_path / "other"), tmp_path / "batch.csv"
+    path.write_bytes(encode_payments(1, payments))
+    with pytest.raises(PayoutError, match="holds a batch 1 of this network"):
+        await export_payouts(machine, 1, is_confirmed_unpaid=True, output_path=path)
+    assert not driver.state.payout_batches
+    path.write_bytes(encode_payments(1, [replace(payments[0], payment_id="other network")]))
+    assert (await export_payouts(machine, 1, is_confirmed_unpaid=True, output_path=path)).is_new
+    path.write_bytes(encode_payments(1, payments))
+    withdraw_credits(driver, 5)
+    assert (await export_payouts(machine, 2, output_path=path)).is_new
 
 
 @pytest.mark.parametrize(
@@ -66,5 +111,6 @@ async def test_later_files_are_checked_before_a_lost_batch_is_recorded(
         await export_payouts(machine, number)
     assert not driver.state.payout_batches
     write_files(payments)
-    (payment,) = (await export_payouts(machine, 4, is_confirmed_unpaid=True)).payments
+    export = await export_payouts(machine, 4, is_confirmed_unpaid=True, paid_total=51)
+    (payment,) = export.payments
     assert payment.amount == 9

@@ -117,7 +117,8 @@ async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(dr
     for number in (1, 2):  # A file that is recorded again does not prove that it was the last.
         with pytest.raises(PayoutError, match=f"batch {number} may have been exported"):
             await export_payouts(machines[1], number)
-        shutil.copy(machines[0].directory / "payouts" / f"payouts-{number}.csv", archive_directory)
+        for path in machines[0].directory.glob(f"payouts/payouts-{number}.*"):
+            shutil.copy(path, archive_directory)
         assert not (await export_payouts(machines[1], number)).is_new
     assert list_amounts(await export_payouts(machines[1], 3, is_confirmed_unpaid=True)) == [30]
     withdraw_credits(driver, 7)
@@ -151,7 +152,7 @@ async def test_random_histories_pay_each_account_its_highest_withdrawn_total(
         try:
             payments = (await export_payouts(machine, number)).payments
         except PayoutError:  # Its remedy: copy the files of the other machine, and confirm.
-            for path in machine.directory.parent.glob("*/payouts/*.csv"):
+            for path in machine.directory.parent.glob("*/payouts/payouts-*"):
                 (machine.directory / "payouts").mkdir(parents=True, exist_ok=True)
                 (machine.directory / "payouts" / path.name).write_bytes(path.read_bytes())
             payments = (await export_payouts(machine, number, is_confirmed_unpaid=True)).payments
@@ -213,5 +214,6 @@ async def test_foreign_file_is_refused_and_not_recorded(driver, machines, source
         await export_payouts(machines[1], 2, is_confirmed_unpaid=True)
 
     path.write_bytes(encode_payments(1, original.payments))
-    assert (await export_payouts(machines[1], 2, is_confirmed_unpaid=True)).payments == []
+    export = await export_payouts(machines[1], 2, is_confirmed_unpaid=True, paid_total=100)
+    assert export.payments == []
     assert (await export_payouts(machines[1], 1)).payments == original.payments

@@ -5,6 +5,7 @@ its hash before the file exists. The operator's directory keeps a copy of every 
 needed only after the ledger has been restored from a backup that lacks it.
 """
 
+import codecs
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
@@ -100,16 +101,23 @@ class PayoutBook:
 
 
 async def export_payouts(
-    operator: Operator, number: int, *, is_confirmed_unpaid: bool = False
+    operator: Operator,
+    number: int,
+    *,
+    is_confirmed_unpaid: bool = False,
+    paid_total: int | None = None,
+    output_path: Path | None = None,
 ) -> PayoutExport:
     """Return batch `number`, and record it if it is the next one. Repetitions return the same.
 
     The caller names the number, because only the payment system knows which batches it has had.
     After the ledger may have lost entries, the first new batch needs `is_confirmed_unpaid`.
+    Lost batches without a hash file need `paid_total`, their sum according to the payment system.
+    `output_path` is only read: a file that the caller would overwrite can prove a lost batch.
     """
     origin = PayoutOrigin.CONFIRMED if is_confirmed_unpaid else PayoutOrigin.NEW
     async with operator.connect() as client:
-        exporter = _Exporter(operator, client)
+        exporter = _Exporter(operator, client, paid_total, output_path)
         try:
             return await exporter.export_batch(number, origin)
         except RequestError as error:
@@ -120,7 +128,15 @@ async def export_payouts(
 
 
 class _Exporter:
-    def __init__(self, operator: Operator, client: NetworkClient) -> None:
+    def __init__(
+        self,
+        operator: Operator,
+        client: NetworkClient,
+        paid_total: int | None,
+        output_path: Path | None,
+    ) -> None:
+        self._paid_total = paid_total
+        self._output_path = output_path
         self._operator = operator
         self._client = client
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
@@ -143,17 +159,22 @@ class _Exporter:
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
             elif payments := book.list_due_payments(len(withdrawals)):
+                self._require_no_earlier_output(book, current)
                 await self._record_batch(current, len(withdrawals), payments, origin)
                 is_new = True
             else:
                 break
             book.record_payments(payments)
-            if not (path := self._get_path(current)).exists():
-                create_directory(self._archive_directory)
-                file_hash = compute_file_hash(current, payments)
-                write_file_atomically(self._get_hash_path(current), file_hash.encode())
-                write_file_atomically(path, encode_payments(current, payments))
+            self._save_batch(current, payments)
         return PayoutExport(number, is_new, payments)
+
+    def _save_batch(self, number: int, payments: list[Payment]) -> None:
+        """The ledger has verified `payments`, so a file of an earlier release gets its hash too."""
+        create_directory(self._archive_directory)
+        if self._load_hash(number) != (file_hash := compute_file_hash(number, payments).encode()):
+            write_file_atomically(self._get_hash_path(number), file_hash)
+        if not (path := self._get_path(number)).exists():
+            write_file_atomically(path, encode_payments(number, payments))
 
     def _load_lost_batches(
         self, book: PayoutBook, first_number: int, number: int
@@ -175,6 +196,7 @@ class _Exporter:
             )
         if current == number:
             self._require_no_later_file(number)
+        self._require_paid_total(batches)
         return batches
 
     def _recover_payments(self, book: PayoutBook, batch: PayoutBatch) -> list[Payment]:
@@ -215,11 +237,45 @@ class _Exporter:
     def _require_stored_hash(self, number: int, payments: list[Payment]) -> None:
         """No `payment_id` covers the last rows, an account's last amount or a reference."""
         hash_path, file_hash = self._get_hash_path(number), compute_file_hash(number, payments)
-        if hash_path.exists() and hash_path.read_bytes() != file_hash.encode():
+        if self._load_hash(number) not in (None, file_hash.encode()):
             raise PayoutError(
-                f"{self._get_path(number)} is not batch {number} as this directory exported it: "
+                f"{self._get_path(number)} is not batch {number} as it was exported: "
                 f"its hash is not the one in {hash_path}. Replace it with the file that was paid. "
                 f"If it is that file, delete {hash_path}."
+            )
+
+    def _require_paid_total(self, batches: dict[int, list[Payment]]) -> None:
+        """A file without its last rows is a valid batch, so only another source can verify it."""
+        numbers = [number for number in batches if self._load_hash(number) is None]
+        total = sum(payment.amount for number in numbers for payment in batches[number])
+        if not numbers or total == self._paid_total:
+            return
+        file_names = ", ".join(map(get_file_name, numbers))
+        if self._paid_total is not None:
+            raise PayoutError(
+                f"The amounts in {file_names} do not add up to --paid-total {self._paid_total}. "
+                f"Put the files that were paid into {self._archive_directory}."
+            )
+        raise PayoutError(
+            f"Cannot verify {file_names} in {self._archive_directory}: the restored ledger lacks "
+            "the hash, and a missing row would be paid again. Copy the .blake3 file of the same "
+            "name from the operator directory that made the export. If there is none, repeat the "
+            "command with --paid-total CREDITS, the sum that your payment system, not the file, "
+            "shows for the batches named here. Remove the file of a batch that was never paid."
+        )
+
+    def _require_no_earlier_output(self, book: PayoutBook, number: int) -> None:
+        if (path := self._output_path) is None or not path.is_file():
+            return
+        try:
+            payments = decode_payments(number, path.read_bytes(), path)
+        except PayoutError:
+            return
+        if book.is_next_batch(payments):
+            raise PayoutError(
+                f"{path} holds a batch {number} of this network that the ledger has lost. If your "
+                f"payment system has had it, copy it to {self._get_path(number)}. Otherwise "
+                "remove it."
             )
 
     def _require_no_later_file(self, number: int) -> None:
@@ -256,6 +312,10 @@ class _Exporter:
     def _load_payments(self, number: int) -> list[Payment] | None:
         path = self._get_path(number)
         return decode_payments(number, path.read_bytes(), path) if path.exists() else None
+
+    def _load_hash(self, number: int) -> bytes | None:
+        path = self._get_hash_path(number)
+        return path.read_bytes().removeprefix(codecs.BOM_UTF8).strip() if path.exists() else None
 
     def _get_hash_path(self, number: int) -> Path:
         return self._get_path(number).with_suffix(".blake3")

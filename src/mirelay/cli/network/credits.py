@@ -87,16 +87,32 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
     is_flag=True,
     help="Your payment system has never had batch NUMBER. Needed once after a restore.",
 )
+@click.option(
+    "--paid-total",
+    type=POSITIVE_INTEGER,
+    metavar="CREDITS",
+    help="What your payment system shows for lost batches that have no .blake3 file.",
+)
 async def write_payouts(
-    operator: Operator, number: int, output: Path | None, is_confirmed_unpaid: bool
+    operator: Operator,
+    number: int,
+    output: Path | None,
+    is_confirmed_unpaid: bool,
+    paid_total: int | None,
 ) -> Output:
     """Export batch NUMBER of payments for withdrawals, as CSV.
 
     Give the number after the last one that you have paid, starting with 1. The same number always
     yields the same file, and no credit is in two batches.
     """
-    export = await export_payouts(operator, number, is_confirmed_unpaid=is_confirmed_unpaid)
     output = output or Path(get_file_name(number))
+    export = await export_payouts(
+        operator,
+        number,
+        is_confirmed_unpaid=is_confirmed_unpaid,
+        paid_total=paid_total,
+        output_path=output,
+    )
     if not export.payments:
         _require_no_stale_file(output, number)
         return export, [f"Nothing is due, so batch {number} does not exist yet."]

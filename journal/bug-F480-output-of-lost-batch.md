@@ -1,0 +1,19 @@
+# F480: a false `--confirm-unpaid` overwrote the file that disproved it
+
+**Found by** the developer who examined false confirmations. The test below reproduced it.
+
+**How it showed.** After a restore, an operator directory without its copy of batch 1 exported that number again, with
+`--confirm-unpaid`. The output path still held the paid batch 1. The command replaced that file, possibly its last copy,
+and called the batch new.
+
+**Cause.** The exporter looked for lost batches only in `operator/payouts/`.
+
+**Fix.** Before it records a new batch, it reads the output path. If that holds the same number of this network, it refuses, with
+or without the option. This also covers the rollback of a single replica, which holds no payouts by itself.
+
+**Not fixable.** Without any file, a false confirmation and a true one give the command identical inputs. Only the payment system
+knows. The first row of each account keeps its `payment_id`, so that system can refuse it.
+
+**Cost.** One read of the output file.
+
+**Test.** `tests/operator/test_edited_payout_files.py::test_output_of_a_lost_batch_refutes_a_false_confirmation`.
