@@ -148,6 +148,8 @@ class AppendReply(Reply, frozen=True):
     fetched_bytes: Unsigned = 0  # Of blobs, since the sender started.
     needs_rejoin: bool = False  # Implied if the sender is not ACTIVE.
     ordered_sent_ms: int | None = None  # Of the newest request that was not expedited.
+    # The sender's log was restored, erased or damaged at some time. Consensus does not read it.
+    is_log_replaced: bool = False
 
 
 class TermNotice(Header, frozen=True):

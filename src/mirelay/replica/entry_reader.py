@@ -40,9 +40,9 @@ class EntryReader:
         values = (entry.index, previous.hash.encode(), previous.rules_version, previous.time_ms)
         return decode_body(_REJOIN_BODY % (content, *values))
 
-    def create_upgrade_body(self, index: int) -> bytes:
+    def create_upgrade_body(self, index: int, *, is_restored: bool = False) -> bytes:
         """Return the body of entry `index`. Every earlier entry must have rules version 1."""
-        return self._replay_until(index).create_upgrade_body()
+        return self._replay_until(index).create_upgrade_body(is_restored=is_restored)
 
     def _replay_until(self, stop_index: int) -> Replay:
         replay = self._replay = self._replay or Replay()
