@@ -19,9 +19,12 @@ validator could still download unaccepted deltas.
 | The Unix time, once the ledger has had a cold start or an accepted restore | A stolen machine that stays silent, with an operator directory from a backup |
 
 Rules version 3 lets an entry skip generations. Under version 2 the command commits each generation in turn, all with the new
-key, and cannot use the time. A generation of which neither the directory nor a replica knows can therefore repeat there, so
-`accept-restore` says to activate the rules first. Refusing under version 2 was rejected: the activation needs every member to
-run, so a dead machine could never be replaced.
+key, and cannot reach the time. After a cold start or an accepted restore it therefore refuses, before any change, and names
+`network activate-rules --except MEMBER`. That option exists because the activation otherwise needs every member to run the new
+release, which a dead or stolen machine does not. A majority of the replicas cannot be exempt.
+
+No fixed number of steps would do under version 2: the lost history may have taken the same steps from the same backup, or
+have activated version 3. Activating the rules within `replace` was rejected, because it ends the option to downgrade unasked.
 
 Three related sites changed too.
 - A validator whose generation the restored ledger lacks took jobs that it could not decide. The leader refuses its polls.
@@ -31,11 +34,13 @@ Three related sites changed too.
 **Rejected.** Binding certificates to signing keys: existing certificates name no key and must stay valid, and two keys have no
 order, so a replica with an old log could not tell which one is newer.
 
-**Cost.** After a cold start, generations are ten-digit numbers. The replica's status has further fields.
+**Cost.** After a cold start, generations are ten-digit numbers. The replica's status has further fields. A network that
+has had a cold start, also by a reboot, cannot replace a member and stay on rules version 2.
 
 **Tests.** In `tests/end_to_end/test_revocation.py`: `test_repeated_replica_replacement_revokes_the_lost_generations`,
 `test_repeated_validator_replacement_revokes_the_lost_generation` and `test_generation_that_nobody_remembers_is_revoked`. Also
 `tests/replica/test_core.py::test_truncated_replacement_leaves_neither_its_fence_nor_its_address`.
 
 **An independent, model-run attempt to break the fix** restored a backup of rules 2 after a validator had got a generation from the clock. Its replacement needed rules 3, whose
-activation needed that validator. It now gets the highest generation that rules 2 can reach, with a warning to replace it again after the activation.
+activation needed that validator. The exemption solves that too. The cases of these tests for rules 2 now require the refusal, run the command that it names,
+and then require the same revocation as under rules 3.

@@ -1,6 +1,7 @@
 """A replacement revokes the running keys, also after a restore or an interruption."""
 
 import asyncio
+import re
 import shutil
 from collections import Counter
 from contextlib import asynccontextmanager
@@ -37,10 +38,6 @@ from tests.support.networks import WRITE_COUNTER_FILE
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
-_UNKNOWN_GENERATION = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F02: rules 2 cannot skip unknown generations"
-)
-
 
 def copy_operator(network):
     return Operator.load(shutil.copytree(network.operator.directory, network.directory / "copy"))
@@ -60,6 +57,20 @@ async def replace_running_replica(network, index, name, address=None):
     assert await asyncio.to_thread(old_process.wait, TIMEOUT_S) == 1
     await start_successor(network, index, directory)
     return member
+
+
+async def replace_with_remedy(operator, create_replacement):
+    """Rules 2 must refuse before any change, and name a command that ends the refusal."""
+    async with operator.create_client(uses_checkpoint=False) as client:
+        if (await client.get_status()).rules_version == 2:
+            members = (await client.get_network()).members
+            with pytest.raises(ReplacementError, match="cannot revoke") as refusal:
+                await create_replacement()
+            assert (await client.get_network()).members == members
+            arguments = re.search("`mirelay (.*)`", str(refusal.value))[1].split()
+            result = await run_mirelay_process(*arguments, "-d", operator.directory)
+            assert result[0] == 0, result
+    return await create_replacement()
 
 
 async def poll_as_validator(directory):
@@ -116,7 +127,10 @@ async def test_repeated_replica_replacement_revokes_the_lost_generations(start_w
     await restore_network(network)
     (network.operator.directory / "issued-replicas.json").unlink(missing_ok=True)
     await network.operator.accept_restore()
-    member = await replace_running_replica(network, 2, "third")
+    await poll_as_validator(network.cluster.layout.get_node_directory(Role.VALIDATOR, 0))
+    member = await replace_with_remedy(
+        network.operator, lambda: replace_running_replica(network, 2, "third")
+    )
     assert member.generation > lost_member.generation
 
 
@@ -130,22 +144,23 @@ async def test_repeated_validator_replacement_revokes_the_lost_generation(
     await restore_network(network)
     with pytest.raises(RequestError, match="lacks generation 1 of validator 0"):
         await poll_as_validator(tmp_path / "first")
-    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+    await replace_with_remedy(
+        operator, lambda: replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+    )
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
     assert await poll_as_validator(tmp_path / "second") is None
 
 
-@pytest.mark.parametrize(
-    "start_with_rules", [pytest.param(2, marks=_UNKNOWN_GENERATION), 3], indirect=True
-)
 async def test_generation_that_nobody_remembers_is_revoked(start_with_rules, tmp_path):
     network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
     await back_up_network(network)
     operator = copy_operator(network)
     await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
     await restore_network(network)
-    await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+    await replace_with_remedy(
+        operator, lambda: replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+    )
     with pytest.raises(RequestError, match="validator 0 was replaced"):
         await poll_as_validator(tmp_path / "first")
 
@@ -321,5 +336,29 @@ async def test_rules_2_replace_a_validator_after_a_lost_high_generation(start_wi
         load_generations.side_effect = lambda file: Counter(
             {0: 10**9 * ("validator" in file._path.name)}
         )
-        await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
+        member = await replace_with_remedy(
+            network.operator,
+            lambda: replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path),
+        )
+    assert member.generation > 10**9
     assert await poll_as_validator(tmp_path / "new") is None
+
+
+@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
+@pytest.mark.parametrize(
+    ("exempt_members", "message"),
+    [
+        (("validator-1",), "no member validator-1"),
+        (("replica-0", "replica-1"), "majority of the 3 replicas"),
+        (("replica-0",), "validator 0 (supports up to|has not reported)"),
+    ],
+)
+async def test_activation_exempts_only_named_members_and_no_majority(
+    start_with_rules, exempt_members, message
+):
+    network = await start_with_rules(3)
+    await back_up_network(network)
+    await restore_network(network)
+    await network.operator.accept_restore()
+    with pytest.raises(RequestError, match=message):
+        await network.operator.activate_rules(exempt_members)

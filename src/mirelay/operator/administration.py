@@ -284,9 +284,10 @@ class Operator:
     async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
         return await self._submit_request(ChangeRecipe(revision, record, explanation))
 
-    async def activate_rules(self) -> Receipt:
-        """Switch to this release's rules. The leader refuses until every process has them."""
-        return await self._submit_request(ActivateRules(MAX_RULES_VERSION))
+    async def activate_rules(self, exempt_members: tuple[str, ...] = ()) -> Receipt:
+        """Switch to this release's rules. Every member that is not exempt must support them."""
+        request = ActivateRules(MAX_RULES_VERSION, exempt_members or msgspec.UNSET)
+        return await self._submit_request(request)
 
     async def set_excluded(self, account_id: str, is_excluded: bool, explanation: str) -> Receipt:
         account_id = account_id.strip().lower()

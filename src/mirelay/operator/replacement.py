@@ -6,7 +6,6 @@ ledger that cannot commit until the successor runs (journal/bug-F76-interrupted-
 """
 
 import asyncio
-import logging
 import tempfile
 import time
 from collections import Counter
@@ -41,8 +40,6 @@ from mirelay.storage.keys import load_key
 MAJORITY_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.2
 _MAX_STEP_COUNT = 32  # Rules 2 need one entry for each generation that a replacement skips.
-
-_logger = logging.getLogger(__name__)
 
 
 class ReplacementError(ValueError):
@@ -174,19 +171,10 @@ class _Replacement:
     def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
         key, current = SigningKey.generate(), self._current
         generation = self._max_generation + 1
-        if self._status.cold_start_index and self._status.rules_version >= 3:
+        hold_path = self._operator.directory / names.PAYOUT_HOLD_FILE
+        if self._status.cold_start_index or hold_path.exists():
             # A lost entry may have issued a generation of which no reachable machine knows.
             generation = max(generation, int(time.time()))
-        is_out_of_reach = (
-            self._status.rules_version < 3 and generation > current.generation + _MAX_STEP_COUNT
-        )
-        if is_out_of_reach and current.role is Role.VALIDATOR:  # The activation needs it running.
-            _logger.warning(
-                "Generation %d takes no jobs, but stays unrevoked until you run `mirelay network "
-                "activate-rules` and replace this validator again.",
-                self._max_generation,
-            )
-            generation = current.generation + _MAX_STEP_COUNT
         member = replace(current, generation=generation, public_key=key.public_key)
         if address is not None:
             member = replace(member, url=address.url, internal_url=address.internal_url)
@@ -232,9 +220,10 @@ class _Replacement:
         first_generation = member.generation if can_skip else self._current.generation + 1
         if member.generation - first_generation >= _MAX_STEP_COUNT:
             raise ReplacementError(
-                f"Rules version {self._status.rules_version} cannot skip from generation "
-                f"{self._current.generation} to {member.generation}. Run `mirelay network "
-                "activate-rules` first."
+                f"The ledger may have lost a replacement of {member.role} {member.index}, and "
+                f"rules version {self._status.rules_version} cannot revoke its keys. Nothing was "
+                f"changed. Run `mirelay network activate-rules --except {member.role}-"
+                f"{member.index}`, and repeat this command."
             )
         if member.role is Role.REPLICA:
             await _require_remaining_majority(self._client, member.index)

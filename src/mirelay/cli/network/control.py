@@ -54,12 +54,19 @@ async def change_parameters(
 
 
 @create_operator_command("activate-rules")
-async def activate_rules(operator: Operator) -> Output:
+@click.option(
+    "--except",
+    "exempt_members",
+    multiple=True,
+    metavar="MEMBER",
+    help="A member that you will replace, such as validator-0. It need not run. Repeatable.",
+)
+async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) -> Output:
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
     async with operator.connect() as client:
         if (await client.get_status()).rules_version == MAX_RULES_VERSION:
             return None, [f"Rules version {MAX_RULES_VERSION} is already active."]
-    receipt = await operator.activate_rules()
+    receipt = await operator.activate_rules(exempt_members)
     return describe_receipt(f"Activated rules version {MAX_RULES_VERSION}", receipt)
 
 
