@@ -37,7 +37,32 @@ parameter to data (`validation/parameter_hook.py`). In the test, they equal the 
 **Rejected,** by reading the score's code: using the losses as outputs. Their curvature is zero, so no turn would earn
 more than the minimum.
 
-**Cost.** A Python call for each operation in such a task's evaluation, not measured. **Still open:** a pinned task whose
-`compute_losses` has no gradient cannot be validated. An expected failure shows it.
+**Cost.** A Python call for each operation in such a task's evaluation, not measured.
 
 **Test.** `tests/validation/test_outputs.py`.
+
+## Follow-up: losses without a gradient
+
+**Symptom and cause.** A pinned task that detaches its losses, computes them in NumPy or returns an error rate took no turn, because the gate differentiates them.
+
+**Fix.** For a task of format 1, the recorder next tries the losses with `detach` bypassed, and then the training loss, which such a task needs in order to train.
+Harm is still measured with `compute_losses`. If nothing has a gradient, as when the losses depend on `model.training`, each loss counts as half a squared error.
+
+**Measured** offline, with calibrations by 0.1.0 of the tests' cluster task, and 40 honest turns per chain, half of them skewed. The method was chosen on seed 0.
+These are seeds 2 to 4, of which 0.1.0 calibrated the error rate on only one:
+
+| Measured loss | Gradient from | Accepted | Inconclusive | Refused | Mean credits |
+|---|---|---|---|---|---|
+| Cross-entropy | Itself, as a control | 114 | 5 | 1 | 11.5 |
+| The same without a gradient | The training loss | 114 | 5 | 1 | 11.5 |
+| | Nothing | 61 | 44 | 15 | 6.0 |
+| Error rate | The training loss | 37 | 3 | 0 | 13.5 |
+| | Nothing | 20 | 19 | 1 | 0.8 |
+
+`noise` and `sign-flip` earned at most 0.3 on average in each row.
+
+**Failed first.** Six ways to derive the outputs from the losses alone refused 8 to 16 of 40 honest turns with the cross-entropy, against 1. They cannot tell overshoot from damage, so they are the last resort.
+
+**Cost.** Two forward passes per evaluation of such a task.
+
+**Test.** `tests/validation/test_outputs.py`; the case `no-gradient` was an expected failure.

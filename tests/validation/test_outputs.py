@@ -72,12 +72,7 @@ def test_logits_are_found(call_model):
         lambda head, vectors, loss: loss(functional.linear(vectors, head.weight, bias=head.bias)),
         lambda head, vectors, loss: loss(vectors @ head.weight.T + head.bias[None]),
         lambda head, vectors, loss: loss(head.forward(vectors)) + head.weight.square().sum(),
-        pytest.param(
-            lambda head, vectors, loss: loss(head(vectors)).detach(),
-            marks=pytest.mark.xfail(
-                strict=True, raises=TaskError, reason="F74: the gate needs a differentiable loss"
-            ),
-        ),
+        lambda head, vectors, loss: loss(head(vectors)).detach(),
     ],
     ids=["function", "views", "penalty", "no-gradient"],
 )
@@ -86,15 +81,49 @@ def test_logits_of_a_format1_task_are_found_without_a_module(call_head):
     check_recorded_logits(ModelRunner(wrap_format1_task(task)))
 
 
+def compute_in_inference_mode(model, vectors, loss):
+    with torch.inference_mode():
+        return loss(model(vectors))
+
+
+OPAQUE_LOSSES = {
+    "numpy": lambda model, vectors, loss: loss(torch.from_numpy(model(vectors).numpy())),
+    "list": lambda model, vectors, loss: torch.tensor(loss(model(vectors)).tolist()),
+    "argmax": lambda model, vectors, loss: (model(vectors).argmax(dim=1) > 3).float(),
+    "negative": lambda model, vectors, loss: torch.tensor((loss(model(vectors)) - 2).tolist()),
+}
+
+
+@pytest.mark.parametrize("call_model", [*OPAQUE_LOSSES.values(), compute_in_inference_mode])
+def test_training_loss_of_a_format1_task_supplies_the_gradients(call_model):
+    task = create_runner(call_model).task
+    task.create_training_loss = lambda dataset, indices: ClusterTask().compute_losses
+    runner = ModelRunner(wrap_format1_task(task))
+    expected = runner.compute_batch_losses(runner.create_initial_weights(0), [BATCH], seed=0)
+    np.testing.assert_array_equal(check_recorded_logits(runner).losses, expected)
+
+
+@pytest.mark.parametrize("name", OPAQUE_LOSSES)
+def test_format1_task_without_any_gradient_is_compared_by_its_losses(name):
+    runner = ModelRunner(wrap_format1_task(create_runner(OPAQUE_LOSSES[name]).task))
+    versions = [hash_weights(runner.create_initial_weights(seed)) for seed in range(2)]
+    dataset = ClusterDataset(2, 1024)
+    comparison = compare_versions(OutputCache(runner, dataset), *versions, range(1024))
+    before, after = (runner.compute_mean_loss(item.weights, dataset) for item in versions)
+    assert comparison.is_finite and np.isfinite(comparison.slopes).all()
+    assert comparison.harms.mean() == pytest.approx(after - before, abs=1e-6)
+
+
 def check_recorded_logits(runner):
     weights = runner.create_initial_weights(0)
     [outputs] = (
-        OutputRecorder(runner, np.random.default_rng(0))
+        OutputRecorder(runner, np.random.default_rng(0), ClusterDataset(1, 64))
         .record_outputs(weights, [(0, BATCH)])
         .values()
     )
     expected = compute_expected_arrays(weights)
     np.testing.assert_allclose((outputs.values, outputs.gradients), expected, atol=1e-5)
+    return outputs
 
 
 def test_loss_without_a_gradient_is_refused():

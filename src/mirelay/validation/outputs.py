@@ -7,19 +7,19 @@ outputs are logits or not. The backward pass covers only the loss function.
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, tee
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch import Tensor, nn
+from torch import Generator, Tensor, nn
 from torch.nn import functional
 from torch.utils._pytree import tree_map_only
 
 from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.runner import Losses, ModelRunner
-from mirelay.tasks.task import Batch, TaskError
-from mirelay.validation.parameter_hook import ParameterHook
+from mirelay.tasks.task import Batch, Dataset, LossFunction, TaskError
+from mirelay.validation.parameter_hook import DetachBypass, ParameterHook
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _MAX_COLUMN_COUNT = 512
@@ -37,11 +37,25 @@ class Outputs:
     """Where this is False, the rows of the other arrays are zero."""
 
 
+class _OutputSource(NamedTuple):
+    name: str
+    """Of a module or a parameter."""
+    compute_losses: LossFunction
+    """The loss to differentiate, which for a task of format 1 may not be the measured one."""
+
+
 class OutputRecorder:
-    def __init__(self, runner: ModelRunner, random_generator: np.random.Generator) -> None:
-        self._runner = runner
+    def __init__(
+        self,
+        runner: ModelRunner,
+        random_generator: np.random.Generator,
+        dataset: Dataset | None = None,
+    ) -> None:
+        """`dataset` is the origin of the batches. A task creates its training loss from it."""
+        self._runner, self._dataset = runner, dataset
         self._random_generator = random_generator
-        self._module_name: str | None = None
+        self._source: _OutputSource | None = None
+        self._has_searched = False
         self._column_samples: dict[int, tuple[Tensor, Tensor]] = {}
 
     def record_outputs(
@@ -53,20 +67,56 @@ class OutputRecorder:
 
         def record_batch(model: nn.Module, batch: Batch) -> tuple[Tensor, Tensor, Tensor]:
             keys.append(key := next(key_items)[0])
-            if self._module_name is None:
-                self._module_name = self._find_output_module(model, batch)
-            losses, outputs = self._run_model(model, self._module_name, batch, key)
+            if not self._has_searched:
+                self._source, self._has_searched = self._find_source(model, batch), True
+            if (source := self._source) is None:
+                return _derive_outputs(self._measure_losses(model, batch, key))
+            is_measured = source.compute_losses == self._runner.task.compute_losses
+            measured_losses = None if is_measured else self._measure_losses(model, batch, key)
+            losses, outputs = self._run_model(model, source, batch, key)
             gradients = _differentiate(losses, outputs)
             pairs = [pair for pair in zip(outputs, gradients, strict=True) if pair[1] is not None]
+            losses = losses.detach() if measured_losses is None else measured_losses
             values, slopes = (_join_rows(items, len(losses)) for items in zip(*pairs, strict=True))
-            return losses.detach(), *self._sample_columns(key, values, slopes)
+            return losses, *self._sample_columns(key, values, slopes)
 
         results = self._runner.map_batches(
             weights, (batch for _, batch in batch_items), record_batch
         )
         return {key: _create_outputs(*result) for key, result in zip(keys, results, strict=True)}
 
-    def _find_output_module(self, model: nn.Module, batch: Batch) -> str:
+    def _measure_losses(self, model: nn.Module, batch: Batch, seed: int) -> Tensor:
+        copy = {name: tensor.clone() for name, tensor in batch.items()}  # A task may modify it.
+        return self._runner.task.compute_losses(model, copy, torch.Generator().manual_seed(seed))
+
+    def _find_source(self, model: nn.Module, batch: Batch) -> _OutputSource | None:
+        """Only for a task of format 1 are other losses tried, and can the result be None."""
+        task = self._runner.task
+        if not isinstance(task, Format1Task):
+            if source := self._find_output_module(model, batch, task.compute_losses):
+                return source
+            raise TaskError(
+                "the task cannot be validated: the result of compute_losses is not differentiable "
+                "with respect to the output of any module of the model"
+            )
+        for compute_losses in self._iterate_format1_losses():
+            if source := self._find_output_module(model, batch, compute_losses):
+                return source
+        return None
+
+    def _iterate_format1_losses(self) -> Iterator[LossFunction]:
+        def compute_attached_losses(model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
+            with DetachBypass():
+                return self._runner.task.compute_losses(model, batch, generator)
+
+        yield self._runner.task.compute_losses
+        yield compute_attached_losses
+        if self._dataset is not None:
+            yield self._runner.create_training_loss(self._dataset, np.arange(len(self._dataset)))
+
+    def _find_output_module(
+        self, model: nn.Module, batch: Batch, compute_losses: LossFunction
+    ) -> _OutputSource | None:
         """Return the last module in whose output the loss is nonlinear, usually the whole model.
 
         For a task of format 1 without such a module, return the name of a parameter.
@@ -78,23 +128,32 @@ class OutputRecorder:
             for module in module_names
         ]
         try:
-            self._runner.task.compute_losses(model, batch, torch.Generator())
+            compute_losses(model, batch, torch.Generator())
         finally:
             for handle in handles:
                 handle.remove()
-        for name in chain(dict.fromkeys(reversed(names)), self._trace_parameters(model, batch)):
-            losses, outputs = self._run_model(model, name, batch, 0)
-            if losses.requires_grad and any(
+        parameter_names = self._trace_parameters(model, batch, compute_losses)
+        for name in chain(dict.fromkeys(reversed(names)), parameter_names):
+            if self._has_curvature(model, source := _OutputSource(name, compute_losses), batch):
+                return source
+        return None
+
+    def _has_curvature(self, model: nn.Module, source: _OutputSource, batch: Batch) -> bool:
+        try:
+            losses, outputs = self._run_model(model, source, batch, 0)
+            return losses.requires_grad and any(
                 gradient is not None and gradient.requires_grad
                 for gradient in _differentiate(losses, outputs, create_graph=True)
-            ):
-                return name
-        raise TaskError(
-            "the task cannot be validated: the result of compute_losses is not differentiable "
-            "with respect to the output of any module of the model"
-        )
+            )
+        except RuntimeError:
+            # The loss has run without gradients. With them, `Tensor.numpy` fails, for example.
+            if not isinstance(self._runner.task, Format1Task):
+                raise
+            return False
 
-    def _trace_parameters(self, model: nn.Module, batch: Batch) -> Iterator[str]:
+    def _trace_parameters(
+        self, model: nn.Module, batch: Batch, compute_losses: LossFunction
+    ) -> Iterator[str]:
         """Yield the parameters that a task of format 1 applies to `batch`, the last one first."""
         names: list[str] = []
 
@@ -104,11 +163,11 @@ class OutputRecorder:
 
         if isinstance(self._runner.task, Format1Task):
             with ParameterHook(model, record_name):
-                self._runner.task.compute_losses(model, batch, torch.Generator())
+                compute_losses(model, batch, torch.Generator())
         yield from dict.fromkeys(reversed(names))
 
     def _run_model(
-        self, model: nn.Module, module_name: str, batch: Batch, seed: int
+        self, model: nn.Module, source: _OutputSource, batch: Batch, seed: int
     ) -> tuple[Tensor, list[Tensor]]:
         """Return the losses, with a graph that starts at the outputs of the module."""
         outputs: list[Tensor] = []
@@ -124,16 +183,16 @@ class OutputRecorder:
             return tree_map_only(Tensor, track_tensor, output)
 
         def track_result(name: str, result: Tensor) -> Any:
-            return track_output(model, (), result) if name == module_name else result
+            return track_output(model, (), result) if name == source.name else result
 
         with (
             torch.no_grad(),
-            model.get_submodule(module_name).register_forward_hook(track_output)
-            if module_name in dict(model.named_modules())
+            model.get_submodule(source.name).register_forward_hook(track_output)
+            if source.name in dict(model.named_modules())
             else ParameterHook(model, track_result),
         ):
             generator = torch.Generator().manual_seed(seed)
-            return self._runner.task.compute_losses(model, batch, generator), outputs
+            return source.compute_losses(model, batch, generator), outputs
 
     def _sample_columns(self, key: int, values: Tensor, gradients: Tensor) -> tuple[Tensor, Tensor]:
         """Priority sampling (Duffield, Lund and Thorup, 2007), by the first version's gradients.
@@ -160,6 +219,16 @@ def _create_outputs(losses: Tensor, values: Tensor, gradients: Tensor) -> Output
     return Outputs(
         *(item.numpy() for item in (losses.double().where(mask, 0), values, gradients, mask))
     )
+
+
+def _derive_outputs(losses: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """Return `losses`, and the outputs and gradients that give them as half a squared error.
+
+    A negative loss is its own output.
+    """
+    column = losses.float()[:, None]
+    errors = (2 * column).clamp(min=0).sqrt()
+    return losses, errors.where(column >= 0, column), errors.where(column >= 0, 1)
 
 
 def _differentiate(losses: Tensor, outputs: list[Tensor], create_graph: bool = False) -> Any:

@@ -1,4 +1,4 @@
-"""A forward hook for a model that applies its parameters without submodules."""
+"""Function modes that expose the outputs of a task of format 1, which nobody can edit."""
 
 from collections.abc import Callable
 from itertools import chain
@@ -36,3 +36,14 @@ class ParameterHook(TorchFunctionMode):
         # A penalty on a parameter is added to the losses, which are not that parameter's outputs.
         self._names.setdefault(result, names[0] if result.ndim else f"{names[0]} (scalar)")
         return result
+
+
+class DetachBypass(TorchFunctionMode):
+    """Makes `Tensor.detach` return its argument, so that detached losses have a gradient."""
+
+    def __torch_function__(
+        self, func: Any, types: Any, args: Any = (), kwargs: dict[str, Any] | None = None
+    ) -> Any:
+        if func is Tensor.detach and args[0].grad_fn is not None:
+            return args[0]
+        return func(*args, **(kwargs or {}))
