@@ -9,8 +9,11 @@ from torch import nn
 from mirelay.tasks.backend import Backend
 from mirelay.tasks.format1_task import Format1Task
 from mirelay.tasks.linear_kernels import use_onednn_kernels
+from mirelay.tasks.memory_guard import limit_model_memory
 from mirelay.tasks.model_state import create_manifest, release_parameters
 from mirelay.tasks.task import Task
+
+_MIN_COPY_COUNT = 4  # Fewer than a contributor or a validator holds.
 
 
 class ModelPool:
@@ -18,7 +21,8 @@ class ModelPool:
 
     def __init__(self, task: Task) -> None:
         self._task = task
-        model = task.create_model()
+        with limit_model_memory(_MIN_COPY_COUNT):
+            model = task.create_model()
         self.manifest = create_manifest(model, allows_shared_memory=isinstance(task, Format1Task))
         self._idle_models = defaultdict(list, cpu=[_prepare_model(model)])
 

@@ -10,6 +10,7 @@ import safetensors.torch
 import torch
 
 from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.memory_guard import limit_model_memory
 from mirelay.tasks.photos.backbones.extras import import_extra
 from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.backbones.task import (
@@ -78,7 +79,8 @@ def export_model(task: BackboneTask, weights_path: Path, directory: Path) -> Non
     library = LIBRARIES[task.backbone.library]
 
     def load_model() -> Any:
-        model = task.create_model()
+        with limit_model_memory():
+            model = task.create_model()
         safetensors.torch.load_model(model, weights_path)
         return model
 
