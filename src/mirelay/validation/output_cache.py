@@ -59,7 +59,7 @@ class OutputCache:
         self.forward_count = 0
         random_generator = np.random.default_rng(seed)
         self.copy_detector = CopyDetector(runner.manifest.parameter_count, random_generator)
-        self._recorder = OutputRecorder(runner, random_generator)
+        self._recorder = OutputRecorder(runner, random_generator, secret_data)
         self._dataset = secret_data
         self._batch_indices = select_secret_indices(secret_data).reshape(-1, self._batch_size)
         self._batches: dict[int, Batch] = {}
