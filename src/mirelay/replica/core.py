@@ -83,6 +83,8 @@ class ReplicaCore:
         peers: PeerDirectory,
         random: random.Random,
         restored_state: AppliedState | None = None,
+        *,
+        is_log_replaced: bool = False,
     ) -> None:
         self.network_id = network_id
         self.node = node
@@ -94,6 +96,7 @@ class ReplicaCore:
         self._handover_policy: HandoverPolicy | None = None
         self._transfer_request: TransferRequest | None = None
         self._random = random
+        self._replaced_logs = {peers.replica_id: is_log_replaced}  # By replica id, as reported.
         self._ledger: Ledger | None = None
         self._entry_reader = EntryReader(node.get_entries)
         self._applied_term = 0
@@ -147,6 +150,12 @@ class ReplicaCore:
     @property
     def _can_hand_over(self) -> bool:
         return self.is_serving and self.get_ledger().state.rules_version >= _HANDOVER_RULES_VERSION
+
+    @property
+    def _has_intact_majority(self) -> bool:
+        """Such a majority has every committed entry. A leader that serves has heard a majority."""
+        intact_count = sum(not is_replaced for is_replaced in self._replaced_logs.values())
+        return intact_count > (len(self.peers.peer_ids) + 1) // 2
 
     def get_ledger(self) -> Ledger:
         """Return the committed ledger, or refuse until this replica has caught up once."""
@@ -203,6 +212,8 @@ class ReplicaCore:
                 message = self._append_filter.truncate_request(message, node.last_index)
         if isinstance(message, AppendReply) and self.proposer is not None:
             self.proposer.scheduler.leases.record_follower_reply(message.source)
+        if isinstance(message, AppendReply):
+            self._replaced_logs[message.source] = message.is_log_replaced
         node.receive(message, now_ms)
         if isinstance(message, AppendReply) and self.proposer is not None:
             support = self.proposer.rules_support
@@ -274,7 +285,7 @@ class ReplicaCore:
         self.is_serving = self.is_serving or self._has_caught_up()
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
-            outcomes += self.proposer.advance(now_ms)
+            outcomes += self.proposer.advance(now_ms, is_restored=not self._has_intact_majority)
         write = self.node.take_write()
         if write is not None and write.entries:
             self.inventory.truncate_names(write.entries[0].index)
@@ -297,7 +308,11 @@ class ReplicaCore:
     def _complete_message(self, message: Message) -> Message:
         """Add the fields that consensus does not read."""
         if isinstance(message, AppendReply):
-            return replace(message, max_rules_version=rules_versions.MAX_RULES_VERSION)
+            return replace(
+                message,
+                max_rules_version=rules_versions.MAX_RULES_VERSION,
+                is_log_replaced=self._replaced_logs[self.peers.replica_id],
+            )
         if isinstance(message, TransferRequest) and self._handover_policy is not None:
             return replace(message, min_term_ms=self._handover_policy.successor_min_term_ms)
         return message

@@ -133,7 +133,7 @@ class Proposer:
         proposed = (item.entry for item in self._proposed_entries)
         return next((item for item in proposed if item.body == entry.payload), None)
 
-    def advance(self, now_ms: int) -> list[RequestOutcome]:
+    def advance(self, now_ms: int, *, is_restored: bool = False) -> list[RequestOutcome]:
         """Advance ledger time and propose what is due. Return the requests that were refused."""
         state, proposed = self._state, self._proposed_entries
         while proposed and proposed[0].entry.index <= state.index:
@@ -144,7 +144,8 @@ class Proposer:
         if state.index < self._barrier_index or state.index + len(proposed) < self._node.last_index:
             return []
         if (last := self._ledger.last_entry).rules_version == 1:
-            self._node.propose(self._entry_reader.create_upgrade_body(last.index + 1))
+            body = self._entry_reader.create_upgrade_body(last.index + 1, is_restored=is_restored)
+            self._node.propose(body)
             return []
         if not proposed or self._node.last_index % _MAX_FORK_ENTRY_COUNT == 0:
             self._fork = None
