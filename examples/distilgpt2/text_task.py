@@ -13,6 +13,8 @@ from mirelay.tasks.task import TaskError, TrainingRecipe
 from mirelay.tasks.text.files import scan_text_files
 
 MODEL_NAME = "distilbert/distilgpt2"
+# A commit, so that the hash of this file also pins the vocabulary.
+MODEL_REVISION = "2290a62682d06624634c1f46a6ad5be0f47f38aa"
 
 
 def create_task(sequence_length=32, batch_size=8, learning_rate=5e-5):
@@ -23,7 +25,7 @@ class TextTask:
     def __init__(self, sequence_length, batch_size, learning_rate):
         self._sequence_length = sequence_length
         # Only the vocabulary is downloaded. The weights come from the network.
-        self._tokenizer = AutoTokenizer.from_pretrained(MODEL_NAME)
+        self._tokenizer = AutoTokenizer.from_pretrained(MODEL_NAME, revision=MODEL_REVISION)
         create_optimizer = functools.partial(torch.optim.AdamW, lr=learning_rate, fused=True)
         self.recipe = TrainingRecipe(create_optimizer, batch_size)
 

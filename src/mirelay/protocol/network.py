@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from enum import StrEnum
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positive, PublicKey
 
@@ -124,6 +124,8 @@ class TaskSpecification(Message, frozen=True):
     public_data: BlobReference | None = None  # Only in a network that began with format 1.
     source_hash: Hash | None = None  # SHA-256 of a custom task's source. None if it is built in.
     recipe_json: str | None = None
+    # By top-level package. Without any, the field is omitted, so earlier entries keep their hash.
+    import_hashes: dict[str, Hash] | UnsetType = UNSET
 
 
 class RecipeRecord(Message, frozen=True):

@@ -8,6 +8,7 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.format1_task import wrap_format1_task
 from mirelay.tasks.registry import BUILT_IN_TASKS, create_task, find_task_source, is_import_path
 from mirelay.tasks.source import TaskSource
+from mirelay.tasks.source_imports import check_import_hashes
 from mirelay.tasks.task import Task, TaskError
 
 
@@ -48,10 +49,14 @@ def _read_pinned_source(
     specification: TaskSpecification, task_file: Path | None
 ) -> TaskSource | None:
     source = find_task_source(specification.name, task_file)
-    if source is not None and source.compute_hash() != specification.source_hash:
+    if source is None:
+        return None
+    if source.compute_hash() != specification.source_hash:
         raise TaskError(
             f"{source.path} has SHA-256 {source.compute_hash()}, but the network pins the task "
             f"{specification.name!r} to {specification.source_hash}. It was not run. "
             "Obtain the pinned version from the operator."
         )
+    if specification.import_hashes:
+        check_import_hashes(specification.name, source, specification.import_hashes)
     return source

@@ -6,6 +6,7 @@ import importlib.util
 import operator
 import sys
 from dataclasses import dataclass
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -35,6 +36,8 @@ class TaskSource:
         # `dataclasses` and `typing` look up the module of a class by its name.
         sys.modules[module.__name__] = module
         try:
+            if self.package:
+                importlib.import_module(self.package)
             exec(compile(self.content, self.path, "exec", dont_inherit=True), vars(module))
         except (ImportError, SyntaxError) as error:
             raise TaskError(f"cannot load the task in {self.path}: {error}") from error
@@ -49,10 +52,10 @@ def read_file_source(path: Path) -> TaskSource:
 
 
 def read_module_source(import_path: str) -> TaskSource:
-    """Read "module:attribute". This imports the module's parent packages, but not the module."""
+    """Read "module:attribute". Its parent packages run only if finding the module requires it."""
     module_name, _, attribute = import_path.partition(":")
     try:
-        spec = importlib.util.find_spec(module_name)
+        spec = find_module(module_name) or importlib.util.find_spec(module_name)
     except (ImportError, ValueError) as error:
         raise TaskError(f"cannot import task {import_path!r}: {error}") from error
     if spec is None or not (spec.origin or "").endswith(".py"):
@@ -62,6 +65,25 @@ def read_module_source(import_path: str) -> TaskSource:
         )
     path = Path(str(spec.origin))
     return TaskSource(path, _read_content(path), attribute, spec.parent or "")
+
+
+def find_module(name: str) -> ModuleSpec | None:
+    """For a dotted name, `importlib.util.find_spec` would run the parent packages."""
+    parent_name, _, child_name = name.rpartition(".")
+    if not parent_name:
+        return None if name == "__main__" else importlib.util.find_spec(name)
+    parent = find_module(parent_name)
+    if parent is None or not parent.submodule_search_locations:
+        return None
+    directories = list(parent.submodule_search_locations)
+    spec = PathFinder.find_spec(child_name, directories)
+    if spec is not None and spec.origin is not None:
+        return importlib.util.spec_from_file_location(name, spec.origin)
+    # The path of a namespace package would be recomputed from its imported parent.
+    paths = [str(path) for item in directories if (path := Path(item, child_name)).is_dir()]
+    spec = ModuleSpec(name, None)
+    spec.submodule_search_locations = paths
+    return spec if paths else None
 
 
 def _read_content(path: Path) -> bytes:

@@ -1,0 +1,82 @@
+"""The pin of a custom task covers the operator's own modules that it imports."""
+
+import importlib
+import shutil
+import sys
+
+import msgspec
+import pytest
+
+from mirelay.protocol.network import TaskSpecification
+from mirelay.tasks.pinning import find_trusted_task_file, load_pinned_task
+from mirelay.tasks.registry import find_task_source
+from mirelay.tasks.source_imports import compute_import_hashes
+from mirelay.tasks.task import TaskError
+
+FILES = {
+    "own_package/__init__.py": "open('executed', 'w').close()\n",
+    "own_package/task.py": (
+        "import json, numpy\nfrom .models.linear import WIDTH\n"
+        "from mirelay.tasks.synthetic.images import create_task\n"
+    ),
+    "own_package/models/linear.py": "from .. import sizes\nWIDTH = 1\n",
+    "own_package/sizes.py": "def load_size():\n    import own_helper\n",
+    "own_package/unused.py": "",
+    "own_helper.py": "",
+}
+IMPORTED_FILES = [name for name in FILES if not name.endswith(("task.py", "unused.py"))]
+
+
+@pytest.fixture(params=["own_package.task:create_task", "file"])
+def arguments(request, tmp_path, monkeypatch):
+    """The network's specification and `--task`, after the files moved to another machine."""
+    for name, text in FILES.items():
+        (path := tmp_path / "operator" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    (task_file := tmp_path / "file.py").write_text("from own_package.task import create_task")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.syspath_prepend(tmp_path / "operator")
+    name = request.param
+    source = find_task_source(name, task_file if name == "file" else None)
+    hashes = compute_import_hashes(name, source)
+    assert hashes.keys() == {"own_package", "own_helper"}
+    shutil.move(tmp_path / "operator", tmp_path / "site-packages")
+    monkeypatch.syspath_prepend(tmp_path / "site-packages")
+    unload_modules()
+    (tmp_path / "executed").unlink(missing_ok=True)
+    specification = TaskSpecification(
+        name, "{}", "{}", "0" * 64, source_hash=source.compute_hash(), import_hashes=hashes
+    )
+    yield specification, str(task_file) if name == "file" else name
+    unload_modules()
+
+
+def unload_modules():
+    for name in [name for name in sys.modules if name.startswith(("own_package", "own_helper"))]:
+        del sys.modules[name]
+    importlib.invalidate_caches()
+
+
+def test_same_sources_run(tmp_path, arguments):
+    (tmp_path / "site-packages/own_package/unused.py").write_text("#")
+    for name in IMPORTED_FILES:
+        (tmp_path / "site-packages" / name).write_text(FILES[name], newline="\r\n")
+    assert load_pinned_task(arguments[0], find_trusted_task_file(*arguments)).create_model()
+
+
+@pytest.mark.parametrize("name", IMPORTED_FILES)
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_changed_import_is_not_run(tmp_path, arguments, name, is_deleted):
+    (path := tmp_path / "site-packages" / name).write_text(FILES[name] + "#")
+    if is_deleted:
+        path.unlink()
+    with pytest.raises(TaskError, match=f"imports .*{name[:8]}.*not run"):
+        find_trusted_task_file(*arguments)
+    assert not (tmp_path / "executed").exists()
+
+
+def test_earlier_pin_keeps_its_encoding_and_ignores_imports(tmp_path, arguments):
+    specification = msgspec.structs.replace(arguments[0], import_hashes=msgspec.UNSET)
+    assert b"import_hashes" not in msgspec.json.encode(specification)
+    (tmp_path / "site-packages/own_helper.py").write_text("#")
+    assert load_pinned_task(specification, find_trusted_task_file(specification, arguments[1]))
