@@ -173,12 +173,13 @@ class LedgerChecker:
                 self._check_settlement(event, entry, turn)
             case _:
                 self._apply_review_event(event, entry, turn)
-        if event["type"] == "turn_refused" and "is_inconclusive" in event["suspicion"][
-            "finding"
-        ].get("values", {}):
+        is_refused = event["type"] == "turn_refused"
+        values = event["suspicion"]["finding"].get("values", {}) if is_refused else {}
+        if "is_inconclusive" in values:
             turn["is_waived"] = True
-        elif turn and event["type"] in ("version_accepted", "turn_refused"):
-            self._record_verdict(turn, is_refused=event["type"] == "turn_refused")
+        is_judged = "is_inconclusive" not in values or "is_near_limit" in values
+        if turn and is_judged and event["type"] in ("version_accepted", "turn_refused"):
+            self._record_verdict(turn, is_refused=is_refused)
         is_verdict = event["type"] in ("version_accepted", "turn_refused", "turn_closed")
         if is_verdict and turn_id in self._pending_ids:
             if len(self._pending_ids) >= self._terms["pipeline_depth"]:

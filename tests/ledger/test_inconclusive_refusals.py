@@ -41,6 +41,15 @@ def test_inconclusive_refusals_neither_start_a_waiver_nor_shorten_the_slack(driv
     assert list(check_outcome_amounts(view, None)) == []
 
 
+def test_refusals_near_a_limit_start_a_waiver_that_does_not_shorten_the_slack(driver):
+    turns = [refuse_turn(driver, {"is_inconclusive": 1, "is_near_limit": 1}) for _ in range(11)]
+    turns += [refuse_turn(driver, {}) for _ in range(10)]
+    assert {turn.settlement.forfeited for turn in turns} == {0}
+    assert turns[-1].deadline_ms - turns[-1].due_ms == driver.state.parameters.slack_ms
+    view = LedgerView([json.loads(line) for line in driver.export_lines()])
+    assert list(check_outcome_amounts(view, None)) == []
+
+
 def test_late_inconclusive_refusal_shortens_the_slack(driver):
     refuse_turn(driver, {"is_inconclusive": 1}, is_late=True)
     turn = refuse_turn(driver, {})

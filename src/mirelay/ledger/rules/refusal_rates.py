@@ -82,5 +82,8 @@ def _is_counted_refusal(state: LedgerState, turn: Turn) -> bool:
 
 
 def _select_judged_turns(turns: Iterator[Turn]) -> Iterator[Turn]:
-    """Omit inconclusive refusals, which would start a waiver at no cost."""
-    return (turn for turn in turns if turn.version or (turn.refusal and not turn.is_inconclusive))
+    """Omit inconclusive refusals, except those near a limit, which a wrong calibration causes."""
+    for turn in turns:
+        is_near_limit = turn.refusal is not None and "is_near_limit" in turn.refusal.finding.values
+        if turn.version or is_near_limit or (turn.refusal and not turn.is_inconclusive):
+            yield turn

@@ -9,6 +9,7 @@ import math
 import statistics
 from fractions import Fraction
 
+from mirelay.ledger.rules.refusal_rates import is_refusal_fee_waived
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Outcome, Turn
 
@@ -78,7 +79,8 @@ def _weigh_failure(state: LedgerState, turn: Turn) -> Fraction:
     is_voided = turn.settlement is not None and turn.settlement.outcome is Outcome.VOIDED
     if turn.version is not None or is_voided or end is None or turn.promoted_ms is None:
         return Fraction(0)
-    if turn.is_inconclusive and end.time_ms <= ((turn.due_ms or 0) + (turn.deadline_ms or 0)) // 2:
+    is_timely = end.time_ms <= ((turn.due_ms or 0) + (turn.deadline_ms or 0)) // 2
+    if is_timely and (turn.is_inconclusive or is_refusal_fee_waived(state, turn)):
         return Fraction(0)  # It pays no fee, so it must not shorten the deadlines of others.
     terms = state.get_terms(turn)
     time_share = Fraction(end.time_ms - turn.promoted_ms, terms.interval_ms + terms.slack_ms)

@@ -17,7 +17,8 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
     refusals: list[tuple[int, str]] = []  # Since the last acceptance.
     waived_ids = set()
     for event in ledger.merge_events("version_accepted", "turn_refused"):
-        if is_inconclusive_refusal(event):
+        values = event.fields.get("suspicion", {}).get("finding", {}).get("values", {})
+        if is_inconclusive_refusal(event) and "is_near_limit" not in values:
             continue
         for assigned in ledger.get_turn_events("turn_assigned", turn_id := event["turn_id"]):
             account_id = assigned["account_id"]
