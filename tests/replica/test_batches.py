@@ -104,6 +104,7 @@ def test_turns_that_are_due_at_once_are_paid_in_entries_that_fit():
     for turn_id in range(2, turn_count + 1):
         state.turns[turn_id] = replace(turn, turn_id=turn_id)
         state._open_turn_ids.append(turn_id)
+        state._window_ends.append((turn.window_end_ms, turn_id))
         for get_account in (books.get_deposit_account, books.get_reserve_account):
             amount = state.balances.get_amount(get_account(1))
             state.balances.apply_transfer(Transfer(books.EXTERNAL, get_account(turn_id), amount))

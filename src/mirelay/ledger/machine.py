@@ -74,11 +74,8 @@ class Ledger:
     @property
     def has_retired_rules(self) -> bool:
         """Whether this release cannot decide the next entry."""
-        versions = [
-            self.state.rules_version,
-            *(turn.rules_version for turn in self.state.open_turns),
-        ]
-        return min(versions) < rules_versions.MIN_RULES_VERSION
+        oldest = self.state.oldest_open_turn or self.state  # Rules versions never decrease.
+        return oldest.rules_version < rules_versions.MIN_RULES_VERSION
 
     def fork(self) -> Self:
         """Return a copy, which is valid while this ledger applies only the copy's entries."""

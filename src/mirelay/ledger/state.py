@@ -1,5 +1,6 @@
 """The ledger's state. Events are the only thing that changes it."""
 
+import bisect
 from itertools import takewhile
 from typing import Self, assert_never
 
@@ -69,6 +70,9 @@ class LedgerState(Struct, kw_only=True):
     last_ticket_number: int = 0
     turns: Table[int, Turn] = field(default_factory=Table)
     _open_turn_ids: list[int] = field(default_factory=list)
+    # A long window holds thousands of open turns, so each step of the leader reads these two.
+    _unscored_turn_ids: list[int] = field(default_factory=list)  # Open, and without an audit.
+    _window_ends: list[tuple[int, int]] = field(default_factory=list)  # Sorted (time, turn id).
     versions: AppendOnlyList[Version] = field(default_factory=AppendOnlyList)
     reverts: AppendOnlyList[Revert] = field(default_factory=AppendOnlyList)
     public_blob_hashes: Table[str, None] = field(default_factory=Table)
@@ -139,11 +143,26 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def unaudited_turns(self) -> list[Turn]:
-        return [
-            turn
-            for turn in self.open_turns
-            if turn.state is TurnState.ACCEPTED and turn.audit is None
-        ]
+        return self._list_unscored_turns(TurnState.ACCEPTED)
+
+    @property
+    def refused_turns(self) -> list[Turn]:
+        """Those that await their confirmation."""
+        return self._list_unscored_turns(TurnState.REFUSED)
+
+    @property
+    def oldest_open_turn(self) -> Turn | None:
+        return self.turns[self._open_turn_ids[0]] if self._open_turn_ids else None
+
+    def _list_unscored_turns(self, state: TurnState) -> list[Turn]:
+        turns = map(self.turns.__getitem__, self._unscored_turn_ids)
+        return [turn for turn in turns if turn.state is state]
+
+    def list_turns_past_window(self, time_ms: int) -> list[Turn]:
+        """Return the open turns whose challenge window has ended by `time_ms`, oldest first."""
+        count = bisect.bisect_right(self._window_ends, time_ms, key=lambda item: item[0])
+        turn_ids = sorted(turn_id for _, turn_id in self._window_ends[:count])
+        return [self.turns[turn_id] for turn_id in turn_ids]
 
     def get_turn(self, turn_id: int) -> Turn:
         if turn_id not in self.turns:
@@ -298,6 +317,7 @@ class LedgerState(Struct, kw_only=True):
                 self.unevaluated_version = None
             case events.TurnAudited():
                 self._update_turn(event.turn_id, audit=event.audit)
+                self._discard_unscored_turn(event.turn_id)
             case events.ChallengeOpened(challenge=challenge):
                 self._open_challenge(challenge)
             case events.ChallengeSupported(challenge_id=challenge_id):
@@ -361,6 +381,9 @@ class LedgerState(Struct, kw_only=True):
     def _update_turn(self, turn_id: int, **changes: object) -> None:
         self.turns[turn_id] = replace(self.turns[turn_id], **changes)
 
+    def _discard_unscored_turn(self, turn_id: int) -> None:
+        self._unscored_turn_ids = [item for item in self._unscored_turn_ids if item != turn_id]
+
     def _open_turn(self, event: events.TurnAssigned) -> None:
         self.turns[event.turn_id] = Turn(
             turn_id=event.turn_id,
@@ -377,6 +400,7 @@ class LedgerState(Struct, kw_only=True):
             rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
+        self._unscored_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)
 
     def _change_role(self, event: events.RoleChanged) -> None:
@@ -404,6 +428,7 @@ class LedgerState(Struct, kw_only=True):
                 accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
             )
+            bisect.insort(self._window_ends, (event.window_end_ms, event.turn_id))
         self.versions.append(
             Version(
                 version=event.version,
@@ -427,6 +452,7 @@ class LedgerState(Struct, kw_only=True):
         if event.turn_id not in self._open_turn_ids:
             raise LedgerInvariantError(f"{event} closes a turn that is not open.")
         self._open_turn_ids.remove(event.turn_id)
+        self._discard_unscored_turn(event.turn_id)
         settlement = Settlement(
             outcome=event.outcome,
             reason_code=event.reason_code,
@@ -439,6 +465,8 @@ class LedgerState(Struct, kw_only=True):
         )
         self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
         turn = self.turns[event.turn_id]
+        if turn.window_end_ms is not None:
+            self._window_ends.remove((turn.window_end_ms, turn.turn_id))
         if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
             revision = self._find_calibration_revision(turn)
             scores = (*self._paid_scores_micros.get(revision, ()), turn.audit.score_micros)

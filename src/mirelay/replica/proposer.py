@@ -178,7 +178,7 @@ class Proposer:
     def _void_abandoned_turns(self) -> list[VoidTurn]:
         """A leader lacks the segment of an open turn only after a `BlobAbandonment`."""
         inventory, state = self._inventory, self._state
-        refused_turns = [turn for turn in state.open_turns if is_voidable_refusal(state, turn)]
+        refused_turns = [turn for turn in state.refused_turns if is_voidable_refusal(state, turn)]
         return [
             VoidTurn(turn.turn_id, LOST_SEGMENT_REASONS)
             for turn in refused_turns + state.pending_turns
@@ -322,4 +322,5 @@ class Proposer:
         term_ms = max(time_ms - self._start_ms, _MIN_TERM_DURATION_MS)
         interval_ms = min(state.parameters.window_ms, term_ms) // _TICKS_PER_WINDOW
         is_stale = time_ms - state.time_ms > interval_ms
-        return bool(state.open_turns) and (is_stale or has_expired_deadline(state, time_ms))
+        has_open_turn = state.oldest_open_turn is not None
+        return has_open_turn and (is_stale or has_expired_deadline(state, time_ms))

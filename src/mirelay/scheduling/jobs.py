@@ -5,6 +5,7 @@ reuses the outputs of the gate, so gates go to the same one while it keeps up.
 """
 
 import math
+from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -22,6 +23,7 @@ GATE_RESERVATION_MS = 250
 _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 _MAX_SHARED_BACKLOG = 2  # With more unaudited turns, gates leave the auditing validator.
 _SEARCHED_VERSION_COUNT = 32
+_MAX_CLAIM_COUNT = 3
 _ALL_KINDS = tuple(JobKind)
 
 
@@ -32,6 +34,7 @@ class _JobState:
     changed_ms: int  # When the job was created, taken or released.
     validator_index: int | None = None
     earlier_indexes: set[int] = field(default_factory=set)  # Validators that have taken it.
+    claim_counts: Counter[int] = field(default_factory=Counter)  # By validator index.
 
 
 class JobTable:
@@ -50,6 +53,14 @@ class JobTable:
             for index, last_poll_ms in self._last_poll_ms.items()
             if time_ms - last_poll_ms < _VALIDATOR_TIMEOUT_MS
         }
+
+    def list_failing_job_ids(self, validator_index: int) -> list[str]:
+        """Return the open jobs that the validator took repeatedly without a verdict."""
+        return [
+            job_id
+            for job_id, item in self._job_states.items()
+            if item.claim_counts[validator_index] > _MAX_CLAIM_COUNT
+        ]
 
     def require_current_secret(self, validator_index: int, secret_data_hash: str) -> None:
         """Refuse a validator with another dataset, and stop counting it as online."""
@@ -198,7 +209,7 @@ def _list_jobs(state: LedgerState) -> list[Job]:
     """Return the open jobs, in the order that breaks ties of `_compute_queue_time_ms`."""
     turns_by_kind = {
         JobKind.GATE: [turn for turn in state.pending_turns[:1] if turn.submission],
-        JobKind.CONFIRMATION: [turn for turn in state.open_turns if turn.refusal],
+        JobKind.CONFIRMATION: state.refused_turns,
         JobKind.AUDIT: state.unaudited_turns,
     }
     jobs = [
@@ -223,6 +234,7 @@ def _list_jobs(state: LedgerState) -> list[Job]:
 def _claim_job(job_state: _JobState, validator_index: int, time_ms: int) -> None:
     job_state.validator_index, job_state.changed_ms = validator_index, time_ms
     job_state.earlier_indexes.add(validator_index)
+    job_state.claim_counts[validator_index] += 1
 
 
 def _release_job(job_state: _JobState, time_ms: int) -> None:

@@ -57,7 +57,7 @@ def report_confirmation(
 
 def close_unconfirmed_turns(state: LedgerState) -> list[Event]:
     result: list[Event] = []
-    for turn in state.open_turns:
+    for turn in state.refused_turns:
         timeout_ms = state.get_terms(turn).confirmation_timeout_ms
         if turn.refusal is not None and state.time_ms >= turn.refusal.time_ms + timeout_ms:
             reason = Reason("no_confirmation", {"timeout_ms": timeout_ms})

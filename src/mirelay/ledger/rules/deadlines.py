@@ -7,7 +7,7 @@ from mirelay.ledger.state import LedgerState
 
 def has_expired_deadline(state: LedgerState, time_ms: int) -> bool:
     """Return whether an entry at `time_ms` would close a turn, or change `can_confirm`."""
-    refusals = [(turn.refusal, turn) for turn in state.open_turns if turn.refusal]
+    refusals = [(turn.refusal, turn) for turn in state.refused_turns if turn.refusal]
     challenges = state.open_challenges.values()
     supports = [(item.support, state.turns[item.turn_id]) for item in challenges if item.support]
     return (

@@ -57,9 +57,8 @@ def close_turn(
 def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
     """Pay each turn whose window, audit and challenges have all ended by `time_ms`."""
     result: list[Event] = []
-    for turn in state.open_turns:
-        is_window_closed = turn.window_end_ms is not None and time_ms >= turn.window_end_ms
-        if is_window_closed and turn.reward is not None and not turn.open_challenge_count:
+    for turn in state.list_turns_past_window(time_ms):
+        if turn.reward is not None and not turn.open_challenge_count:
             reasons = (Reason("checks_passed"),)
             result += close_turn(
                 state, turn, Outcome.PAID, "checks_passed", reasons, reward=turn.reward

@@ -40,7 +40,7 @@ class PublicProbe:
         if not core.is_serving:
             return
         is_due = not self._has_reference_url() or (scheduler and scheduler.is_public_probe_due)
-        if is_due and core.get_ledger().state.open_turns:
+        if is_due and core.get_ledger().state.oldest_open_turn:
             is_failing = not await self._probe_replicas() and self._has_reference_url()
         if scheduler is not None:
             if is_failing and not scheduler.is_public_probe_failing:
