@@ -178,6 +178,10 @@ class RaftNode:
         return self._state.is_active
 
     @property
+    def needs_rejoin(self) -> bool:
+        return self._state.needs_rejoin
+
+    @property
     def committed_rejoin_index(self) -> int | None:
         """The index of this process's `Rejoin` entry, once the log has recovered through it."""
         return self._state.rejoin_index if self._state.has_recovered else None
