@@ -27,7 +27,7 @@ from mirelay.scheduling.leases import SHORT_HOLD_MS, LeaseTable
 from mirelay.scheduling.presence import PresenceTable
 
 _MAX_POLL_INTERVAL_MS = 300_000
-_PROBE_DELAY_MS = 500  # After the newest poll.
+_PROBE_DELAY_MS = 500  # After the newest poll, or after a promotion.
 _MAX_POLL_GAP_MS = MAX_WAIT_MS + 1000  # Of a called device, whose poll the leader holds.
 _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and cause a retry.
 
@@ -69,6 +69,18 @@ class Scheduler:
         """Whether no probe and no poll arrives, so that a challenge could not arrive either."""
         has_recent_poll = self.clock.time_ms - self._last_poll_ms <= _MAX_POLL_GAP_MS
         return self.is_public_probe_failing and not has_recent_poll
+
+    def find_late_holder(self) -> Turn | None:
+        """Return the holder's turn if it is overdue or still lacks the head, without an excuse."""
+        time_ms = self.clock.time_ms
+        for turn in self._state.pending_turns[:1]:
+            if turn.submission is not None or turn.is_disrupted:
+                return None
+            is_new = time_ms - (turn.promoted_ms or 0) <= _PROBE_DELAY_MS
+            is_behind = not (is_new or self.calls.holds_head(turn.account_id, time_ms))
+            if is_behind or time_ms > (turn.due_ms or 0):
+                return turn
+        return None
 
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
