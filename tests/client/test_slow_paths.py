@@ -187,7 +187,6 @@ async def test_turn_continues_if_the_checkpoint_cannot_be_stored(mock, tmp_path,
     assert "No space left" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F395: the index was only in memory")
 async def test_index_of_a_turn_on_a_full_disk_survives_a_restart(mock, tmp_path):
     class FullCheckpointFile(CheckpointFile):
         def advance_checkpoint(self, checkpoint):

@@ -32,6 +32,7 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.stopping import run_with_orderly_stop
 from mirelay.contributor.terms import (
     describe_missing_deposit,
+    has_pending_turn,
     require_current_client,
     require_open_network,
     require_turn_terms,
@@ -80,12 +81,16 @@ class Session:
             return await self._verify_limits(client)
 
     async def verify_contribution(self, max_deposit: int | None) -> TaskSpecification:
-        async with self._create_client() as client:
+        async with self._create_client(allows_unconfirmed_start=True) as client:
             # One attempt: a lease may be running, and one replica suffices for a turn.
             with contextlib.suppress(OutdatedViewError, TimeoutError):
                 await asyncio.wait_for(
                     confirm_current_view(client, timeout_s=0), _CONFIRMATION_TIMEOUT_S
                 )
+            if client.needs_confirmation and not await has_pending_turn(client, self._account_id):
+                await client.require_confirmation()
+            if not client.needs_confirmation:
+                self._device.directory.checkpoint_file.create_marker().remove_file()
             await require_turn_terms(client, self._account_id, max_deposit)
             await require_open_network(client)
             account = await client.get_account_or_empty(self._account_id)
@@ -127,7 +132,8 @@ class Session:
         self, turn_count: int | None, max_deposit: int | None, *, allow_battery: bool, as_json: bool
     ) -> None:
         max_deposit = max_deposit or self._agreed_deposit
-        async with self._create_client(math.inf) as client:
+        # Only a pending turn passes `verify_contribution` unconfirmed. This prints no head version.
+        async with self._create_client(math.inf, allows_unconfirmed_start=True) as client:
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
@@ -153,8 +159,12 @@ class Session:
                     raise click.ClickException(describe_missing_deposit(deposit)) from error
                 raise
 
-    def _create_client(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> NetworkClient:
-        client = self._device.directory.create_client(timeout_s=timeout_s)
+    def _create_client(
+        self, timeout_s: float = DEFAULT_TIMEOUT_S, *, allows_unconfirmed_start: bool = False
+    ) -> NetworkClient:
+        client = self._device.directory.create_client(
+            timeout_s=timeout_s, allows_unconfirmed_start=allows_unconfirmed_start
+        )
         client.link.downlink.max_bytes_per_s = self._limits.download_bytes_per_s
         client.link.uplink.max_bytes_per_s = self._limits.upload_bytes_per_s
         return client

@@ -58,7 +58,9 @@ class BaseClient:
     `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
     No result is older than an earlier result, or than `min_index`, and a ledger that lacks an
     entry that the client saw causes `HistoryDivergedError`. `checkpoint_file` extends both across
-    restarts. Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
+    restarts. If an earlier process could not complete that file, `async with` first requires the
+    confirmation of a majority, unless `allows_unconfirmed_start` is set.
+    Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
     Their old certificates are refused, with `generation_file` also after a restart.
     With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
     certificate.
@@ -76,6 +78,7 @@ class BaseClient:
         observer: Observer | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         is_internal: bool = False,
+        allows_unconfirmed_start: bool = False,
     ) -> None:
         if not invite.urls:
             raise ValueError("The invite has no replica URLs.")
@@ -84,6 +87,7 @@ class BaseClient:
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
+        self._allows_unconfirmed_start = allows_unconfirmed_start
         self._membership = Membership(invite.urls, is_internal, on_urls_changed, generation_file)
         self._genesis: Genesis | None = None
         self._parameters: dict[int, Parameters] = {}  # By revision.
@@ -108,11 +112,12 @@ class BaseClient:
 
     async def __aexit__(self, exception_type: object, error: object, traceback: object) -> None:
         self._refresh_task.cancel()
-        await asyncio.wait([self._refresh_task])
         try:
+            await asyncio.wait([self._refresh_task])
             if error is None or isinstance(error, RequestError):
                 await self._store_announced_replacements()
         finally:
+            self._history.close_marker()
             await self._transport.connections.close()
 
     async def _store_announced_replacements(self) -> None:
@@ -135,6 +140,15 @@ class BaseClient:
     def index(self) -> int:
         """The highest ledger index that any response reflected."""
         return self._transport.index
+
+    @property
+    def needs_confirmation(self) -> bool:
+        """Whether a read may be older than one of another process with `checkpoint_file`."""
+        return self._history.needs_confirmation
+
+    def record_confirmation(self) -> None:
+        """Call this once `index` covers every entry that was acknowledged before this client."""
+        self._history.needs_confirmation = False
 
     @property
     def leader_id(self) -> int | None:

@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from mirelay.client.checkpoint_marker import CheckpointMarker
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.types import Hash, Message, Natural
 from mirelay.storage.files import lock_files, write_file_atomically
@@ -28,6 +29,9 @@ class CheckpointFile:
         self._directory = directory
         self.accept_command = f"{accept_command} --directory {shlex.quote(str(directory))}"
         self._path = directory / "index.json"
+
+    def create_marker(self) -> CheckpointMarker:
+        return CheckpointMarker(self._directory)
 
     def load_checkpoint(self) -> Checkpoint | None:
         try:

@@ -3,11 +3,14 @@
 import asyncio
 import time
 from collections.abc import Collection
+from typing import TYPE_CHECKING
 
 from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import RecoveryState, ReplicaStatus
 from mirelay.protocol.errors import RequestError
+
+if TYPE_CHECKING:
+    from mirelay.client.network_client import NetworkClient
 
 LEADER_CHANGE_TIMEOUT_S = 12.0  # An election timeout, and the replicas' two grace periods.
 _RETRY_INTERVAL_S = 0.2
@@ -18,7 +21,7 @@ class OutdatedViewError(NetworkUnavailableError):
 
 
 async def confirm_current_view(
-    client: NetworkClient, timeout_s: float = LEADER_CHANGE_TIMEOUT_S
+    client: "NetworkClient", timeout_s: float = LEADER_CHANGE_TIMEOUT_S
 ) -> int:
     """Return the id of the most advanced replica, or raise `OutdatedViewError`."""
     deadline = time.monotonic() + timeout_s
@@ -28,6 +31,7 @@ async def confirm_current_view(
             # A follower applies an entry only after the leader has acknowledged it.
             index = status.applied_index if status.is_leader else status.last_index
             await client.get_network(min_index=index)
+            client.record_confirmation()
             return status.replica_id
         except NetworkUnavailableError as error:
             if time.monotonic() >= deadline:
@@ -35,7 +39,7 @@ async def confirm_current_view(
         await asyncio.sleep(_RETRY_INTERVAL_S)
 
 
-async def _fetch_newest_status(client: NetworkClient) -> ReplicaStatus:
+async def _fetch_newest_status(client: "NetworkClient") -> ReplicaStatus:
     """If a majority follows one leader, no other has been elected since that one."""
     majority_count = client.replica_count // 2 + 1
     statuses: dict[int, ReplicaStatus] = {}

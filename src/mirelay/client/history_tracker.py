@@ -1,10 +1,12 @@
 """What one client has seen of the ledger, which every later response must extend."""
 
 import asyncio
+import contextlib
 import logging
 import time
 
 from mirelay.client.checkpoint_file import CheckpointFile, is_newer_checkpoint
+from mirelay.client.checkpoint_marker import CheckpointMarker
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.errors import ErrorCode
@@ -21,7 +23,20 @@ class HistoryTracker:
         self._write: asyncio.Future[OSError | None] | None = None  # The newest one.
         self._write_start_time = 0.0
         self._has_write_failed = False
-        self.checkpoint = self._load_stored_checkpoint()
+        self._marker = checkpoint_file.create_marker() if checkpoint_file else None
+        self._marker_creation: asyncio.Future[None] | None = None
+        self._owns_marker = False
+        # Whether another process may have seen an entry that the file lacks.
+        self.needs_confirmation = bool(self._marker and self._marker.is_checkpoint_incomplete())
+        self.checkpoint = self._written_checkpoint = self._load_stored_checkpoint()
+
+    def close_marker(self) -> None:
+        if self._marker is not None and self._owns_marker:
+            self._owns_marker = False
+            if self._is_file_complete:
+                with contextlib.suppress(OSError):
+                    self._marker.remove_file()
+            self._marker.release_lock()
 
     def load_checkpoints(self) -> set[Checkpoint]:
         """Return the checkpoint of this client, and that of the file if it differs.
@@ -33,13 +48,17 @@ class HistoryTracker:
     async def record_checkpoint(self, checkpoint: Checkpoint, *, is_urgent: bool) -> None:
         """Call this before any caller sees the response that `checkpoint` came with.
 
-        With `is_urgent`, a slow, locked or full disk leaves the checkpoint in memory only.
+        With `is_urgent`, a slow, locked or full disk leaves the checkpoint in memory only, which
+        the `CheckpointMarker` then shows.
         """
+        if is_urgent and self._marker is not None and not self._owns_marker:
+            await self._create_marker(self._marker)
         if self._file is not None:
             await self._store_checkpoint(self._file, checkpoint, is_urgent)
         if is_newer_checkpoint(checkpoint, self.checkpoint):
             self.checkpoint = checkpoint
             self.index = max(self.index, checkpoint.ledger_index)
+        self._update_marker()
 
     def create_divergence_error(self, cause: str) -> HistoryDivergedError:
         remedy = f"run `{self._file.accept_command}`" if self._file else "restart this process"
@@ -47,6 +66,25 @@ class HistoryTracker:
             f"{cause} Turns and payments in them are undone. To continue on the restored ledger, "
             f"{remedy}. [{ErrorCode.HISTORY_DIVERGED}]"
         )
+
+    @property
+    def _is_file_complete(self) -> bool:
+        is_ahead = self.checkpoint and is_newer_checkpoint(
+            self.checkpoint, self._written_checkpoint
+        )
+        return not (self.needs_confirmation or is_ahead)
+
+    async def _create_marker(self, marker: CheckpointMarker) -> None:
+        """This waits for the disk at the start of the first call, before any deposit is locked."""
+        if self._marker_creation is None:
+            loop = asyncio.get_running_loop()
+            self._marker_creation = loop.run_in_executor(None, marker.create_file)
+        await asyncio.shield(self._marker_creation)
+        self._owns_marker = True
+
+    def _update_marker(self) -> None:
+        if self._marker is not None and self._owns_marker:
+            (self._marker.acquire_lock if self._is_file_complete else self._marker.release_lock)()
 
     async def _store_checkpoint(
         self, file: CheckpointFile, checkpoint: Checkpoint, is_urgent: bool
@@ -57,6 +95,7 @@ class HistoryTracker:
             if write is None or write.done():
                 loop, self._write_start_time = asyncio.get_running_loop(), time.monotonic()
                 write = self._write = loop.run_in_executor(None, self._write_file, file, checkpoint)
+                write.add_done_callback(lambda _: self._update_marker())
             timeout_s = self._write_start_time + _URGENT_WRITE_TIMEOUT_S - time.monotonic()
             await asyncio.wait([write], timeout=max(timeout_s, 0) if is_urgent else None)
             if not write.done():
@@ -77,6 +116,7 @@ class HistoryTracker:
                 file.advance_checkpoint(checkpoint := self.checkpoint)
         except OSError as error:
             return error
+        self._written_checkpoint = checkpoint
         return None
 
     def _load_stored_checkpoint(self) -> Checkpoint | None:

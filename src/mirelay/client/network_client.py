@@ -4,12 +4,18 @@ import contextlib
 import re
 import time
 from collections.abc import Callable
+from typing import Self
 
 import msgspec
 
 from mirelay.client.base_client import BaseClient
 from mirelay.client.calls import Call, Response, create_json_decoder
 from mirelay.client.concurrency import run_until_first_exit
+from mirelay.client.confirmed_reads import (
+    LEADER_CHANGE_TIMEOUT_S,
+    OutdatedViewError,
+    confirm_current_view,
+)
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.failover import (
     REPLICA_STATUS_CALL,
@@ -64,6 +70,25 @@ class ByteRange(msgspec.Struct, frozen=True):
 
 class NetworkClient(BaseClient):
     """One method for each route. `BaseClient` describes the retries, errors and arguments."""
+
+    async def __aenter__(self) -> Self:
+        async with contextlib.AsyncExitStack() as stack:
+            await super().__aenter__()
+            stack.push_async_exit(self)
+            if self.needs_confirmation and not self._allows_unconfirmed_start:
+                await self.require_confirmation()
+            stack.pop_all()
+        return self
+
+    async def require_confirmation(self) -> None:
+        """Make up for the entries that an earlier process saw, but may not have stored."""
+        try:
+            await confirm_current_view(self, max(self._timeout_s, LEADER_CHANGE_TIMEOUT_S))
+        except OutdatedViewError as error:
+            raise NetworkUnavailableError(
+                "`contribute` may have seen ledger entries that it could not store before a crash "
+                f"or on a failing disk, so reads need a majority of the replicas. {error.__cause__}"
+            ) from error
 
     @property
     def checkpoint(self) -> Checkpoint | None:

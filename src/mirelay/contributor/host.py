@@ -154,7 +154,7 @@ class Contributor(Worker):
     async def start_session(self, turn: Turn) -> TurnBudget:
         await self.refresh_dataset(ignores_new_files=True)  # Indexing could outlast the turn.
         terms, head = await fetch_terms(self.client, turn), self.follower.head
-        _logger.info("Turn %d starts on version %d.", turn.turn_id, head.version)
+        _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
         return bound_unmeasured_uplink(self._add_measurements(budget))
 

@@ -130,7 +130,11 @@ class StateDirectory:
             ) from error
 
     def create_client(
-        self, *, timeout_s: float = DEFAULT_TIMEOUT_S, observer: Observer | None = None
+        self,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        observer: Observer | None = None,
+        allows_unconfirmed_start: bool = False,
     ) -> NetworkClient:
         """Return a client whose reads are monotonic across all runs with this directory."""
         return NetworkClient(
@@ -140,6 +144,7 @@ class StateDirectory:
             generation_file=self.generation_file,
             observer=observer,
             timeout_s=timeout_s,
+            allows_unconfirmed_start=allows_unconfirmed_start,
         )
 
     @contextmanager

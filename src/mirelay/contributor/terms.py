@@ -43,12 +43,16 @@ async def require_current_client(client: NetworkClient) -> None:
         raise TermsError(describe_outdated_client(min_client_version))
 
 
+async def has_pending_turn(client: NetworkClient, account_id: str) -> bool:
+    open_turns = (await client.get_lenient_status()).open_turns
+    return any(turn.account_id == account_id and turn.version is None for turn in open_turns)
+
+
 async def require_turn_terms(
     client: NetworkClient, account_id: str, max_deposit: int | None
 ) -> None:
     """Raise `TermsError`, unless the account has a turn to finish on that turn's own terms."""
-    open_turns = (await client.get_lenient_status()).open_turns
-    if any(turn.account_id == account_id and turn.version is None for turn in open_turns):
+    if await has_pending_turn(client, account_id):
         return
     await require_current_client(client)
     deposit = (await client.get_parameters()).deposit

@@ -183,6 +183,13 @@ def _lock_file(path: Path, *, is_blocking: bool, is_shared: bool = False) -> Ite
 
 
 @contextmanager
+def lock_file_without_waiting(path: Path, *, is_shared: bool = False) -> Iterator[None]:
+    """Raise `DirectoryLockedError` at a conflict. A shared lock needs an existing `path`."""
+    with _lock_file(path, is_blocking=False, is_shared=is_shared):
+        yield
+
+
+@contextmanager
 def lock_files(directory: Path) -> Iterator[None]:
     """Serialize short updates of files in `directory`, independently of `lock_directory`."""
     with _lock_file(directory / "files.lock", is_blocking=True):
