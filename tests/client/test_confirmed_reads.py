@@ -26,7 +26,11 @@ def create_client(statuses):
             raise NetworkUnavailableError("Refused")
         return replace(statuses[replica_id], replica_id=replica_id)
 
-    return AsyncMock(replica_count=len(statuses), get_replica_status=get_replica_status)
+    return AsyncMock(
+        replica_count=len(statuses),
+        get_replica_status=get_replica_status,
+        record_confirmation=Mock(),
+    )
 
 
 @pytest.mark.parametrize(

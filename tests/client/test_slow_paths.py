@@ -8,13 +8,14 @@ import threading
 import pytest
 from aiohttp import web
 
-from mirelay.client import failover
+from mirelay.client import failover, poll_router
 from mirelay.client.checkpoint_file import CheckpointFile
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.transfers import download_blob, upload_segment
 from mirelay.protocol import api
 from mirelay.protocol.checkpoints import HASH_HEADER
 from mirelay.protocol.commands import JoinQueue
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import Invite
 from tests.client.mock_network import REPLICA_ID, create_json_response, withhold_response
@@ -78,7 +79,6 @@ async def test_read_of_a_called_device_leaves_a_slow_replica(mock, client):
     assert len(await asyncio.wait_for(client.get_ledger(1), TIMEOUT_S)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F396: only a lost hedge moves reads")
 async def test_reads_of_a_called_device_leave_a_congested_replica(mock, client, monkeypatch):
     delayed_paths = []
 
@@ -210,3 +210,62 @@ async def test_slow_page_of_versions_survives_concurrent_heartbeats(mock, client
 
     mock.intercept_all(overtake_response)
     assert await asyncio.wait_for(client.get_versions(0), TIMEOUT_S) == mock.versions
+
+
+def stall_direct_writes(mock):
+    """The leader's link passes reads only, and the followers forward."""
+
+    async def forward_or_stall(request, handler):
+        if request.method != "GET" and request[REPLICA_ID] == 0:
+            await withhold_response(request, handler)
+        elif request.headers.get(api.UNREACHABLE_HEADER) == "0":
+            request[REPLICA_ID] = 0
+        return await answer_poll(request, handler)
+
+    mock.intercept_all(forward_or_stall)
+
+
+@pytest.mark.parametrize(("reconnect_delay_s", "max_hold_s"), [(0.1, 3600), (3600, 0.1)])
+async def test_late_poll_moves_later_writes_to_a_follower(
+    mock, client, monkeypatch, reconnect_delay_s, max_hold_s
+):
+    monkeypatch.setattr(failover, "HEDGE_DELAY_S", 3600)
+    monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
+    await client.submit_request(KEY, JoinQueue())
+    stall_direct_writes(mock)
+    poll = client.send_presence(
+        KEY, create_presence, reconnect_delay_s=reconnect_delay_s, max_hold_s=max_hold_s
+    )
+    assert await asyncio.wait_for(poll, TIMEOUT_S) == REPLY
+    await client.get_byte_range(f"/v1/blobs/{mock.add_blob(DATA).hash}", 0, 10, 0)
+    await asyncio.wait_for(client.submit_request(KEY, JoinQueue()), TIMEOUT_S)
+    assert mock.list_requests("/v1/requests")[-1].replica_id != 0
+
+
+async def test_poll_that_its_copy_overtook_is_no_error(mock, client, monkeypatch):
+    monkeypatch.setattr(poll_router, "HEDGE_DELAY_S", TIMEOUT_S)
+    has_copy, is_refused = asyncio.Event(), asyncio.Event()
+
+    async def refuse_direct_polls(request, handler):
+        if request[REPLICA_ID] == 0:
+            await has_copy.wait()
+            is_refused.set()
+            raise RequestError(ErrorCode.STALE_SEQUENCE, "Overtaken.")
+        has_copy.set()
+        await is_refused.wait()
+        await asyncio.sleep(0.1)
+        return await answer_poll(request, handler)
+
+    await client.submit_request(KEY, JoinQueue())
+    mock.intercept_all(refuse_direct_polls)
+    assert await client.send_presence(KEY, create_presence, reconnect_delay_s=0.1) == REPLY
+
+
+async def test_late_submission_is_forwarded_after_one_probe(mock, client, monkeypatch):
+    monkeypatch.setattr(failover, "_FORWARDING_PROBE_COUNT", 10**6)
+    monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
+    await client.submit_request(KEY, JoinQueue())
+    client.retry_policy.record_presence_reply(REPLY)
+    stall_direct_writes(mock)
+    receipt = await asyncio.wait_for(client.submit_request(KEY, JoinQueue()), TIMEOUT_S)
+    assert receipt.ledger_index == 3

@@ -4,9 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import math
 import ssl
-import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Self
@@ -263,15 +261,6 @@ class BaseClient:
     async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
         execution = CallExecution(self._transport, self._selector, call)
         return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
-
-    async def _repeat_on_new_connections(self, call: Call[T], delay_s: float) -> T:
-        """If only the repetition succeeds, the other silent connections are presumed dead too."""
-        await asyncio.sleep(delay_s)
-        start_time = time.monotonic()
-        await self._transport.connections.discard_connections()
-        result = await self._execute(call, math.inf)
-        self._transport.expire_silent_attempts(start_time)
-        return result
 
     def _check_replacement_count(self, replacement_count: int) -> None:
         self._membership.record_announcement(replacement_count)

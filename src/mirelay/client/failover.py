@@ -28,6 +28,7 @@ SILENCE_TIMEOUT_S = MAX_WAIT_MS / 1000 + 2
 MAX_SILENCE_TIMEOUT_S = 32.0
 _MAX_SHED_COUNT = 3  # Reset sockets after which a waiting client asks who leads.
 _FORWARDING_PROBE_COUNT = 5  # Probes that must confirm a silent leader, which takes 1.3 s.
+_SLOW_READ_S = 0.3  # After a slower read, a called device searches the nearest replica again.
 
 REPLICA_STATUS_CALL = Call("GET", "/v1/replica", create_json_decoder(ReplicaStatus), is_local=True)
 
@@ -182,7 +183,9 @@ class CallExecution(Generic[T]):
         elif leader_id != replica_id and not self._call.data:
             self._confirmation_count += 1
             # The follower that forwards can fall silent too, and another then takes over.
-            if self._confirmation_count % _FORWARDING_PROBE_COUNT == 0:
+            # A turn cannot wait for more than one probe, if the leader's link is only slow.
+            is_urgent = self._policy.priority_token is not None and self._confirmation_count == 1
+            if is_urgent or self._confirmation_count % _FORWARDING_PROBE_COUNT == 0:
                 self._selector.start_forwarding(leader_id, replica_id)
                 self._next_attempt_time = time.monotonic()
 
@@ -224,13 +227,16 @@ class CallExecution(Generic[T]):
             return True
         for slower_id in slower_ids:
             self._selector.record_failure(slower_id)
-        self._selector.record_success(replica_id)
+        self._selector.record_success(replica_id, is_read=not self._call.needs_leader)
         if self._call.needs_leader:
             self._selector.record_leader(replica_id)
         elif self._call.is_download:
             self._selector.last_download_id = replica_id
         elif not (self._failures or slower_ids):
-            self._selector.record_latency(replica_id, time.monotonic() - self._start_time)
+            latency_s = time.monotonic() - self._start_time
+            self._selector.record_latency(replica_id, latency_s)
+            if latency_s > _SLOW_READ_S and not self._call.min_index:
+                self._selector.nearest_id = None  # Its link may have become slow.
         return True
 
     def _follow_hint(self, replica_id: int, leader_id: int | None) -> None:

@@ -1,6 +1,8 @@
 """The typed client of the HTTP API in docs/protocol.md."""
 
 import contextlib
+import dataclasses
+import math
 import re
 import time
 from collections.abc import Callable
@@ -10,7 +12,6 @@ import msgspec
 
 from mirelay.client.base_client import BaseClient
 from mirelay.client.calls import Call, Response, create_json_decoder
-from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.confirmed_reads import (
     LEADER_CHANGE_TIMEOUT_S,
     OutdatedViewError,
@@ -22,6 +23,7 @@ from mirelay.client.failover import (
     SILENCE_TIMEOUT_S,
 )
 from mirelay.client.lenient_status import LenientStatus
+from mirelay.client.poll_router import PollRouter
 from mirelay.client.verification import verify_head
 from mirelay.protocol.api import (
     JOBS_PATH,
@@ -60,6 +62,8 @@ from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_can
 
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
+# No reply has it. Unlike None, it lets the leader detect a poll that an outage has delayed.
+_UNKNOWN_REVISION = "unknown"
 
 
 class ByteRange(msgspec.Struct, frozen=True):
@@ -306,15 +310,22 @@ class NetworkClient(BaseClient):
         *,
         timeout_s: float | None = None,
         reconnect_delay_s: float | None = None,
+        max_hold_s: float = math.inf,
     ) -> PresenceReply:
         """Poll the leader. Each attempt calls `create_presence`, as it needs a new sequence.
 
         After `reconnect_delay_s` without a reply, the poll is also sent on new connections. A lease
         can be shorter than the silence timeout, which alone would reveal a change of address.
+        Then, and already after `max_hold_s`, the followers forward copies, in case the leader's
+        link is slow.
         """
 
         def create_request() -> SignedMessage:
             return key.sign(self.network_id, Purpose.PRESENCE, create_presence())
+
+        def create_immediate_request() -> SignedMessage:
+            presence = msgspec.structs.replace(create_presence(), seen_revision=_UNKNOWN_REVISION)
+            return key.sign(self.network_id, Purpose.PRESENCE, presence)
 
         call = Call(
             "POST",
@@ -325,10 +336,12 @@ class NetworkClient(BaseClient):
             hold_s=self.retry_policy.poll_hold_s,
         )
         self.retry_policy.record_poll()
-        executions = [self._execute(call, timeout_s)]
-        if reconnect_delay_s is not None:
-            executions.append(self._repeat_on_new_connections(call, reconnect_delay_s))
-        reply = await run_until_first_exit(*executions)
+        if reconnect_delay_s is None:
+            reply = await self._execute(call, timeout_s)
+        else:
+            copy = dataclasses.replace(call, create_request=create_immediate_request, hold_s=0)
+            router = PollRouter(self._transport, self._selector, self._execute, copy)
+            reply = await router.send_poll(call, timeout_s, reconnect_delay_s, max_hold_s)
         self.retry_policy.record_presence_reply(reply)
         return reply
 

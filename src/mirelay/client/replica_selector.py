@@ -40,6 +40,15 @@ class ReplicaSelector:
         self._forwarding_end_time = time.monotonic() + FORWARDING_S
         self.record_failure(unreachable_id)
 
+    def replace_route(self, slow_id: int, replica_id: int, leader_id: int) -> None:
+        """Send writes to `replica_id`, which reached `leader_id` faster than `slow_id` did."""
+        self.record_failure(slow_id)
+        if replica_id == leader_id:
+            self.stop_forwarding()
+            self.leader_id = leader_id
+        else:
+            self.start_forwarding(leader_id, replica_id)
+
     def stop_forwarding(self) -> None:
         self._unreachable_id = None
 
@@ -66,6 +75,7 @@ class ReplicaSelector:
             key=lambda index: (
                 self._suspicion_end_times[index] > now,
                 miss_counts.get(index, 0),
+                index == self.unreachable_id,
                 self._is_far(index),
             ),
         )
@@ -76,9 +86,10 @@ class ReplicaSelector:
         if leader_id is not None and 0 <= leader_id < self.replica_count:
             self.leader_id = leader_id
 
-    def record_success(self, replica_id: int) -> None:
+    def record_success(self, replica_id: int, *, is_read: bool = False) -> None:
+        """A short read also passes a link that is too slow for a turn."""
         self._suspicion_end_times[replica_id] = 0.0
-        if replica_id == self._unreachable_id:
+        if replica_id == self._unreachable_id and not is_read:
             self.stop_forwarding()
 
     def record_latency(self, replica_id: int, latency_s: float) -> None:

@@ -20,6 +20,7 @@ from mirelay.protocol.types import T
 _DURATION_FACTOR = 1.5
 _MARGIN_S = 0.5
 _UNMEASURED_DURATION_S = 1.0
+_ROUTE_CHECK_INTERVAL_S = 0.1
 
 
 class UploadRouter:
@@ -48,7 +49,7 @@ class UploadRouter:
         selector = self._selector
         timeout_s = delay_s + _MARGIN_S  # The copy also needs a handshake.
         while True:
-            await asyncio.sleep(delay_s)
+            await self._wait_for_delay_or_new_route(delay_s)
             if (leader_id := selector.leader_id) is None:
                 continue
             follower_id = selector.select_replica(None, {leader_id}, {})
@@ -60,6 +61,15 @@ class UploadRouter:
                     self._forwarding_end_time = time.monotonic() + FORWARDING_S
                 return result
             delay_s *= 2
+
+    async def _wait_for_delay_or_new_route(self, delay_s: float) -> None:
+        """`delay_s` is too long if the uplink was measured at a leader that was already slow."""
+        selector, end_time = self._selector, time.monotonic() + delay_s
+        unreachable_id = selector.unreachable_id
+        while (remaining_s := end_time - time.monotonic()) > 0:
+            await asyncio.sleep(min(remaining_s, _ROUTE_CHECK_INTERVAL_S))
+            if selector.unreachable_id not in (None, unreachable_id):
+                return
 
     async def _send_copy(self, call: Call[T], replica_id: int, timeout_s: float) -> T | None:
         """Return None after any failure. The direct call reports a final refusal."""

@@ -49,6 +49,9 @@ _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
+# A reply that a slow link delays looks like a held poll, and can contain the promotion.
+_MAX_HOLD_SHARE = 0.25  # Of the slack.
+_MIN_HOLD_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +77,7 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
+        self._max_hold_s = math.inf
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.
@@ -142,8 +146,9 @@ class Contributor(Worker):
             interval_ms = reply.poll_interval_ms
             margin_ms = max(_RECONNECT_MARGIN_SHARE * interval_ms, _MIN_RECONNECT_MARGIN_MS)
             delay_s = (interval_ms + margin_ms) / 1000
+        max_hold_s = self._max_hold_s if self.core.needs_heartbeats else math.inf
         return await self.client.send_presence(
-            self.key, self.create_presence, reconnect_delay_s=delay_s
+            self.key, self.create_presence, reconnect_delay_s=delay_s, max_hold_s=max_hold_s
         )
 
     async def obtain_version(self, version: int) -> None:
@@ -280,6 +285,7 @@ class Contributor(Worker):
         """The first repetition is immediate, because the first measurement includes imports."""
         for attempt_index in itertools.count():
             parameters = await self.client.get_parameters()
+            self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slack_ms / 1000, _MIN_HOLD_S)
             budget = self._add_measurements(self.practice_budget)
             if self.core.turn is not None or can_meet_deadline(budget, parameters.slack_ms):
                 return
