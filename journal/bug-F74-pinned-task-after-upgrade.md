@@ -66,3 +66,16 @@ These are seeds 2 to 4, of which 0.1.0 calibrated the error rate on only one:
 **Cost.** Two forward passes per evaluation of such a task.
 
 **Test.** `tests/validation/test_outputs.py`; the case `no-gradient` was an expected failure.
+
+## Follow-up: TorchScript, `vmap` and `torch.compile`
+
+**Found by** an independent, model-run test of upgrades (the reproduction `scripted_module_cannot_upgrade`). The compiled case showed while fixing it.
+
+**Symptom and cause.** Validators failed their self-test for ever. A TorchScript module refuses `register_forward_hook`, `vmap` refuses `requires_grad_`, and compiled code ignores a new hook.
+
+**Fix.** The recorder registers with the method of `nn.Module`, adds a differentiable zero inside `vmap`, and runs compiled code eagerly. The reproduction passes with a
+scripted layer, a scripted model and `vmap`.
+
+**Cost.** Validators gain nothing from `torch.compile`. A scripted model that returns its own losses is judged by the losses alone.
+
+**Test.** `tests/validation/test_outputs.py`.

@@ -81,6 +81,32 @@ def test_logits_of_a_format1_task_are_found_without_a_module(call_head):
     check_recorded_logits(ModelRunner(wrap_format1_task(task)))
 
 
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+@pytest.mark.parametrize(
+    "convert_head",
+    [
+        torch.jit.script,
+        lambda head: torch.jit.trace(head, BATCH["vectors"]),
+        lambda head: torch.compile(head, backend="eager"),
+    ],
+    ids=["script", "trace", "compile"],
+)
+def test_logits_of_a_compiled_module_are_found(convert_head):
+    def create_model():
+        model = LinearModel(CLASS_COUNT)
+        model.compiled_head = convert_head(model.head)
+        return model
+
+    task = create_runner(lambda model, vectors, loss: loss(model.compiled_head(vectors))).task
+    task.create_model = create_model
+    check_recorded_logits(ModelRunner(wrap_format1_task(task)))
+
+
+def test_logits_are_found_inside_vmap():
+    task = create_runner(lambda model, vectors, loss: loss(torch.vmap(model)(vectors))).task
+    check_recorded_logits(ModelRunner(wrap_format1_task(task)))
+
+
 def compute_in_inference_mode(model, vectors, loss):
     with torch.inference_mode():
         return loss(model(vectors))

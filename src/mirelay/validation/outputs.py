@@ -4,7 +4,9 @@ The two arrays give the slope and the curvature of the loss between any two vers
 outputs are logits or not. The backward pass covers only the loss function.
 """
 
+import sys
 from collections.abc import Iterable, Iterator
+from contextlib import nullcontext
 from dataclasses import dataclass
 from itertools import chain, tee
 from typing import Any, NamedTuple
@@ -13,6 +15,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Generator, Tensor, nn
+from torch.func import debug_unwrap
 from torch.nn import functional
 from torch.utils._pytree import tree_map_only
 
@@ -24,6 +27,9 @@ from mirelay.weights.model_weights import FloatArray, Weights
 
 _MAX_COLUMN_COUNT = 512
 _PRIORITY_FLOOR = 0.03  # Of the mean, so that every output can be sampled.
+
+# A TorchScript module disables its own method, but runs the hook when Python calls the module.
+_register_hook = nn.Module.register_forward_hook
 
 
 @dataclass(frozen=True)
@@ -80,13 +86,16 @@ class OutputRecorder:
             values, slopes = (_join_rows(items, len(losses)) for items in zip(*pairs, strict=True))
             return losses, *self._sample_columns(key, values, slopes)
 
-        results = self._runner.map_batches(
-            weights, (batch for _, batch in batch_items), record_batch
-        )
+        # Compiled code ignores new hooks. Selecting a stance would import the compiler.
+        has_compiler = "torch._dynamo" in sys.modules
+        with torch.compiler.set_stance("force_eager") if has_compiler else nullcontext():
+            results = self._runner.map_batches(
+                weights, (batch for _, batch in batch_items), record_batch
+            )
         return {key: _create_outputs(*result) for key, result in zip(keys, results, strict=True)}
 
     def _measure_losses(self, model: nn.Module, batch: Batch, seed: int) -> Tensor:
-        copy = {name: tensor.clone() for name, tensor in batch.items()}  # A task may modify it.
+        copy = tree_map_only(Tensor, Tensor.clone, dict(batch))  # A task may modify it.
         return self._runner.task.compute_losses(model, copy, torch.Generator().manual_seed(seed))
 
     def _find_source(self, model: nn.Module, batch: Batch) -> _OutputSource | None:
@@ -124,7 +133,7 @@ class OutputRecorder:
         names: list[str] = []
         module_names = {module: name for name, module in model.named_modules()}
         handles = [
-            module.register_forward_hook(lambda module, *_: names.append(module_names[module]))
+            _register_hook(module, lambda module, *_: names.append(module_names[module]))
             for module in module_names
         ]
         try:
@@ -171,10 +180,14 @@ class OutputRecorder:
     ) -> tuple[Tensor, list[Tensor]]:
         """Return the losses, with a graph that starts at the outputs of the module."""
         outputs: list[Tensor] = []
+        zero = torch.zeros((), requires_grad=True)
 
         def track_tensor(tensor: Tensor) -> Tensor:
             if not tensor.is_floating_point():
                 return tensor
+            if debug_unwrap(tensor) is not tensor:  # `torch.vmap` forbids `requires_grad_`.
+                outputs.append(debug_unwrap(tracked := tensor + zero))
+                return tracked.clone()
             outputs.append(tensor.detach().requires_grad_())
             return outputs[-1].clone()  # The task may modify it in place.
 
@@ -187,7 +200,7 @@ class OutputRecorder:
 
         with (
             torch.no_grad(),
-            model.get_submodule(source.name).register_forward_hook(track_output)
+            _register_hook(model.get_submodule(source.name), track_output)
             if source.name in dict(model.named_modules())
             else ParameterHook(model, track_result),
         ):
