@@ -13,8 +13,7 @@ knows whom she gave the voucher, issues one with a key: `network voucher AMOUNT 
 so she need not find out whether the old one was redeemed.
 
 The full stop of the upgrade from 0.1.0 can be a cold start too. It is recorded under rules version 1, and does not count, since
-the upgrade must keep vouchers valid. A restored backup of 0.1.0 looks the same, so there the vouchers end with
-`network accept-restore` under rules version 3.
+the upgrade must keep vouchers valid.
 
 **Rejected.**
 - Refusing only while payouts are held: the stranger would wait for the next batch.
@@ -28,6 +27,16 @@ are not lost, but each owner must ask for a new one.
 
 **An independent, model-run attempt to break the fix** restored a backup that 0.1.0 had written. Between the first
 `accept-restore` and `activate-rules`, another account withdrew 5,000 credits (the reproduction `old_backup_admits_keyless_voucher`).
-This is open, and no fix was built. Counting a cold start under rules 1 would end all vouchers at an ordinary upgrade. A marker
-from `backup restore` reaches only the restored replica, which need not lead, and rules 2 have no entry for it.
-`docs/recovery.md` states the gap, and how to avoid it. `tests/releases/test_restored_vouchers.py` is an expected failure.
+
+- **Cause.** The restore and the upgrade's full stop were the same entry, a cold start under rules 1.
+- **Fix.** A replica that starts with an empty, restored or damaged log, or with `--trust-disk`, creates `data/log-replaced`,
+  and reports that in its `AppendReply`. Unless a majority reports an intact log, the leader adds `payout_hold_changed` to the
+  upgrade's entry. That entry has rules 2, so it suspends the vouchers before the first request. The file survives a restart in
+  between, and the replies reach a leader whose own log is intact.
+- **Rejected.** Counting every cold start under rules 1 ends all vouchers at an ordinary upgrade on macOS or after a reboot.
+  An entry appended by `backup restore` would compete with a surviving log. A separate entry after the upgrade can be lost in a
+  change of leader.
+- **Limit.** Disks of 0.1.0 that return from a snapshot, or whose restore has already run under 0.1.0, are byte for byte those
+  of a reboot. There the refusal starts with `accept-restore` under rules 3.
+- **Cost.** One trailing field, which 6b06b76 ignores, and one empty file. The verifier of 6b06b76 refuses such an upgrade entry.
+- **Test.** `tests/releases/test_restored_vouchers.py`.

@@ -36,7 +36,9 @@ from mirelay.replica.disk.trust import (
     accept_data_loss,
     check_disk,
     check_only_copy,
+    complete_restore,
     open_write_counter,
+    record_log_replacement,
     remove_loss_after_recovery,
     restore_commit_index,
 )
@@ -79,6 +81,7 @@ async def run_replica(
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory.root))
         counter = open_write_counter(config)
+        complete_restore(directory, counter)
         state_snapshots = stack.enter_context(_open_state_snapshots(directory, counter))
         log = state_snapshots.log
         blobs = BlobStore(directory.blob_directory)
@@ -93,6 +96,7 @@ async def run_replica(
             blobs,
             check_disk(log, counter, is_disk_trusted),
             is_trust_overridden=is_disk_trusted,
+            is_log_replaced=record_log_replacement(directory, log, is_disk_trusted),
         )
         runtime = ReplicaRuntime(core, state_snapshots, counter, client_context)
         connector = RevocationConnector(core.peers.is_current, client_context)  # Quotas bound it.
@@ -171,6 +175,7 @@ def _create_core(
     blobs: BlobStore,
     is_disk_trusted: bool,
     is_trust_overridden: bool = False,
+    is_log_replaced: bool = False,
 ) -> ReplicaCore:
     generator = random.SystemRandom()  # Contributors must not predict the draw of calls.
     node = RaftNode(
@@ -188,7 +193,13 @@ def _create_core(
     inventory = BlobInventory(blobs.list_sizes())
     peers = PeerDirectory(config.index, config.replicas)
     return ReplicaCore(
-        config.network_id, node, inventory, peers, generator, snapshots.restored_state
+        config.network_id,
+        node,
+        inventory,
+        peers,
+        generator,
+        snapshots.restored_state,
+        is_log_replaced=is_log_replaced,
     )
 
 

@@ -35,6 +35,16 @@ class DataDirectory:
         return self.root / "write-counter"
 
     @property
+    def restore_marker_path(self) -> Path:
+        """An empty file that exists from `backup restore` until the next start."""
+        return self.root / "restored"
+
+    @property
+    def replaced_log_marker_path(self) -> Path:
+        """An empty file that `record_log_replacement` creates."""
+        return self.root / "log-replaced"
+
+    @property
     def archive_url_path(self) -> Path:
         return self.root / "archive-url"
 

@@ -14,7 +14,7 @@ from mirelay.consensus.write_counter import WriteCounter, get_default_counter_pa
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.storage.files import fsync_directory
+from mirelay.storage.files import fsync_directory, write_file_atomically
 
 _RECOVERY_CHECK_INTERVAL_S = 0.02
 
@@ -34,6 +34,29 @@ def open_write_counter(config: ReplicaConfig) -> WriteCounter:
         return WriteCounter(DataDirectory(config.data_directory).write_counter_path)
     name = f"{config.network_id}/{config.index}/{config.generation}"
     return WriteCounter(get_default_counter_path(name))
+
+
+def complete_restore(directory: DataDirectory, counter: WriteCounter) -> None:
+    """`backup restore` cannot clear the counter of another user or another machine."""
+    if directory.restore_marker_path.exists():
+        counter.clear()
+        directory.restore_marker_path.unlink()
+        fsync_directory(directory.root)
+
+
+def record_log_replacement(
+    directory: DataDirectory, log: SqliteLogStore, is_overridden: bool
+) -> bool:
+    """Return whether any start has found the log empty, restored, damaged or trusted by override.
+
+    The upgrade from 0.1.0 needs that to tell a restore from a reboot. The file survives a restart
+    between the first write, which gives the log a write id, and the commit of the upgrade.
+    """
+    path = directory.replaced_log_marker_path
+    has_own_write = log.load_hard_state().write_id is not None
+    if not path.exists() and (is_overridden or not has_own_write or read_log_loss(log.path)):
+        write_file_atomically(path, b"")
+    return path.exists()
 
 
 def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) -> bool:
