@@ -41,8 +41,12 @@ reported no missing blob. The replica abandoned the segments of every open submi
 - The ledger permits that only with the single reason `outage`. I rejected permitting every `void_turn`: a gate timeout can follow the
   refusal in one entry, and would let a cheater escape the confirmation.
 - It issues no priority ticket, and the receipt names none, because the turn had already left the pipeline.
-- **Open under rules version 2**, where no command of the leader closes a refused turn. By reading, the state lasts until the
-  confirmation times out or the operator activates version 3.
+- Under rules version 2, a backup omits the segments of a refused turn that the log names at or before its `release_index`, so
+  `backup create` works. No version has them. The test is in `tests/operator/test_backup_files.py`.
+- **The refund is impossible under rules version 2**, whose entries 6b06b76 must replay. They close a refused turn in three ways:
+  a confirmation, which needs the lost segments; its timeout; and the closure of the network. The first two cost at least the fee
+  of a refusal, so the timeout takes nothing that the turn could have kept. Only the deposit returns later, after two gate timeouts,
+  unless the operator activates version 3. Advancing ledger time instead would shorten the windows of other turns.
 
 The tests are `test_refused_turn_is_voided_if_its_segment_is_abandoned`, whose case for rules version 2 is expected to fail, and
 `tests/ledger/test_voided_refusals.py`.

@@ -17,6 +17,13 @@ win. Dropping a history that has only `Rejoin` entries would cover the reproduct
 `accept-restore`. Stopping all replicas would let one old disk stop the ledger. An exit with a clear message is invisible to
 the operator's commands.
 
+**No safe automatic fix exists.** Take one set of disks: two replicas run history A, and one holds history B, which forked from
+it. A majority that is ACTIVE may have confirmed a withdrawal in A a moment ago, and B has confirmed entries too. A rule that selects B
+discards those of A, and lets one returning disk undo a majority's commits. Selecting B only while A has no request is no way out: the
+replica with B cannot know that without first stopping the majority, the documented recovery commits `accept_restore` at once, and
+clients hold checkpoints of A from its first entry on. The two cannot be merged, because each may have a child of the same version.
+One history loses confirmed entries whatever happens, and only the operator knows which payments have left.
+
 **Limit.** A log does not know that its last write is committed. If only that write conflicts, the leader replaces it like any
 uncommitted entry. The backup still has it.
 

@@ -4,8 +4,10 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
 from mirelay.consensus.log import HardState, LogWrite
@@ -13,12 +15,16 @@ from mirelay.consensus.log_files import read_log
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.operator.backup import BackupError, create_backup, restore_backup, verify_backup
+from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.types import BlobReference
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.simulation.cluster.local import LocalCluster
+from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import DirectoryLockedError, lock_directory
+from tests.ledger.driver import HOLDER, LedgerDriver, create_genesis
 from tests.support.faults import flip_bit
 from tests.support.networks import run_replicas
 
@@ -98,3 +104,49 @@ def test_entry_that_an_active_majority_replaced_is_set_aside(backup):
     create_backup(backup.config, backup.root)
     assert list_terms(backup.log_path) == [1, 3]
     assert list_terms(backup.root / "replaced-log-2-2.sqlite") == [1, 2]
+
+
+@pytest.mark.parametrize("damage", ["header", "truncated", "emptied", "entry"])
+def test_damaged_log_is_set_aside_and_does_not_block_later_backups(backup, damage):
+    for number in (1, 2):
+        data = backup.log_path.read_bytes()
+        damaged_data = {
+            "header": bytes(100) + data[100:],
+            "truncated": data[: len(data) // 2],
+            "emptied": b"",
+            "entry": data.replace(b"create_network", b"create_netw0rk"),
+        }[damage]
+        backup.log_path.write_bytes(damaged_data)
+        with pytest.raises(BackupError):
+            verify_backup(backup.root)
+        create_backup(backup.config, backup.root)
+        assert verify_backup(backup.root).last_index == 2
+        assert (backup.root / f"damaged-log-{number}.sqlite").read_bytes() == damaged_data
+
+
+@pytest.mark.parametrize("may_lack_release", [True, False])
+def test_rules_2_back_up_a_refused_turn_without_its_abandoned_segment(
+    backup, tmp_path, may_lack_release
+):
+    content = b"weights"
+    weights = BlobReference(blake3(content).hexdigest(), len(content))
+    genesis = create_genesis()
+    genesis = replace(genesis, weights=weights, task=replace(genesis.task, public_data=weights))
+    with patch("tests.ledger.driver.create_genesis", return_value=genesis):
+        driver = LedgerDriver.create_funded(rules_version=2)
+    driver.submit_turn(HOLDER, turn_id := driver.start_turn())
+    driver.report_gate(turn_id, GateDecision.REFUSE)
+    source, count = DataDirectory(tmp_path / "source"), len(driver.entries)
+    (tmp_path / "weights").write_bytes(content)
+    BlobStore(source.blob_directory).put_file(tmp_path / "weights")
+    with closing(SqliteLogStore(source.log_path)) as log:
+        hard_state = HardState(1, commit_index=count, release_index=count * may_lack_release)
+        entries = tuple(Entry(item.index, 1, item.body) for item in driver.entries)
+        log.write(LogWrite(hard_state, entries))
+    config = replace(backup.config, data_directory=source.root, network_id=driver.state.network_id)
+    if may_lack_release:
+        create_backup(config, tmp_path / "second")
+        assert verify_backup(tmp_path / "second").last_index == count
+    else:
+        with pytest.raises(BackupError, match="missing or corrupt"):
+            create_backup(config, tmp_path / "second")

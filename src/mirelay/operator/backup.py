@@ -4,6 +4,7 @@ A backup is a data directory with a manifest. Its log is replaced last and atomi
 interrupted update leaves the previous backup intact.
 """
 
+import itertools
 import logging
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -15,7 +16,7 @@ import msgspec
 
 from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
 from mirelay.consensus.log import take_prefix
-from mirelay.consensus.log_files import backup_log, read_log
+from mirelay.consensus.log_files import backup_log, read_log, retry_read
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.ledger.books import LedgerInvariantError
@@ -123,11 +124,27 @@ def _update_backup(
         if content.last_entry.index == GENESIS_INDEX:
             # Its restore would look like the network's first start, which holds no payouts.
             raise BackupError("The log has only the genesis entry. Start the replicas first.")
+        damage = None
         if backup.log_path.exists():
-            _check_successor(backup, log_path, config)
+            try:
+                previous = retry_read(lambda: _read_log_content(backup.log_path, config.network_id))
+            except LogCorruptionError as error:
+                damage = error
+            else:
+                _check_successor(backup, previous, log_path, config)
         blobs, checkpoint_hashes = _replay_log(log_path)
         _copy_checkpoints(checkpoint_hashes, source, backup)
-        return content.create_summary(blobs, _copy_blobs(blobs, source, backup))
+        summary = content.create_summary(blobs, _copy_blobs(blobs, source, backup))
+        if damage is not None:
+            _rename_damaged_log(backup, damage)
+        return summary
+
+
+def _rename_damaged_log(backup: DataDirectory, error: LogCorruptionError) -> None:
+    """It cannot be restored, but its intact part may have entries that the replica has lost."""
+    paths = (backup.root / f"damaged-log-{number}.sqlite" for number in itertools.count(1))
+    path = backup.log_path.rename(next(item for item in paths if not item.exists()))
+    _logger.warning("The backup's log was damaged (%s). It is kept as %s.", error, path)
 
 
 def verify_backup(backup_directory: Path) -> BackupSummary:
@@ -169,7 +186,8 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             _copy_checkpoints(checkpoint_hashes, backup, target)
             with closing(SqliteLogStore(log_path)) as log:
                 log.remove_write_ids()
-            open_write_counter(config).clear()
+            open_write_counter(config).clear()  # Earlier releases do not read the marker.
+            write_file_atomically(target.restore_marker_path, b"")
             return content.create_summary(blobs, _copy_blobs(blobs, backup, target))
 
 
@@ -255,7 +273,7 @@ def _replay_log(
     """
     retention, uncommitted_names, committed_version = BlobRetention(), [], 0
     commit_index = _read_commit_index(log_path)
-    with read_log(log_path) as (_, entries):
+    with read_log(log_path) as (hard_state, entries):
         genesis_entry = next(entries)
         ledger = Ledger(read_genesis_entry(genesis_entry))
         reader = EntryReader(lambda start, stop: [genesis_entry])  # It reads all the others.
@@ -268,6 +286,15 @@ def _replay_log(
                 uncommitted_names += list_entry_names(entry)
     state = ledger.state
     names = [*retention.iterate_names(state.genesis), *uncommitted_names]
+    # A replica may have abandoned these, and rules 2 cannot void their turns. No version has them.
+    abandoned_names = {
+        name
+        for turn_id, turn_names in retention.submission_names.items()
+        if state.rules_version < 3 and state.turns[turn_id].refusal is not None
+        for name in turn_names
+        if name.entry_index <= hard_state.release_index
+    }
+    names = [name for name in names if name not in abandoned_names]
     blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
     archived_count = retention.archived_version_count
     bases = [
@@ -324,13 +351,14 @@ def _list_absent_hashes(blobs: list[BlobReference], directory: DataDirectory) ->
     ]
 
 
-def _check_successor(backup: DataDirectory, log_path: Path, config: ReplicaConfig) -> None:
+def _check_successor(
+    backup: DataDirectory, previous: _LogContent, log_path: Path, config: ReplicaConfig
+) -> None:
     """A scheduled backup of a replica that has just lost data must not destroy the last copy.
 
     The entries after the backup's stored commit index are usually committed too. Only a leader
     that an ACTIVE majority elected shows otherwise, by replacing them.
     """
-    previous = _read_log_content(backup.log_path, config.network_id)
     previous_position, position = (previous.last_entry.term, previous.last_entry.index), (0, 0)
     has_committed_entry = has_cold_start = False
     with read_log(log_path) as (_, entries):
