@@ -49,6 +49,32 @@ At 64 bytes, its estimate was below zero by 1 to 3 points on this journal, 22 to
 42 on C headers. That margin can hide shifted reuse. The comparison of ids refused all 15 splits at 16 bytes and the C
 headers at 64, where over 1% of the sequences are equal.
 
-**Still open,** each with an expected failure: copied rows in both datasets hide reuse, and so does repetitive text.
-
 **Test.** `test_partial_copy_uses_no_examples`, and `tests/operator/test_used_examples.py`.
+
+## Follow-up: copies that look like chance
+
+Copied rows in both datasets hid reuse, and so did repetitive text, because every repeat counted as chance.
+
+- Chance also produces triples. An example's number of matches follows a mixture of Poisson distributions, so
+  p1² ≤ 2 p0 p2. The allowance is now cut to that bound, with three standard errors. With four, the repetitive text still passed.
+  No fresh pair of discrete datasets was refused in 1,800 trials (2,000 examples, 3,000 to 100,000 values).
+- Real code has enough triples to keep a large allowance. A text source of which 95% matches now counts in full, unless
+  most of it occurs three times in the record. That exception came from generated files of torch, which a first version refused.
+- [F482](bug-F482-fresh-text-refused.md) replaced the allowance for equal sequences.
+
+Ten new seeds each split up to 300 distinct files 2:1. The reuse adds old files of at least 10% of the new text's size, each with a new
+first line. The table has the refusals of 10, before and after. Reuse without the new line was always refused, before and after.
+
+| Corpus | Fresh, 16 bytes | Fresh, 64 | Fresh, 256 | Shifted reuse, 64 | Shifted reuse, 256 |
+|---|---|---|---|---|---|
+| The journal of 6b06b76 | 0, 0 | 0, 0 | 0, 0 | 10, 10 | 10, 10 |
+| Python's standard library | 10, 0 | 0, 0 | 0, 0 | 0, 10 | 0, 10 |
+| torch's Python files | 10, 0 | 0, 0 | 0, 0 | 0, 10 | 0, 10 |
+| C headers | 10, 0 | 6, 1 | 0, 1 | 5, 10 | 0, 10 |
+
+**Still open.**
+- With 16-byte sequences, shifted reuse was refused in 0 of 40 splits. A dataset keeps no order, so only 8-byte blocks can be
+  compared, and about 80% of fresh sequences match one. The test for sources refused fresh splits there. It has an expected failure.
+- Two samples with replacement from one table are exactly what a discrete distribution produces. No test of equality separates them.
+- An earlier release stored nothing of `training_data`, so no check of it is possible. It has an expected failure. Refusing until
+  the operator supplies that data would stop the documented command on every such network, also when a secret has leaked.

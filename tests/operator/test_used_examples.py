@@ -3,10 +3,13 @@
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 
-from mirelay.operator.used_examples import UsedExamples
+from mirelay.operator.initial_model import calibrate_model, check_training
+from mirelay.operator.used_examples import UsedExamples, require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.text.dataset import load_text
+from tests.operator.regression_network import write_regression_specification
 
 
 class IntegerDataset(list):
@@ -24,20 +27,7 @@ def test_discrete_data_is_refused_only_if_it_is_reused(tmp_path, value_count):
         used.require_unused(IntegerDataset(first[:1000] + second[:1000]), "second")
 
 
-@pytest.mark.parametrize(
-    "new_duplicate_count",
-    [
-        0,
-        pytest.param(
-            100,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="F58: copied rows in both datasets look like discrete data",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("new_duplicate_count", [0, 100])
 def test_copied_rows_do_not_hide_reuse(tmp_path, new_duplicate_count):
     used = UsedExamples(tmp_path)
     used.save_record("first", IntegerDataset([*range(3500), *range(500)]))
@@ -68,9 +58,6 @@ def test_shifted_text_is_refused_and_boilerplate_is_not(tmp_path, sequence_lengt
             used.require_unused(load_dataset(text), "second")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="F58: repetitive text hides shifted reuse"
-)
 def test_shifted_part_of_repetitive_text_is_refused(tmp_path):
     generator, used = np.random.default_rng(0), UsedExamples(tmp_path)
     first, second = (generator.bytes(50_000).hex() + 2 * generator.bytes(9001).hex() for _ in "12")
@@ -79,3 +66,67 @@ def test_shifted_part_of_repetitive_text_is_refused(tmp_path):
     (tmp_path / "text.txt").write_text(first[1:20_000] + second)
     with pytest.raises(ConfigError, match="already used"):
         used.require_unused(load_text(tmp_path, 64), "second")
+
+
+def write_word_files(directory, generator, file_count, prefix=""):
+    """Write text whose phrases follow Zipf's law, so that short sequences are equal by chance."""
+    vocabulary = np.random.default_rng(0)
+    phrases = [vocabulary.bytes(size).hex() + " " for size in vocabulary.integers(4, 16, 100_000)]
+    directory.mkdir(exist_ok=True)
+    for index in range(file_count):
+        ranks = generator.zipf(1.1, 200) % len(phrases)
+        (directory / f"{prefix}{index}.txt").write_text("".join(phrases[rank] for rank in ranks))
+
+
+@pytest.mark.parametrize(
+    ("sequence_length", "first_line"),
+    [
+        (16, ""),
+        (64, "A new line\n"),
+        pytest.param(
+            16,
+            "A new line\n",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="F58: blocks of 8 bytes match by chance",
+            ),
+        ),
+    ],
+)
+def test_reused_files_are_refused_and_chance_matches_are_not(tmp_path, sequence_length, first_line):
+    generator, used = np.random.default_rng(1), UsedExamples(tmp_path)
+    write_word_files(first := tmp_path / "first", generator, 100)
+    write_word_files(second := tmp_path / "second", generator, 50)
+    for path in first.iterdir():  # Repeats within a file raise the estimate of chance matches.
+        path.write_text(path.read_text() + 4 * (generator.bytes(150).hex() + " "))
+    used.save_record("first", load_text(first, sequence_length))
+    used.require_unused(load_text(second, sequence_length), "second")
+    for index in range(3):
+        (second / f"old-{index}.txt").write_text(first_line + (first / f"{index}.txt").read_text())
+    with pytest.raises(ConfigError, match="already used"):
+        used.require_unused(load_text(second, sequence_length), "second")
+
+
+@pytest.mark.parametrize("check_specification", [check_training, calibrate_model])
+def test_init_refuses_secret_text_that_is_shifted_training_text(tmp_path, check_specification):
+    text = np.random.default_rng(0).bytes(300_000).hex()
+    for name, content in (("training", text), ("secret", "A new line\n" + text[:100_000])):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "text.txt").write_text(content)
+    specification = replace(
+        write_regression_specification(tmp_path, ""),
+        task="next-byte",
+        task_file=None,
+        training_data=tmp_path / "training",
+        secret_data=tmp_path / "secret",
+    )
+    with pytest.raises(ConfigError, match="of secret_data is also in training_data"):
+        check_specification(specification)
+
+
+def test_overlap_of_datasets_without_ids_is_refused():
+    training_data = IntegerDataset(range(4000))
+    require_disjoint_datasets(training_data, IntegerDataset(range(4000, 5024)))
+    with pytest.raises(ConfigError, match="also in training_data"):
+        require_disjoint_datasets(training_data, IntegerDataset(range(3900, 4924)))

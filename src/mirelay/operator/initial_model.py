@@ -12,6 +12,7 @@ import numpy as np
 
 from mirelay.operator.estimates import TrainingSummary
 from mirelay.operator.specification import NetworkSpecification
+from mirelay.operator.used_examples import require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.tasks.recipe import RecipeSettings, create_recipe, decode_recipe, encode_recipe
@@ -66,16 +67,23 @@ def load_training_inputs(specification: NetworkSpecification) -> TrainingInputs:
     )
 
 
+def check_inputs(inputs: TrainingInputs) -> None:
+    """Refuse datasets that are too small, or that overlap."""
+    from mirelay.validation.calibrator import check_datasets  # It imports torch.
+
+    check_datasets(inputs.training_data, inputs.secret_data)
+    require_disjoint_datasets(inputs.training_data, inputs.secret_data)
+
+
 def check_training(specification: NetworkSpecification) -> None:
     """Check the datasets, and run one step and one evaluation as `calibrate_model` would."""
-    runner, pretrained, training_data, secret_data = load_training_inputs(specification)
+    runner, pretrained, training_data, secret_data = inputs = load_training_inputs(specification)
     # Imported here, so that invalid settings are refused before torch loads.
     from mirelay.operator.process_check import check_new_process
     from mirelay.operator.secret_check import NonFiniteLossError, check_secret_losses
     from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
-    from mirelay.validation.calibrator import check_datasets
 
-    check_datasets(training_data, secret_data)
+    check_inputs(inputs)
     recipe = create_recipe(runner.task, specification.recipe, is_pretrained=pretrained is not None)
     weights = pretrained or runner.create_initial_weights(specification.seed)
     indices = np.arange(min(len(training_data), recipe.batch_size))
@@ -97,7 +105,8 @@ def calibrate_model(
     specification: NetworkSpecification, on_progress: Callable[[float], None] = lambda share: None
 ) -> InitialModel:
     """Calibrate the gate, then train version 0. `on_progress` receives the finished share."""
-    return train_initial_model(specification, load_training_inputs(specification), on_progress)
+    check_inputs(inputs := load_training_inputs(specification))
+    return train_initial_model(specification, inputs, on_progress)
 
 
 def train_initial_model(

@@ -78,6 +78,7 @@ async def recalibrate_network(
     # Imported here, because they load torch.
     from mirelay.operator.secret_check import load_secret_file
     from mirelay.operator.trial_turns import run_trial_turns
+    from mirelay.operator.used_examples import require_disjoint_datasets
     from mirelay.tasks.recipe_fitting import fit_recipe
     from mirelay.tasks.runner import ModelRunner
     from mirelay.validation.calibrator import calibrate_gate
@@ -91,6 +92,7 @@ async def recalibrate_network(
             head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
     parameters, runner = status.parameters, ModelRunner(task)
     secret_examples, _ = load_secret_file(runner, head, secret_data, status.secret_data_hash)
+    require_disjoint_datasets(training_examples, secret_examples)
     recipe = fit_recipe(runner, training_examples, fields, seed=0, pretrained_weights=head)
     result = calibrate_gate(
         runner,

@@ -10,6 +10,10 @@ from mirelay.tasks.task import Dataset, Indices
 
 _MAX_BLOCK_BYTES = 32
 _MAX_SAMPLE_COUNT = 4096
+_PREFIX_OFFSET_COUNT = 3
+_MIN_SOURCE_SAMPLE_COUNT = 8
+_MIN_COPIED_SHARE = 0.95
+_MIN_BOILERPLATE_COUNT = 3
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -18,6 +22,8 @@ class ByteSequenceDataset(Dataset, Protocol):
     def get_byte_sequences(self, indices: Indices) -> NDArray[np.uint8]:
         """Return one row of consecutive bytes for each index."""
 
+    def get_sources(self, indices: Indices) -> Indices: ...
+
 
 def hash_text_blocks(dataset: ByteSequenceDataset) -> NDArray[np.uint64]:
     """Return the sorted hashes of the consecutive blocks of every sequence."""
@@ -25,16 +31,57 @@ def hash_text_blocks(dataset: ByteSequenceDataset) -> NDArray[np.uint64]:
     return np.sort(_hash_windows(windows[:, :: windows.shape[2]]), axis=None)
 
 
-def match_text_blocks(
-    dataset: ByteSequenceDataset, block_hashes: NDArray[np.uint64], *, is_same_dataset: bool = False
-) -> NDArray[np.bool_]:
-    """Return, for a sample of sequences, whether one of the blocks starts in their first block."""
-    count = min(len(dataset), _MAX_SAMPLE_COUNT)
-    indices = np.random.default_rng(0).choice(len(dataset), count, replace=False)
-    windows = _load_windows(dataset, indices)
+def count_block_matches(
+    dataset: ByteSequenceDataset, block_hashes: NDArray[np.uint64]
+) -> NDArray[np.int64]:
+    """Count occurrences in `block_hashes`, by sampled sequence and offset in its first block."""
+    windows = _load_windows(dataset, _sample_indices(dataset))
     hashes = _hash_windows(windows[:, : windows.shape[2]])
-    match_counts = block_hashes.searchsorted(hashes, "right") - block_hashes.searchsorted(hashes)
-    return np.asarray(match_counts.sum(axis=1) > int(is_same_dataset))  # A block matches itself.
+    return block_hashes.searchsorted(hashes, "right") - block_hashes.searchsorted(hashes)
+
+
+def measure_copied_sources(
+    dataset: ByteSequenceDataset, match_counts: NDArray[np.int64], has_shared_id: NDArray[np.bool_]
+) -> float:
+    """Return the share of the sample in sources that match almost throughout."""
+    indices = _sample_indices(dataset)
+    sources = np.unique(dataset.get_sources(indices), return_inverse=True)[1]
+    sizes = np.bincount(sources)
+
+    def compute_shares(values: NDArray[np.bool_]) -> NDArray[np.float64]:
+        return np.bincount(sources, values) / sizes
+
+    is_copied = compute_shares(has_shared_id[indices]) >= _MIN_COPIED_SHARE
+    if match_counts.shape[1] == _MAX_BLOCK_BYTES:  # Shorter blocks match throughout by chance.
+        totals = match_counts.sum(axis=1)
+        is_boilerplate = compute_shares(totals >= _MIN_BOILERPLATE_COUNT) > 0.5
+        is_copied |= (compute_shares(totals > 0) >= _MIN_COPIED_SHARE) & ~is_boilerplate
+    return float(sizes[is_copied & (sizes >= _MIN_SOURCE_SAMPLE_COUNT)].sum() / len(sources))
+
+
+def hash_prefixes(dataset: ByteSequenceDataset) -> NDArray[np.uint64]:
+    """Return the hash of each sequence without its last bytes."""
+    return _hash_windows(_load_long_windows(dataset, np.arange(len(dataset)))[:, :1]).ravel()
+
+
+def bound_equal_sequences(dataset: ByteSequenceDataset, prefix_hashes: NDArray[np.uint64]) -> float:
+    """Return an upper estimate of the share of sequences that another dataset has by chance.
+
+    A dataset has no duplicates that would show it. But a chance match is as likely one or two
+    bytes later, and a copy matches at one offset only.
+    """
+    hashes = _hash_windows(_load_long_windows(dataset, _sample_indices(dataset))[:, 1:])
+    return float(np.isin(hashes, prefix_hashes).mean(axis=0).min())
+
+
+def _load_long_windows(dataset: ByteSequenceDataset, indices: Indices) -> NDArray[np.uint8]:
+    sequences = dataset.get_byte_sequences(indices)
+    return sliding_window_view(sequences, sequences.shape[1] - _PREFIX_OFFSET_COUNT + 1, axis=1)
+
+
+def _sample_indices(dataset: Dataset) -> Indices:
+    count = min(len(dataset), _MAX_SAMPLE_COUNT)
+    return np.random.default_rng(0).choice(len(dataset), count, replace=False)
 
 
 def _load_windows(dataset: ByteSequenceDataset, indices: Indices) -> NDArray[np.uint8]:

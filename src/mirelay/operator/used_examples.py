@@ -11,7 +11,14 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from mirelay.operator.node_files import PRIVATE_FILE_MODE
-from mirelay.operator.text_overlap import ByteSequenceDataset, hash_text_blocks, match_text_blocks
+from mirelay.operator.text_overlap import (
+    ByteSequenceDataset,
+    bound_equal_sequences,
+    count_block_matches,
+    hash_prefixes,
+    hash_text_blocks,
+    measure_copied_sources,
+)
 from mirelay.protocol.config_files import ConfigError
 from mirelay.storage.files import create_directory, fsync_directory, write_file_atomically
 from mirelay.tasks.example_ids import AliasedDataset, ComparableDataset, list_example_ids
@@ -30,16 +37,7 @@ class UsedExamples:
         self._directory = operator_directory / "used-examples"
 
     def save_record(self, name: str, dataset: Dataset, *, is_pending: bool = False) -> None:
-        ids = _identify_examples(dataset)
-        arrays: dict[str, Any] = {"ids": ids, "sampled_fraction": len(ids) / len(dataset)}
-        if isinstance(dataset, AliasedDataset):
-            arrays["ids"] = np.union1d(ids, dataset.get_example_aliases()[0])
-        if isinstance(dataset, ComparableDataset):
-            arrays["signatures"] = dataset.read_signatures()
-        if isinstance(dataset, ByteSequenceDataset):
-            arrays["block_hashes"] = hashes = hash_text_blocks(dataset)
-            arrays["is_repeated"] = match_text_blocks(dataset, hashes, is_same_dataset=True)
-        np.savez(buffer := io.BytesIO(), **arrays)
+        np.savez(buffer := io.BytesIO(), **_create_record(dataset))
         create_directory(self._directory)
         path = self._get_path(name, is_pending)
         write_file_atomically(path, buffer.getvalue(), mode=PRIVATE_FILE_MODE)
@@ -67,37 +65,95 @@ class UsedExamples:
             if (fraction := _estimate_shared_fraction(dataset, ids, record)) > _MAX_SHARED_FRACTION:
                 raise ConfigError(
                     f"About {min(fraction, 1):.0%} of the new dataset was already used in the "
-                    f"dataset {path.stem}. Collect examples that the network has never used."
+                    f"dataset {path.stem}. Collect examples that the network has never used, and "
+                    "remove copied files and common headers from text."
                 )
 
     def _get_path(self, name: str, is_pending: bool) -> Path:
         return self._directory / f"{name}.{'pending' if is_pending else 'npz'}"
 
 
+def require_disjoint_datasets(training_data: Dataset, secret_data: Dataset) -> None:
+    """Refuse the overlap that ids do not show: shifted text, and examples that have no id."""
+    if isinstance(secret_data, IdentifiedDataset) and not isinstance(
+        secret_data, ByteSequenceDataset
+    ):
+        return
+    ids, record = _identify_examples(secret_data), _create_record(training_data)
+    if (fraction := _estimate_shared_fraction(secret_data, ids, record)) > _MAX_SHARED_FRACTION:
+        raise ConfigError(
+            f"About {min(fraction, 1):.0%} of secret_data is also in training_data. Remove those "
+            "examples from one of them."
+        )
+
+
+def _create_record(dataset: Dataset) -> dict[str, Any]:
+    ids = _identify_examples(dataset)
+    arrays: dict[str, Any] = {"ids": ids, "sampled_fraction": len(ids) / len(dataset)}
+    if isinstance(dataset, AliasedDataset):
+        arrays["ids"] = np.union1d(ids, dataset.get_example_aliases()[0])
+    if isinstance(dataset, ComparableDataset):
+        arrays["signatures"] = dataset.read_signatures()
+    if isinstance(dataset, ByteSequenceDataset):
+        arrays["block_hashes"] = hashes = hash_text_blocks(dataset)
+        arrays["prefix_hashes"] = hash_prefixes(dataset)
+        arrays["repeat_counts"] = _count_text_repeats(dataset, hashes)
+    return arrays
+
+
 def _estimate_shared_fraction(dataset: Dataset, ids: ExampleIds, record: dict[str, Any]) -> float:
     is_shared = np.isin(ids, record["ids"])
+    if isinstance(dataset, ByteSequenceDataset) and "repeat_counts" in record:
+        return _estimate_shared_text_fraction(dataset, is_shared, record)
     if isinstance(dataset, ComparableDataset) and "signatures" in record:
         is_shared[dataset.find_copies(record["signatures"])] = True
-    # Independent examples match the record about as often as its own examples match each other.
     counts = np.unique(record["ids"], return_counts=True)[1]
     record_count = len(record["ids"])
     # Duplicates that arise by chance occur in the new dataset too, unlike copied rows.
     chance_fraction = min(
-        counts[counts > 1].sum() / record_count, record_count * _bound_collision_probability(ids)
+        _estimate_chance_fraction(np.repeat(counts - 1, counts)),
+        record_count * _bound_collision_probability(ids),
     )
     excess = _subtract_chance_matches(is_shared, chance_fraction, record_count)
-    fraction = excess / float(record["sampled_fraction"])
-    if isinstance(dataset, ByteSequenceDataset) and "block_hashes" in record:
-        return max(fraction, _estimate_shared_text_fraction(dataset, record))
-    return fraction
+    return excess / float(record["sampled_fraction"])
 
 
-def _estimate_shared_text_fraction(dataset: ByteSequenceDataset, record: dict[str, Any]) -> float:
-    """Boilerplate repeats within a dataset too, so the higher share of repeats is subtracted."""
-    is_repeated = match_text_blocks(dataset, hash_text_blocks(dataset), is_same_dataset=True)
-    chance_fraction = max(is_repeated.mean(), record["is_repeated"].mean())
-    is_shared = match_text_blocks(dataset, record["block_hashes"])
-    return _subtract_chance_matches(is_shared, chance_fraction, len(record["is_repeated"]))
+def _estimate_shared_text_fraction(
+    dataset: ByteSequenceDataset, has_shared_id: NDArray[np.bool_], record: dict[str, Any]
+) -> float:
+    """Return the highest of three estimates: of equal sequences, of shifted text and of sources."""
+    match_counts = count_block_matches(dataset, record["block_hashes"])
+    record_count = len(record["repeat_counts"])
+    aligned_chance_fraction = bound_equal_sequences(dataset, record["prefix_hashes"])
+    # Boilerplate repeats within a dataset too.
+    chance_fraction = max(
+        _estimate_chance_fraction(_count_text_repeats(dataset, hash_text_blocks(dataset))),
+        _estimate_chance_fraction(record["repeat_counts"]),
+    )
+    return max(
+        _subtract_chance_matches(has_shared_id, aligned_chance_fraction, record_count),
+        _subtract_chance_matches(match_counts.sum(axis=1) > 0, chance_fraction, record_count),
+        measure_copied_sources(dataset, match_counts, has_shared_id),
+    )
+
+
+def _count_text_repeats(
+    dataset: ByteSequenceDataset, block_hashes: NDArray[np.uint64]
+) -> NDArray[np.int64]:
+    return np.asarray(count_block_matches(dataset, block_hashes).sum(axis=1) - 1)
+
+
+def _estimate_chance_fraction(repeat_counts: NDArray[np.int64]) -> float:
+    """Independent examples match a dataset about as often as its own examples match each other.
+
+    `repeat_counts` has each example's number of such matches. By chance, that number follows a
+    mixture of Poisson distributions, whose probabilities satisfy p1^2 <= 2 * p0 * p2. Examples
+    that were copied once exceed that bound, and their excess is no chance.
+    """
+    counts = np.bincount(np.minimum(repeat_counts, 3), minlength=4)
+    max_twice_count = 3 * (np.sqrt(counts[2] / 3) + 1.5) ** 2  # Three standard errors of triples.
+    once_count = min(counts[1], np.sqrt(2 * counts[0] * max_twice_count))
+    return float((once_count + counts[2:].sum()) / len(repeat_counts))
 
 
 def _subtract_chance_matches(
