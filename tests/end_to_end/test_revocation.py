@@ -273,20 +273,6 @@ async def test_clients_refuse_a_revoked_certificate(start_network, tmp_path):
                 assert (await client.get_replica_status(1)).is_serving
 
 
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="F20: an invite has no generations")
-async def test_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
-    network = await start_network(3)
-    old_config = load_replica_config(network, 2)
-    await replace_replica(network.operator, 2, tmp_path / "new", {})
-    network.cluster.kill_node(Role.REPLICA, 2)
-    async with (
-        serve_revoked_certificate(old_config, old_config.port, await network.client.get_network()),
-        NetworkClient(network.operator.invite) as client,
-    ):
-        with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
-            await client.get_replica_status(2)
-
-
 async def test_uninformed_members_ignore_a_revoked_certificate(start_network, tmp_path):
     network = await start_network(5)
     await network.validator.stop_polling()

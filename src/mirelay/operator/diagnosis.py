@@ -161,8 +161,11 @@ def _check_validators(scheduler: SchedulerStatus, wall_time_s: float) -> Iterato
         name = f"Validator {validator.index}"
         yield from _check_certificate(name, validator.certificate_expiry_s, wall_time_s)
         if validator.is_online:
-            continue
-        if validator.problem is not None:
+            if validator.problem is not None:
+                cause = f"{name} reports no verdict: {validator.problem}"
+                remedy = "Its log has the error. Correct the task or the machine."
+                yield Finding("validator_failing", False, cause, remedy)
+        elif validator.problem is not None:
             cause = f"{name} takes no jobs: {validator.problem}"
             remedy = "Correct that on its machine. Restart it if it has exited or hangs."
             yield Finding("validator_misconfigured", False, cause, remedy)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from mirelay.ledger.machine import create_genesis_entry
@@ -35,6 +36,8 @@ from mirelay.protocol.types import BlobReference, encode_canonical_json
 from mirelay.replica.disk.data_directory import initialize_data_directory
 from mirelay.storage.directories import stage_directory
 from mirelay.tasks.recipe import encode_recipe
+from mirelay.tasks.registry import find_task_source
+from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.validation.calibration import encode_calibration
 from mirelay.weights.manifest import Manifest
 from mirelay.weights.segment import get_turn_byte_budget
@@ -106,6 +109,10 @@ def _write_directories(
 ) -> None:
     operator_key = SigningKey.generate()
     member_keys = _generate_members(specification)
+    import_hashes = None
+    if model.source_hash is not None:  # Otherwise the task is not pinned.
+        source = find_task_source(specification.task, specification.task_file)
+        import_hashes = compute_import_hashes(specification.task, source)
     turn_bytes = _compute_turn_bytes(specification, model.weights.manifest)
     with tempfile.TemporaryDirectory(dir=layout.directory) as name:
         weights_path = Path(name) / "weights"
@@ -122,6 +129,7 @@ def _write_directories(
                 secret_data_hash=model.secret_data_hash,
                 recipe_json=encode_recipe(model.recipe),
                 source_hash=model.source_hash,
+                import_hashes=import_hashes or UNSET,
             ),
             weights_hash=model.weights.compute_hash(),
             weights=_compute_blob_reference(weights_path),
