@@ -116,3 +116,17 @@ def test_exclusions_are_printed(tmp_path, capsys):
     index_with_progress("masked-photos", {}, tmp_path)
     expected_text = f"1 usable photos.\nSkipped 1 ({SkipReason.DELETED}):\n  Trash\n"
     assert expected_text in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("name", "title", "sidecar_name"),
+    [
+        ("a (7)-edited.jpg", "a (7).jpg", "a (7).jpg.supplemental-metadata.json"),
+        ("a(1)-bearbeitet.jpg", "a.jpg", "a.jpg.supplemental-metadata(1).json"),
+        ("a (7)-edited(1).jpg", "a (7).jpg", "a (7).jpg.supplemental-metadata(1).json"),
+    ],
+)
+def test_edited_copy_of_a_numbered_photo_shares_its_sidecar(tmp_path, name, title, sidecar_name):
+    create_files(tmp_path, name, "a (8)-edited.jpg", "a-edited.jpg")
+    (tmp_path / sidecar_name).write_text(json.dumps({"title": title, "trashed": True}))
+    assert scan_paths(tmp_path)[1] == {name: SkipReason.DELETED}

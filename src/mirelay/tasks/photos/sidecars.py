@@ -40,8 +40,12 @@ class SidecarExclusions:
 
     def find_exclusion(self, path: Path) -> SkipReason | None:
         stem, number = _split_number(path.stem)
-        for candidate in (stem, _EDIT_SUFFIX.sub("", stem)):
-            if reason := self._reasons.get((candidate[:_MAX_STEM_LENGTH], number)):
+        # The suffix can precede or follow the number.
+        for candidate, candidate_number in (
+            (stem, number),
+            _split_number(_EDIT_SUFFIX.sub("", stem) + number),
+        ):
+            if reason := self._reasons.get((candidate[:_MAX_STEM_LENGTH], candidate_number)):
                 return reason
         return None
 
