@@ -11,6 +11,7 @@
 BigTIFF had been fixed with [F61](bug-F61-gray-tiff.md), and both byte orders work.
 
 **Cost.** An existing index decodes its damaged and TIFF files once more. The selection for a secret directory of 0.1.0 still omits these files, so its hash holds.
-A later secret directory with such files gets another hash; its pack is unchanged. A PNG with over 64 MiB of text is still listed as damaged.
+A later secret directory with such files gets another hash; its pack is unchanged. Pillow still reads neither a PNG with over 64 MiB of text nor a TIFF with floating-point colors,
+so the reason now also names unsupported variants.
 
 **Test.** `tests/tasks/test_photo_metadata.py`.

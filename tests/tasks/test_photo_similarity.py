@@ -1,9 +1,14 @@
+import io
+import struct
+
 import numpy as np
+import pytest
+from PIL import ImageCms
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.index import update_index
 from mirelay.tasks.photos.options import PhotoOptions
-from mirelay.tasks.photos.similarity import find_originals
+from mirelay.tasks.photos.similarity import compute_signature, find_originals
 from tests.tasks.photo_files import create_image
 
 OPTIONS = PhotoOptions(image_size=32)
@@ -31,3 +36,25 @@ def test_sequences_details_and_low_contrast_stay_distinct():
     assert find_originals([(cells + shift).tobytes() for shift in (0, 2, 4, 6)]) == [0, 0, 2, 2]
     assert find_originals([cells.tobytes(), b"\x14" + cells[1:].tobytes()]) == [0, 1]
     assert find_originals([(cells % 4).tobytes(), (cells % 5).tobytes()]) == [0, 1]
+
+
+def create_profile(primaries):
+    """Replace the XYZ colorants of LittleCMS's sRGB profile."""
+    content = bytearray(ImageCms.ImageCmsProfile(ImageCms.createProfile("sRGB")).tobytes())
+    for tag, values in zip((b"rXYZ", b"gXYZ", b"bXYZ"), primaries, strict=True):
+        (offset,) = struct.unpack_from(">I", content, content.index(tag) + 4)
+        struct.pack_into(">3i", content, offset + 8, *(round(65536 * item) for item in values))
+    return ImageCms.ImageCmsProfile(io.BytesIO(content))
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_srgb_copy_of_a_display_p3_photo_is_recognized(direction):
+    profile = create_profile(
+        [(0.5151, 0.2412, -0.0011), (0.2920, 0.6922, 0.0419), (0.1571, 0.0666, 0.7841)]
+    )
+    copies = [create_image(seed, (64, 64)) for seed in range(8)]
+    photos = [
+        ImageCms.profileToProfile(item, ImageCms.createProfile("sRGB"), profile) for item in copies
+    ]
+    signatures = [compute_signature(np.asarray(item)) for item in (*photos, *copies)]
+    assert find_originals(signatures[::direction]) == [*range(8)] * 2

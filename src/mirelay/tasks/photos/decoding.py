@@ -82,7 +82,7 @@ class SkipReason(enum.StrEnum):
     VERSION_HISTORY = "a backup's version history, which can hold deleted photos"
     PROGRAM_DATA = "a program's thumbnails, previews, cache or data"
     EMPTY = "empty"
-    DAMAGED = "truncated or damaged"
+    DAMAGED = "truncated or damaged, or an unsupported variant of its format"
     TOO_LARGE = f"over {MAX_PIXEL_COUNT // 10**6} megapixels or {MAX_FILE_BYTES >> 20} MiB"
     TOO_SMALL = f"under {MIN_SIDE} pixels wide or high"
     UNREADABLE = "unreadable"

@@ -5,9 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 from PIL import Image
 
+from mirelay.tasks.photos.color_spaces import list_conversions
 from mirelay.tasks.photos.decoding import Pixels
 
 _GRID_SIDE = 8
+_BAND_COUNT = 8
+_CHUNK_SIZE = 8192  # Bounds the memory of the conversions.
 SIGNATURE_BYTES = 3 * _GRID_SIDE**2
 _MAX_RMS_DIFFERENCE = 3.0
 _MAX_CELL_DIFFERENCE = 12
@@ -25,25 +28,34 @@ def find_originals(signatures: Sequence[bytes]) -> list[int]:
     A copy is never an original, so a slowly changing sequence does not collapse into one photo.
     """
     cells = np.frombuffer(b"".join(signatures), np.uint8).reshape(-1, _GRID_SIDE**2, 3)
+    # Thumbnails and stored signatures have no color profile, so each likely conversion is tried.
+    chunks = np.array_split(cells, 1 + len(cells) // _CHUNK_SIZE)
+    variants = np.concatenate([np.stack([item, *list_conversions(item)], 1) for item in chunks])
     # The means of two signatures differ by at most their RMS difference, and so do, in RMS, the
     # means of their horizontal bands. Both bounds exclude candidates cheaply.
-    bands = cells.reshape(-1, 4, SIGNATURE_BYTES // 4).mean(axis=2, dtype=np.float32)
-    means = bands.mean(axis=1)
-    order = np.argsort(means)
-    sorted_bands = np.ascontiguousarray(bands[order].T)
-    starts = np.searchsorted(means[order], means - _MAX_RMS_DIFFERENCE).tolist()
-    stops = np.searchsorted(means[order], means + _MAX_RMS_DIFFERENCE, "right").tolist()
+    bands = variants.reshape(*variants.shape[:2], _BAND_COUNT, SIGNATURE_BYTES // _BAND_COUNT).mean(
+        axis=3, dtype=np.float32
+    )
+    means = bands.mean(axis=2)
+    order = np.argsort(means[:, 0])
+    sorted_bands, sorted_means = np.ascontiguousarray(bands[order, 0].T), means[order, 0]
+    starts = np.searchsorted(sorted_means, means.min(axis=1) - _MAX_RMS_DIFFERENCE).tolist()
+    stops = np.searchsorted(sorted_means, means.max(axis=1) + _MAX_RMS_DIFFERENCE, "right").tolist()
+    lows, highs = bands.min(axis=1)[..., None], bands.max(axis=1)[..., None]
     originals = np.arange(len(cells))
     for index, (start, stop) in enumerate(zip(starts, stops, strict=True)):
         if originals[index] != index:
             continue
-        band_errors = np.square(sorted_bands[:, start:stop] - bands[index, :, None]).mean(axis=0)
-        candidates = order[start:stop][band_errors <= _MAX_RMS_DIFFERENCE**2]
+        window = sorted_bands[:, start:stop]
+        band_errors = np.square(window - np.maximum(np.minimum(window, highs[index]), lows[index]))
+        candidates = order[start:stop][
+            band_errors.sum(axis=0) <= _BAND_COUNT * _MAX_RMS_DIFFERENCE**2
+        ]
         candidates = candidates[(candidates > index) & (originals[candidates] == candidates)]
         if len(candidates):
             limit = min(_MAX_RMS_DIFFERENCE, _MAX_CONTRAST_SHARE * cells[index].std(axis=0).mean())
-            errors = np.abs(cells[candidates].astype(np.int32) - cells[index])
-            is_copy = np.square(errors).mean(axis=(1, 2)) <= limit**2
-            is_copy &= errors.max(axis=(1, 2)) <= _MAX_CELL_DIFFERENCE
-            originals[candidates[is_copy]] = index
+            errors = np.abs(cells[candidates, None].astype(np.int32) - variants[index])
+            is_copy = np.square(errors).mean(axis=(2, 3)) <= limit**2
+            is_copy &= errors.max(axis=(2, 3)) <= _MAX_CELL_DIFFERENCE
+            originals[candidates[is_copy.any(axis=1)]] = index
     return list(map(int, originals))
