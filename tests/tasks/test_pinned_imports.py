@@ -3,15 +3,20 @@
 import importlib
 import shutil
 import sys
+from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
+from mirelay.operator import initialization
+from mirelay.operator.specification import ReplicaSpecification
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.pinning import find_trusted_task_file, load_pinned_task
 from mirelay.tasks.registry import find_task_source
 from mirelay.tasks.source_imports import compute_import_hashes
 from mirelay.tasks.task import TaskError
+from tests.support.models import create_specification, create_stub_model
 
 FILES = {
     "own_package/__init__.py": "open('executed', 'w').close()\n",
@@ -80,3 +85,15 @@ def test_earlier_pin_keeps_its_encoding_and_ignores_imports(tmp_path, arguments)
     assert b"import_hashes" not in msgspec.json.encode(specification)
     (tmp_path / "site-packages/own_helper.py").write_text("#")
     assert load_pinned_task(specification, find_trusted_task_file(specification, arguments[1]))
+
+
+def test_new_network_records_the_hashes(tmp_path, monkeypatch):
+    (tmp_path / "own_helper.py").touch()
+    (task_file := tmp_path / "file.py").write_text("import own_helper")
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setattr(initialization, "initialize_data_directory", write_genesis := Mock())
+    replicas = (ReplicaSpecification(port=1, internal_port=2),)
+    specification = create_specification(tmp_path, replicas, task="file", task_file=task_file)
+    model = replace(create_stub_model(), source_hash="1" * 64)
+    initialization.write_network(specification, model, tmp_path / "network")
+    assert write_genesis.call_args.args[1].task.import_hashes.keys() == {"own_helper"}
