@@ -137,6 +137,8 @@ class LedgerChecker:
                 is_valid &= self._is_signed("voucher", request["voucher"], "operator")
                 self._redeemed_serials.add(voucher["serial"])
                 self._expected_transfers["external", signer] += voucher["amount"] * is_valid
+            case "refund_fee":
+                role = "replica"
             case "report_gate" | "report_audit":
                 role = "validator"
                 self._turns[request["turn_id"]][request["type"]] = request
@@ -171,6 +173,12 @@ class LedgerChecker:
                 self._check_version(event, entry, turn)
             case "turn_closed":
                 self._check_settlement(event, entry, turn)
+            case "fee_refunded":
+                is_valid = turn.pop("fee", 0) == event["amount"] and "submission" not in turn
+                self._check("5: an abandoned turn pays its fee", is_valid, event)
+                deposit, transfers = f"deposit:{turn_id}", self._expected_transfers
+                transfers["forfeited_pool", deposit] += event["amount"]
+                transfers[deposit, turn["account_id"]] += event["amount"]
             case _:
                 self._apply_review_event(event, entry, turn)
         is_refused = event["type"] == "turn_refused"
@@ -278,7 +286,7 @@ class LedgerChecker:
         elif event["outcome"] == "voided":
             self._check("a void costs nothing", not reward and not forfeited, event)
         elif event["outcome"] == "abandoned":
-            fees = self._list_valid_fees(turn, entry["time_ms"])
+            fees, turn["fee"] = self._list_valid_fees(turn, entry["time_ms"]), forfeited
             is_valid = forfeited in fees and not reward and "accepted_index" not in turn
             self._check("5: an abandoned turn pays its fee", is_valid, (fees, event))
         else:

@@ -31,6 +31,7 @@ from tests.ledger.driver import (
     CONTRIBUTORS,
     DEPOSIT,
     OPERATOR,
+    REPLICA,
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
@@ -126,6 +127,14 @@ class LedgerMachine(RuleBasedStateMachine):
     @rule()
     def close_network(self):
         self.driver.send(OPERATOR, commands.CloseNetwork(""))
+
+    @rule(key=KEYS, applied_index=st.integers(0, 40))
+    def refund_newest_fee(self, key, applied_index):
+        self.driver.assign_turn(key)
+        for turn in self.driver.state.list_recent_turns(key.public_key, 1):
+            self.driver.send(key, commands.WithdrawTurn(turn.turn_id))
+            request = commands.RefundFee(key.public_key, turn.turn_id, applied_index)
+            self.driver.send(REPLICA, request)
 
     @rule(key=KEYS)
     def assign_turn(self, key):

@@ -65,6 +65,8 @@ def _decide_signed_request(state: LedgerState, message: SignedMessage) -> list[E
         result = _decide_validator_request(state, message.signer, request)
     elif isinstance(request, commands.OperatorRequest):
         result = _decide_operator_request(state, message.signer, request)
+    elif isinstance(request, commands.RefundFee):
+        result = turns.refund_fee(state, message.signer, request)
     else:
         result = _decide_contributor_request(state, message.signer, request)
     return [events.RequestApplied(request_id), *result]

@@ -327,6 +327,8 @@ class LedgerState(Struct, kw_only=True):
                 self._close_challenge(event)
             case events.TurnClosed():
                 self._close_turn(event)
+            case events.FeeRefunded():
+                self._refund_fee(event)
             case events.CommandRefused():
                 self._record_refusal(event)
             case _:
@@ -471,6 +473,18 @@ class LedgerState(Struct, kw_only=True):
             revision = self._find_calibration_revision(turn)
             scores = (*self._paid_scores_micros.get(revision, ()), turn.audit.score_micros)
             self._paid_scores_micros[revision] = scores[-PAY_HISTORY_LENGTH:]
+
+    def _refund_fee(self, event: events.FeeRefunded) -> None:
+        settlement = self.turns[event.turn_id].settlement
+        if settlement is None or settlement.forfeited != event.amount:
+            raise LedgerInvariantError(f"{event} does not match the turn's {settlement}.")
+        settlement = replace(
+            settlement,
+            explanation=f"{settlement.explanation} {event.explanation}",
+            refunded=settlement.refunded + event.amount,
+            forfeited=0,
+        )
+        self._update_turn(event.turn_id, settlement=settlement)
 
 
 def _is_pending(turn: Turn) -> bool:

@@ -149,6 +149,17 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
     evaluation: Evaluation
 
 
+# Signed by a replica.
+
+
+class RefundFee(_Request, frozen=True, tag="refund_fee"):
+    """The account's heartbeats for the turn reached the signer, which had no leader."""
+
+    account_id: PublicKey
+    turn_id: Natural
+    applied_index: Natural  # The signer's, at the first of those heartbeats.
+
+
 # Signed by the operator.
 
 
@@ -276,7 +287,7 @@ OperatorRequest = (
     | ArchiveVersions
     | AcceptRestore
 )
-Request = ContributorRequest | ValidatorRequest | OperatorRequest
+Request = ContributorRequest | ValidatorRequest | OperatorRequest | RefundFee
 
 
 # Issued by the leader, from soft state that the ledger does not hold.

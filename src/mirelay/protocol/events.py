@@ -207,6 +207,13 @@ class TurnClosed(ExplainedEvent, frozen=True, tag="turn_closed"):
     forfeited: int
 
 
+class FeeRefunded(ExplainedEvent, frozen=True, tag="fee_refunded"):
+    """The whole fee of a closed turn returns, through its deposit account."""
+
+    turn_id: int
+    amount: int
+
+
 class RequestApplied(Message, frozen=True, tag="request_applied"):
     request_id: str
 
@@ -251,6 +258,7 @@ Event = (
     | ChallengeSupported
     | ChallengeClosed
     | TurnClosed
+    | FeeRefunded
     | RequestApplied
     | CommandRefused
 )

@@ -63,6 +63,8 @@ _TEMPLATES = {
     "fee_minimum": "The minimum fee applies.",
     "fee_inconclusive": "No fee applies, because some honest turns also fail this test.",
     "fee_waived": "No fee applies, because the gate is refusing the turns of many accounts.",
+    "fee_refunded": "The fee was returned, because the heartbeats reached replica {replica_index} "
+    "while it was cut off.",
     "fee_delay": "The fee is for delaying the next turn by {delay_ms} ms.",
 }
 

@@ -107,6 +107,11 @@ class RunProgress:
                 turn.settlement, turn.decided_s = event, turn.decided_s or now_s
                 for turn_ids in (self.open_ids, self.pending_ids, self._unaudited_ids):
                     turn_ids.discard(event.turn_id)
+            case events.FeeRefunded() if closed := self.turns[event.turn_id].settlement:
+                refunded = closed.refunded + event.amount
+                self.turns[event.turn_id].settlement = msgspec.structs.replace(
+                    closed, refunded=refunded, forfeited=0
+                )
 
     def _consume_ticket(self, account_id: str) -> None:
         counts = Counter(

@@ -1,5 +1,6 @@
 """A turn in training, until it is submitted, withdrawn, expired or voided."""
 
+from mirelay.ledger import books
 from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.rules.settlement import abandon_turn, close_turn
 from mirelay.ledger.state import LedgerState
@@ -7,6 +8,7 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
+from mirelay.protocol.network import Role
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Turn, TurnState
 
@@ -67,6 +69,40 @@ def expire_turn(state: LedgerState, command: commands.ExpireTurn) -> list[Event]
 def record_disruption(state: LedgerState, command: commands.RecordDisruption) -> list[Event]:
     turn = state.get_open_turn(command.turn_id, TurnState.TRAINING)
     return [events.TurnDisrupted(turn.turn_id)]
+
+
+def refund_fee(state: LedgerState, signer: str, request: commands.RefundFee) -> list[Event]:
+    """Only a fee that was charged while the replica lacked a leader, or just after, returns."""
+    replica = state.find_member(Role.REPLICA, signer)
+    if replica is None or state.rules_version < 3:
+        raise RequestError(
+            ErrorCode.UNAUTHORIZED, f"Signer {signer} is not a replica under rules_version=3."
+        )
+    turn = state.get_turn(request.turn_id)
+    settlement = turn.settlement
+    if (
+        turn.account_id != request.account_id
+        or turn.submission is not None
+        or settlement is None
+        or settlement.ledger_index <= request.applied_index
+        or not (amount := settlement.forfeited)
+    ):
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"Turn {turn.turn_id} did not cost account {request.account_id} a fee for time after "
+            f"index {request.applied_index}.",
+        )
+    deposit_account = books.get_deposit_account(turn.turn_id)
+    sponsored_amount = min(amount, turn.sponsored_deposit)  # Those credits were forfeited first.
+    reason = Reason("fee_refunded", {"replica_index": replica.index})
+    return [
+        events.FeeRefunded(turn.turn_id, amount, reasons=(reason,)),
+        *books.create_transfers(
+            (books.FORFEITED_POOL, deposit_account, amount),
+            (deposit_account, books.get_sponsored_account(turn.account_id), sponsored_amount),
+            (deposit_account, turn.account_id, amount - sponsored_amount),
+        ),
+    ]
 
 
 def is_voidable_refusal(state: LedgerState, turn: Turn) -> bool:

@@ -9,6 +9,7 @@ from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
 from mirelay.replica.event_log import log_entries
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
+from mirelay.replica.routes.cut_off_polls import CutOffPolls
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
@@ -62,7 +63,8 @@ def create_applications(
         *ProbeApi(quotas).routes,
         metrics.route,
     ]
-    middleware = ProtocolMiddleware(runtime, quotas, pacer).handle_request
+    cut_off_polls = CutOffPolls(runtime.core, session, key)
+    middleware = ProtocolMiddleware(runtime, quotas, pacer, cut_off_polls).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(
@@ -73,6 +75,7 @@ def create_applications(
             status_api.observe_validators,
         ]
     )
+    internal_app.cleanup_ctx.append(cut_off_polls.run_in_background)
     internal_app.add_routes(
         [
             *internal_api.routes,

@@ -10,6 +10,7 @@ from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_c
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
+from mirelay.replica.routes.cut_off_polls import CutOffPolls
 from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
@@ -32,7 +33,10 @@ _RETRYABLE_STATUSES = {code.http_status for code in ErrorCode if code.is_retryab
 
 
 class ProtocolMiddleware:
-    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas, pacer: BulkPacer) -> None:
+    def __init__(
+        self, runtime: ReplicaRuntime, quotas: Quotas, pacer: BulkPacer, cut_off_polls: CutOffPolls
+    ) -> None:
+        self._cut_off_polls = cut_off_polls
         self._runtime = runtime
         self._core = runtime.core
         self._quotas = quotas
@@ -44,6 +48,7 @@ class ProtocolMiddleware:
         try:
             if request.path != "/v1/replica":
                 self._apply_priority_token(request)
+                await self._cut_off_polls.refuse_poll(request)
                 await self._require_client_history(request)
                 is_verified = True
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)

@@ -58,9 +58,14 @@ def check_settlement_transfers(ledger: LedgerView, history: History) -> Iterator
     for assigned, closed in _iterate_settlements(ledger):
         turn_id, holder = closed["turn_id"], assigned["account_id"]
         deposit, reserved = f"deposit:{turn_id}", f"reserved:{turn_id}"
+        refunds = [event["amount"] for event in ledger.get_turn_events("fee_refunded", turn_id)]
+        is_submitted = bool(ledger.get_turn_events("turn_submitted", turn_id))
+        if refunds and (refunds != [closed["forfeited"]] or is_submitted):
+            yield f"turn {turn_id} got the refunds {refunds}, expected at most its fee for time"
         comparisons = {
             "the deposit from the holder": (flows[holder, deposit], assigned["deposit"]),
-            "the refund": (flows[deposit, holder], closed["refunded"]),
+            "the refund": (flows[deposit, holder], closed["refunded"] + sum(refunds)),
+            "the refund of the fee": (flows["forfeited_pool", deposit], sum(refunds)),
             "the forfeiture": (flows[deposit, "forfeited_pool"], closed["forfeited"]),
             "the reward": (flows[reserved, holder], closed["reward"]),
             "the remaining deposit": (ledger.get_balance(deposit, closed.index), 0),

@@ -56,6 +56,8 @@ def check_outage_costs(ledger: LedgerView, history: History) -> Iterator[str]:
         )
         if closed["outcome"] != "abandoned" or not closed["forfeited"] or is_judged:
             continue
+        if ledger.get_turn_events("fee_refunded", turn_id):
+            continue
         for assigned in ledger.get_turn_events("turn_assigned", turn_id):
             account_id = assigned["account_id"]
             if account_id not in honest_ids:

@@ -149,5 +149,9 @@ def _compare_turn(ledger: LedgerView, turn: Json, index: int) -> _Comparisons:
     for event_type, observed, names in sources:
         events = ledger.get_turn_events(event_type, turn["turn_id"])
         expected = next((event.fields for event in events if event.index <= index), {})
+        if "forfeited" in expected:
+            refunds = ledger.get_turn_events("fee_refunded", turn["turn_id"])
+            amount = sum(event["amount"] for event in refunds if event.index <= index)
+            expected = expected | {"forfeited": expected["forfeited"] - amount}
         for name in names:
             yield f"{name} of turn {turn['turn_id']}", observed.get(name), expected.get(name)

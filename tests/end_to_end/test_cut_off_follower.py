@@ -1,0 +1,77 @@
+"""A follower loses its peers. Later, the holder's heartbeats reach only that follower."""
+
+import itertools
+from contextlib import AsyncExitStack, ExitStack
+
+import msgspec
+import pytest
+
+from mirelay.protocol.api import Presence
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.signing import Purpose
+from mirelay.simulation.faults.links import Link
+from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.support.networks import INITIAL_BALANCE
+from tests.support.waiting import wait_until
+
+LEASE_MS = 6000
+
+
+async def restart_with_links(network, stack):
+    """Return the proxy of each ordered pair of replicas."""
+    kill_replicas(network, range(3))
+    links = {}
+    for source, target in itertools.permutations(range(3), 2):
+        path = network.cluster.layout.get_config_path(Role.REPLICA, source)
+        url = load_config(path, ReplicaConfig).replicas[target].internal_url
+        link = links[source, target] = Link(str(source), str(target), url, lambda *_: None)
+        await link.start()
+        stack.push_async_callback(link.close)
+        path.write_text(path.read_text().replace(url, link.url))
+    start_replicas(network, range(3))
+    return links
+
+
+async def lose_turn(network, holder, follower_id=None):
+    """Return a turn that has paid a fee. With `follower_id`, its last heartbeat goes there."""
+    while True:  # A loaded machine can delay the other device, which excuses the turn.
+        turn = await holder.start_turn()
+        await holder.stop_polling()
+        if follower_id is not None:
+            presence = Presence("device", 0, turn_id=turn.turn_id)
+            poll = holder.key.sign(network.invite.network_id, Purpose.PRESENCE, presence)
+            data = msgspec.json.encode(poll)
+            response = await network.send_raw(follower_id, "POST", "/v1/presence", data=data)
+            assert response.decode_error().code is ErrorCode.NOT_LEADER
+        turn = await wait_until(
+            lambda turn=turn: holder.client.get_turn(turn.turn_id), lambda turn: turn.settlement
+        )
+        if turn.settlement.forfeited:
+            return turn
+
+
+@pytest.mark.timeout(300)
+async def test_fee_returns_when_the_follower_has_a_leader_again(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        follower_id = (await network.cluster.wait_until_serving() + 1) % 3
+        with ExitStack() as partition:
+            for pair, link in links.items():
+                if follower_id in pair:
+                    partition.enter_context(link.block_traffic())
+            await wait_until(
+                lambda: network.client.get_replica_status(follower_id),
+                lambda status: not status.has_recent_leader,
+            )
+            holder, dropout, bystander = [await network.add_contributor() for _ in range(3)]
+            bystander.start_polling()
+            lost_turn = await lose_turn(network, dropout)
+            turn = await lose_turn(network, holder, follower_id)
+        await network.wait_for_turn(turn.turn_id, lambda item: not item.settlement.forfeited)
+        await network.audit_ledger()
+        assert await holder.get_balance() == INITIAL_BALANCE
+        assert await dropout.get_balance() == INITIAL_BALANCE - lost_turn.settlement.forfeited
