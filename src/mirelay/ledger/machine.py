@@ -12,7 +12,7 @@ from mirelay.ledger.rules.settlement import pay_due_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import fork_value
 from mirelay.protocol import rules_versions
-from mirelay.protocol.commands import Command, CreateNetwork
+from mirelay.protocol.commands import Command, CreateNetwork, RecordColdStart
 from mirelay.protocol.entries import (
     GENESIS_INDEX,
     GENESIS_PREVIOUS_HASH,
@@ -104,7 +104,7 @@ class Ledger:
         self._require_successor(entry)
         if self.has_retired_rules:
             self.apply_decided_entry(entry)
-        elif (events := self._run_rules(Proposal(entry.time_ms, entry.commands))) != entry.events:
+        elif (events := self._decide_stored_entry(entry)) != entry.events:
             pairs = zip((*entry.events, None), (*events, None), strict=False)
             stored, decided = next(pair for pair in pairs if pair[0] != pair[1])
             raise LedgerInvariantError(
@@ -140,7 +140,16 @@ class Ledger:
                 f"entry {previous.index} with hash {previous.hash}."
             )
 
-    def _run_rules(self, proposal: Proposal) -> tuple[Event, ...]:
+    def _decide_stored_entry(self, entry: LedgerEntry) -> tuple[Event, ...]:
+        """A rejoin has fixed events, even if its predecessor had no room for every due turn."""
+        is_rejoin = (
+            entry.time_ms == self.state.time_ms
+            and all(isinstance(command, RecordColdStart) for command in entry.commands)
+            and len(entry.events) == len(entry.commands)
+        )
+        return self._run_rules(Proposal(entry.time_ms, entry.commands), is_rejoin=is_rejoin)
+
+    def _run_rules(self, proposal: Proposal, *, is_rejoin: bool = False) -> tuple[Event, ...]:
         """Advance time, apply the commands in order, then pay the turns that are due."""
         state = self.state
         if self.has_retired_rules:
@@ -154,7 +163,7 @@ class Ledger:
         for command in proposal.commands:
             events += self._apply_events(self._decide_or_refuse(command))
             events += self._apply_events(promote_successor(state))
-        return (*events, *self._settle_due_turns())
+        return tuple(events) if is_rejoin else (*events, *self._settle_due_turns())
 
     def _settle_due_turns(self) -> list[Event]:
         """Each rule closes whole turns in sequence, so its events can be cut between two turns."""
