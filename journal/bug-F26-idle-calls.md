@@ -28,3 +28,17 @@ the contributor got 45 turns, with a longest gap of 5.6 s. Beside 100 idle devic
 
 An independent, model-run attempt to break it showed that the delay still grew with the group, which had 600 accounts. While the pipeline is empty and 64 calls are skipped, recent authors are now called without a draw.
 `test_large_idle_group_does_not_delay_a_ready_device` fails without that. It is expected to fail for a newcomer: a stock device announces the head only once it is called, so it looks like the group.
+
+## The newcomer, open
+
+Until a device has been called for one download's duration D, nothing tells it from an idle one. So with N idle devices and at most C calls at a time, any rule makes a newcomer wait about N D / 2C on average.
+A wait that is independent of N needs calls in proportion to N. That was built: while the pipeline was empty, calls kept doubling beyond 128. On the real scheduler, in virtual time:
+
+| Case | Current rule | Doubling |
+|---|---|---|
+| Newcomer behind 600 or 2,000 idle devices | Over 60 intervals | 8 or 14 intervals |
+| Processor time of one scheduler step, with 2,000 | 3.4 ms | 20.7 ms |
+| First turn of 2,000 honest devices that share 600, 500 or 400 Mbit/s for 800 MB each | 441, 864 or 1,872 s | None in 2,241 s |
+| The same with 1,000 Mbit/s | 99 s | 99 s |
+
+It keeps an honest network with modest links from starting, and lets a group fill the leader's step of 20 ms, so it was not kept. Calling devices that claim the head would pass the test, and help no stock newcomer.

@@ -1,5 +1,28 @@
-# F271: low bandwidth at every replica costs an honest holder a fee (open)
+# F271: low bandwidth at every replica cost an honest holder a fee
 
-**Found by** reading the code during the fix of [F38](bug-F38-slow-leader-link.md#f271-open-low-bandwidth-at-every-replica), whose entry has the cause and what a fix needs.
+**Found by** reading the code during the fix of [F38](bug-F38-slow-leader-link.md).
 
-**Test.** `tests/scheduling/test_fee_attribution.py::test_upload_that_every_replica_receives_slowly_costs_nothing`, an expected failure.
+**Symptom.** On real processes, every public link dropped to 20 kB/s. A slow upload paid 100, and a slow download 71.
+
+**Cause.** Polls pass, and only the holder transfers much, so the leader received what a staller with a throttled link would send.
+
+**Fix.** While the holder is overdue or lacks the head, the leader downloads and uploads a sample through its peers' public URLs, up to eight times per slack.
+If every peer that answers is too slow, that is a network fault. The limit is about a third of the rate at which `max_upload_bytes` fit the slack, with an allowance for latency.
+Only replicas take part, and the probe has its own quotas, so a holder cannot claim this alone.
+
+| Slowed for 40 s | Replicas | Fees | Voided turns |
+|---|---|---|---|
+| Uploads | 3 | None | 2 |
+| Downloads | 3 | None | 5 |
+| Both | 3 | None | 3 |
+| Uploads | 1 | None | 2 |
+| Uploads of one contributor only | 3 | 100 | 0 |
+
+Each row is one run. The limits were chosen before them.
+
+**Cost.** Three connections and up to 2 MiB for each peer and probe. If the leader's path to all its peers' public URLs is that slow for good, stalls are free.
+
+**Impossible for a bottleneck that only clients cross,** such as the uplink of a site with all replicas. Every replica then receives the same bytes at the same times as from a holder
+who throttles her link. Other contributors could testify, but they may be her accomplices. One history must be free, and the other must pay.
+
+**Tests.** `tests/replica/serving/test_bandwidth_probe.py`. `scheduling/test_fee_attribution.py::test_upload_that_every_replica_receives_slowly_costs_nothing` has the remaining history, and is expected to fail.

@@ -16,7 +16,7 @@ With stock contributors on real processes, the turn paid 50, and got it back aft
 **Cost.** A request and an event of rules version 3. A closed turn's `forfeited` can fall to 0 later, and `contribute` still counts that turn as a loss.
 While a replica is cut off from its peers but not from clients, a staller who polls it is refunded too, if that replica rejoins without a restart.
 
-**Limit.** The record is in memory. If the follower restarts or never returns, the fee stands.
+**Still open.** The record is in memory, so the fee stands if the follower restarts first. If it never returns, no fix is possible: the rest of the network has the inputs of a dead follower and a dropout.
 
-**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, and shows that a dropout in the same partition still pays. It replaces a test of the scheduler,
-which had only the leader's inputs. `tests/ledger/test_refunds.py` covers the rule.
+**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, and shows that a dropout in the same partition still pays. `tests/ledger/test_refunds.py` covers the rule.
+`scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns, and is expected to fail.

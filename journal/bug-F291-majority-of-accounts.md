@@ -9,7 +9,11 @@ By the arithmetic of the quota, 8 accounts with most turns can move that limit i
 **Cause.** Both scales must follow honest turns as the model converges. A quota per account cannot decide between two accounts, and has no honest turn once all have left its window.
 
 **Tried.** The quota, and a calibrated bound that stops only deltas below 1% of the calibrated curvature. A higher bound would cut the pay of slow devices.
-Next to try: a cap on each reward in proportion to that curvature, which needs a new field in the audit.
+A cap on each reward in proportion to that curvature was replayed on recorded chains of 8 tasks, with seeds 81 and 82. Curvature does not track effort. Relative to the calibrated one,
+honest turns that earn 3 to 6 credits have a median of 0.9 to 30, so the cap would not bind a weak turn. Those that earn over 10 have minima of 0.01, 0.05 and 0.44 on three tasks, so it would cut honest pay.
+
+**Why the ledger cannot fix it.** It sees only accounts and scores. When 32 contributors leave and one continues while the model converges, the scores can equal those of the test, and the scale must follow them:
+honest scores fall by a factor of 50 in 100 versions. A rule that waits for more accounts would hold that contributor at the minimum, and a cheater would add accounts.
 
 **Unverified leads.** Negligible versions also displace honest ones from the stack of 48 and from the 256 of the copy detector, at no cost.
 

@@ -16,9 +16,4 @@ In the reproduction no turn paid, and none was voided.
 
 **Test.** `client/test_slow_paths.py::test_upload_leaves_a_stalled_connection`, which fails without the fix.
 
-## F271, open: low bandwidth at every replica
-
-If every replica is slow, or the only one, there is no better route. Polls pass, and only the holder uploads, so the leader receives exactly what a
-staller with a throttled upload would send. Telling them apart needs a second party that uploads on request, which was not built. A device that
-measures the low rate before its turn sends fewer bytes, or [takes no turn](bug-F275-slow-device-in-empty-pipeline.md).
-`scheduling/test_fee_attribution.py::test_upload_that_every_replica_receives_slowly_costs_nothing` is expected to fail.
+If every replica is slow, there is no better route: [F271](bug-F271-low-bandwidth-everywhere.md).

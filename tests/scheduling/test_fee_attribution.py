@@ -37,7 +37,7 @@ def test_holder_whose_upload_delays_the_quorum_pays_for_a_stall():
     assert harness.outcome == ("abandoned", 100)
 
 
-@mark_open_bug("F271: low bandwidth at every replica looks like the holder's own slow link")
+@mark_open_bug("F271: a bottleneck that only clients cross looks like the holder's own link")
 def test_upload_that_every_replica_receives_slowly_costs_nothing():
     harness = TurnHarness()
     for _ in range(10):
@@ -47,7 +47,7 @@ def test_upload_that_every_replica_receives_slowly_costs_nothing():
     assert harness.outcome == VOIDED
 
 
-@mark_open_bug("F273: a partition excuses only the turns that fall silent at its start")
+@mark_open_bug("F273: a follower that restarts or never returns requests no refund")
 def test_holder_who_joins_a_minority_after_a_lease_pays_nothing():
     harness = PartitionHarness()
     harness.run_with(200, ALL_FOLLOWERS, is_holder_polling=True)
