@@ -70,7 +70,11 @@ async def append_from_url(
             async with asyncio.timeout(timeout_s):
                 # A redirect would let a mirror send requests into the client's own network.
                 response = await session.get(
-                    url, headers=headers, allow_redirects=False, proxy=find_proxy(url)
+                    url,
+                    headers=headers,
+                    allow_redirects=False,
+                    proxy=find_proxy(url),
+                    timeout=aiohttp.ClientTimeout(),  # A session's default ends it after 300 s.
                 )
             async with response:
                 _check_status(url, response.status)

@@ -287,7 +287,16 @@ class VersionRebuilder:
             suffix=TEMPORARY_SUFFIX, prefix=".", dir=self._snapshots.directory
         ) as file:
             path = Path(file.name)
-            await mirrors.append_from_url(session, url, path, max_bytes, timeout_s=timeout_s)
+            while True:  # An interrupted download is resumed for as long as it makes progress.
+                offset = os.fstat(file.fileno()).st_size
+                try:
+                    await mirrors.append_from_url(
+                        session, url, path, max_bytes, timeout_s=timeout_s
+                    )
+                    break
+                except mirrors.MirrorError:
+                    if os.fstat(file.fileno()).st_size <= offset:
+                        raise
             yield path
             await asyncio.to_thread(file.close)  # Deleting a large file blocks.
 

@@ -1,0 +1,51 @@
+"""A replica completes a download of weights however long it takes, if it makes progress."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from mirelay.client import mirrors
+from mirelay.protocol.api import RecoveryState
+from tests.end_to_end import test_base_checkpoints as base
+
+network = base.network
+
+
+async def test_total_timeout_of_the_session_does_not_end_a_download(tmp_path):
+    async def send_slowly(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await asyncio.sleep(1)
+        await response.write(b"weights")
+        return response
+
+    app, path = web.Application(), tmp_path / "weights"
+    app.router.add_get("/", send_slowly)
+    async with (
+        TestServer(app, host="127.0.0.1") as server,
+        aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=0.1)) as session,
+    ):
+        await mirrors.append_from_url(session, str(server.make_url("/")), path, 7, timeout_s=60)
+    assert path.read_bytes() == b"weights"
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+async def test_base_checkpoint_arrives_over_a_link_that_interrupts_every_download(
+    network, tmp_path, monkeypatch
+):
+    await base.archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
+    append_from_url = mirrors.append_from_url
+
+    async def append_one_third(session, url, path, max_bytes, **keywords):
+        stop_offset = min(path.stat().st_size + max_bytes // 3, max_bytes)
+        await append_from_url(session, url, path, stop_offset, **keywords)
+        if stop_offset < max_bytes:
+            raise mirrors.MirrorError(f"{url} failed: connection reset")
+
+    monkeypatch.setattr(mirrors, "append_from_url", append_one_third)
+    await network.replicas.replace_disk(2)
+    await base.wait_for_state(network, 2, RecoveryState.CURRENT)
+    assert base.get_base_path(network, network.get_data_directory(2)).exists()
