@@ -125,6 +125,20 @@ async def test_error_on_one_submission_is_no_finding(tmp_path, monkeypatch, capl
     assert "self-test fails" not in caplog.text
 
 
+async def test_audit_that_always_raises_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setattr(jobs, "score_turn", lambda *_: [][0])
+    async with (
+        run_network(tmp_path, has_validator=False) as network,
+        network.run_validator() as process,
+    ):
+        await network.contribute(await network.create_account())
+        status = await wait_for_validator(network, process, lambda item: item.problem)
+        assert "audit-1" in status.problem
+        monkeypatch.undo()
+        await wait_for_validator(network, process, lambda item: not item.problem)
+        assert (await network.wait_for_turn(1)).settlement.outcome is Outcome.PAID
+
+
 def test_rotated_file_may_be_partial_or_have_another_suffix(tmp_path):
     def load_dataset(path):
         fingerprint = path.read_text().split()[1]

@@ -3,6 +3,7 @@
 import shutil
 import ssl
 from collections import Counter
+from collections.abc import Sequence
 
 import msgspec
 from aiohttp import web
@@ -130,7 +131,8 @@ class StatusApi:
                 api.ValidatorStatus(
                     index,
                     index in online_indexes,
-                    self._validator_problems.get(index),
+                    self._validator_problems.get(index)
+                    or _describe_failing_jobs(scheduler.jobs.list_failing_job_ids(index)),
                     self._validator_expiries_s.get(index),
                 )
                 for role, index in state.members
@@ -179,3 +181,7 @@ class StatusApi:
         if self._lag_monitor.is_lagging or not self._core.is_serving:
             return RecoveryState.CATCHING_UP
         return RecoveryState.CURRENT
+
+
+def _describe_failing_jobs(job_ids: Sequence[str]) -> str | None:
+    return f"It has repeatedly taken job {job_ids[0]} without finishing it." if job_ids else None
