@@ -270,3 +270,23 @@ def test_noise_threshold_of_a_small_delta_follows_its_squared_norm(
     slopes = np.resize([-0.2, 0.2], 512)
     finding = check_comparisons(calibration, 1.0, [Comparison(-slopes, slopes, curvature, None)])
     assert bool(finding) is is_refusal_expected
+
+
+@pytest.mark.parametrize(
+    ("harm", "slope", "curvature", "is_free_expected"),
+    [
+        pytest.param(1.9, 0, 1.0, True, id="harm"),
+        pytest.param(2.5, 0, 1.0, False, id="excess-harm"),
+        pytest.param(0.5, -0.8, 1.0, True, id="negative-slope"),
+        pytest.param(0.5, -1.2, 1.0, False, id="steep-slope"),
+        pytest.param(0, -0.2, 0.25, True, id="low-curvature"),
+        pytest.param(0, -0.2, 0.15, False, id="noise"),
+    ],
+)
+def test_only_a_finding_near_its_limit_is_free(chain, harm, slope, curvature, is_free_expected):
+    calibration = replace(
+        chain.calibration, curvature_per_norm=0.2, typical_norm=1.0, refusal_limits=HarmLimits(1, 1)
+    )
+    noise = np.resize([-0.2, 0.2], 512)
+    comparison = Comparison(harm + noise, slope + noise, curvature, None)
+    assert check_comparisons(calibration, 1.0, [comparison]).is_near_limit is is_free_expected

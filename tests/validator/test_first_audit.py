@@ -1,6 +1,6 @@
 """A validator that has just started scores a turn against the same versions as any other."""
 
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 from mirelay.validation import score
 from mirelay.validation.output_cache import STACK_LENGTH
@@ -21,3 +21,13 @@ async def test_first_audit_uses_the_whole_stack(tmp_path, monkeypatch):
         hashes = [version.weights_hash for version in await network.client.get_versions(0)]
     assert len(hashes) == STACK_LENGTH + 3
     assert score.measure_benefit.call_args.args[1] == hashes
+
+
+async def test_version_that_equals_an_ancestor_is_scored_as_its_own_step():
+    hashes = ["first", "second", "third", "second"]
+    lineage = [Mock(version=index, weights_hash=item) for index, item in enumerate(hashes)]
+    worker, reader, follower = AsyncMock(), AsyncMock(), AsyncMock()
+    worker.run_function.return_value, reader.list_lineage.return_value = None, lineage
+    follower.repeats_undone_turns.return_value = follower.repeats_ancestors.return_value = False
+    await jobs.JobRunner(Mock(), worker, worker, reader, Mock(), follower)._score_turn(Mock(), None)
+    worker.run_function.assert_awaited_with(jobs.score_turn, worker.cache, None, hashes)

@@ -182,18 +182,28 @@ async def test_refusals_of_one_account_do_not_get_reused_examples_paid(chain, ha
     assert "paid" not in {await chain.judge_delta(follower, chain.other, item) for item in reused}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F64: refusals raise the gate's limit"
-)
-async def test_refusals_of_one_account_do_not_admit_reused_examples(chain):
+@pytest.mark.parametrize("refusal_count", [3, 5])
+async def test_refusals_of_one_account_do_not_admit_reused_examples(chain, refusal_count):
     deltas, follower = (
         chain.append_versions(34, has_new_accounts=True),
         await chain.start_follower(),
     )
-    for _ in range(3):
+    for _ in range(refusal_count):
         await chain.judge_delta(follower, chain.other, deltas[-1])
     reused = 0.4 * deltas[0] + chain.draw_delta()
     assert await chain.judge_delta(follower, chain.other, reused) == "refused"
+
+
+async def test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fee(chain):
+    """Each honest turn partly reverts its parent, which raises that limit to about 0.5."""
+    follower, deltas = await chain.start_follower(), [chain.draw_delta()]
+    for _ in range(34):
+        deltas.append(chain.draw_delta() - 0.2 * deltas[-1])
+        assert await chain.judge_delta(follower, chain.author, deltas[-1]) == "paid"
+    for delta in deltas[4:16]:
+        reused = 0.4 * delta + chain.draw_delta()
+        assert await chain.judge_delta(follower, chain.other, reused) == "refused"
+        assert chain.state.turns[len(chain.state.turns)].is_inconclusive
 
 
 async def test_four_accounts_with_most_turns_do_not_get_reused_examples_paid(chain):

@@ -1,6 +1,7 @@
 """Paired differences between a parent and its child on secret examples."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -64,6 +65,23 @@ def compare_outputs(
         float(np.mean(gradient_sizes)),
         is_finite,
     )
+
+
+def compute_mean_slopes(
+    cache: OutputCache, ancestor_hashes: Sequence[str], child_hash: str, offsets: range
+) -> Losses:
+    """Return the slopes of the child's change at the mean gradient of its cached ancestors.
+
+    The last of them is its parent. Unlike `Comparison.slopes`, these include the confidence.
+    """
+    slopes = []
+    for *ancestors, child in zip(
+        *(cache.get_outputs(item, offsets) for item in (*ancestor_hashes, child_hash)), strict=True
+    ):
+        parent, gradients = ancestors[-1], np.mean([item.gradients for item in ancestors], axis=0)
+        change = (child.values.astype(np.float64) - parent.values) * parent.is_finite[:, None]
+        slopes.append(-(change * gradients).sum(axis=1))
+    return np.hstack(slopes)
 
 
 def remove_scale_effect(slopes: Losses, scale_slopes: Losses) -> Losses:

@@ -6,12 +6,12 @@ import statistics
 from collections import deque
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 
-from mirelay.validation.calibration import Calibration
-from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.calibration import MAX_COSINE_LIMIT, Calibration
+from mirelay.validation.findings import NEAR_LIMIT_FACTOR, Finding, ReasonCode
 from mirelay.validation.weight_checks import compute_delta_norm
 from mirelay.weights.model_weights import FloatArray, Weights
 
@@ -32,16 +32,31 @@ _MAX_CONSECUTIVE_REFUSAL_COUNT, _NEWEST_VERSION_COUNT = 3, 5
 _SMALL_NORM_SHARE = 0.4
 
 
+class Cosines(NamedTuple):
+    """The similarity of one delta to the earlier versions."""
+
+    maximum: float
+    """The largest absolute cosine with an earlier delta, or with a version minus the parent."""
+    positive: float | None
+    """The largest signed cosine with an earlier delta, if it is known."""
+
+
+def create_refusal_cosines(cosine: float, has_recent_source: bool) -> Cosines:
+    """The ledger has only the cosine that exceeded its limit."""
+    return Cosines(cosine, None if has_recent_source else cosine)
+
+
 class CopyDetector:
     def __init__(self, parameter_count: int, random_generator: np.random.Generator) -> None:
         count = min(parameter_count, _COORDINATE_COUNT)
         self._coordinates = np.sort(random_generator.choice(parameter_count, count, replace=False))
         self._norm_factor = math.sqrt(parameter_count / count)
         self._samples: dict[str, FloatArray] = {}
-        self._recent_cosines: deque[float] = deque(maxlen=MAX_HISTORY_LENGTH)
+        self._recent_cosines: deque[Cosines] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._consecutive_refusal_count = 0
         # Of recent submissions, with a quota per account. Only a validator knows the accounts.
-        self.balanced_cosines: Sequence[float] = ()
+        self.balanced_cosines: Sequence[Cosines] = ()
+        self.tests_reuse = True  # Before rules version 3, that refusal would cost a fee.
 
     def sample_weights(self, weights: Weights) -> FloatArray:
         return weights.parameters[self._coordinates]
@@ -61,54 +76,56 @@ class CopyDetector:
         if len(self._samples) > VERSION_COUNT:
             del self._samples[next(iter(self._samples))]
 
-    def record_acceptance(self, cosine: float) -> None:
+    def record_acceptance(self, cosines: Cosines) -> None:
         self._consecutive_refusal_count = 0
-        self._recent_cosines.append(cosine)
+        self._recent_cosines.append(cosines)
 
     def record_refusal(self, cosine: float, has_recent_source: bool) -> None:
         """Record a refused copy. The limit rises if most turns or consecutive ones exceed it."""
         self._consecutive_refusal_count += has_recent_source
         is_burst = self._consecutive_refusal_count >= _MAX_CONSECUTIVE_REFUSAL_COUNT
-        self._recent_cosines.extend([cosine] * (MAX_HISTORY_LENGTH // 2 if is_burst else 1))
+        cosines = create_refusal_cosines(cosine, has_recent_source)
+        count = MAX_HISTORY_LENGTH // 2 if is_burst else 1
+        self._recent_cosines.extend([cosines, *[cosines._replace(positive=None)] * (count - 1)])
 
     def compute_max_cosine(
         self, child: Weights, parent: Weights, version_count: int = VERSION_COUNT
     ) -> float:
         """Return the largest absolute cosine with an earlier delta or a version minus `parent`."""
         samples = list(self._samples.values())[-version_count:]
-        return _compute_max_cosine(samples, self.sample_weights(parent), self.sample_weights(child))
+        return _measure_cosines(samples, *map(self.sample_weights, (parent, child))).maximum
 
-    def compute_last_cosine(self, version_count: int = VERSION_COUNT) -> float:
-        """Return the result of `compute_max_cosine` for the last version, at its own gate."""
+    def compute_last_cosine(self, version_count: int = VERSION_COUNT) -> Cosines:
+        """Return the cosines of the last version, at its own gate."""
         *samples, last = list(self._samples.values())[-version_count:]
-        return _compute_max_cosine(samples, samples[-1], last)
-
-    def compute_limit(self, calibration: Calibration, parent: Weights, child: Weights) -> float:
-        """Return the gate's limit. A few accounts can raise it, but cannot lower it."""
-        norm = compute_delta_norm(parent, child)
-        histories = self._recent_cosines, self.balanced_cosines or self._recent_cosines
-        return max(_derive_limit(calibration, cosines, norm) for cosines in histories)
+        return _measure_cosines(samples, samples[-1], last)
 
     def compute_pay_limit(self, calibration: Calibration, sampled_delta: FloatArray) -> float:
         """Return the audit's limit, which ignores bursts and has a quota per account."""
-        norm = self._norm_factor * float(np.linalg.norm(sampled_delta))
-        return _derive_limit(calibration, self.balanced_cosines, norm)
+        return _derive_limit(calibration, self.balanced_cosines, self._estimate_norm(sampled_delta))
 
     def exceeds_pay_limit(self, calibration: Calibration, child_sample: FloatArray) -> bool:
         """`child_sample` is that of a child of the last version."""
         samples = list(self._samples.values())
         delta = child_sample - samples[-1]
         cosine = max(
-            _compute_max_cosine(samples, samples[-1], child_sample),
+            _measure_cosines(samples, samples[-1], child_sample).maximum,
             self._compute_rollback_cosine(delta) / _ROLLBACK_LIMIT_SHARE,
         )
-        return cosine > self.compute_pay_limit(calibration, delta)
+        if cosine > self.compute_pay_limit(calibration, delta):
+            return True
+        norm = self._estimate_norm(delta)
+        limit = _derive_reuse_limit(calibration, [self.balanced_cosines], norm)
+        return self._compute_reuse_cosine(delta) > limit
 
     def find_copy(
         self, calibration: Calibration, parent: Weights, child: Weights, limit_share: float = 1.0
     ) -> Finding | None:
         """Return a finding if the delta repeats or undoes turns, or trains on their examples."""
-        limit = self.compute_limit(calibration, parent, child)
+        # A few accounts can raise the gate's limits, but cannot lower them.
+        norm = compute_delta_norm(parent, child)
+        histories = self._recent_cosines, self.balanced_cosines or self._recent_cosines
+        limit = max(_derive_limit(calibration, history, norm) for history in histories)
         max_cosine = self.compute_max_cosine(child, parent)
         delta = self.sample_weights(child) - self.sample_weights(parent)
         for cosine, share in (
@@ -122,8 +139,23 @@ class CopyDetector:
                     cosine,
                     share * limit,
                     has_recent_source=newest_cosine == max_cosine,
+                    is_near_limit=cosine < min(NEAR_LIMIT_FACTOR * share * limit, MAX_COSINE_LIMIT),
                 )
+        limit = _derive_reuse_limit(calibration, histories, norm)
+        if self.tests_reuse and (cosine := self._compute_reuse_cosine(delta)) > limit_share * limit:
+            return Finding(ReasonCode.COPIED_DELTA, cosine, limit, is_inconclusive=True)
         return None
+
+    def _compute_reuse_cosine(self, delta: FloatArray) -> float:
+        """Return the largest signed cosine with a delta before the newest versions.
+
+        Honest turns partly revert their ancestors, so its limit is lower than the absolute one.
+        """
+        samples = list(self._samples.values())[: 1 - _NEWEST_VERSION_COUNT]
+        return max(_compute_cosines(pairwise(samples), delta), default=0.0)
+
+    def _estimate_norm(self, sampled_delta: FloatArray) -> float:
+        return self._norm_factor * float(np.linalg.norm(sampled_delta))
 
     def _compute_rollback_cosine(self, delta: FloatArray) -> float:
         """Return the largest signed cosine with the way back from one version to an older one."""
@@ -132,7 +164,27 @@ class CopyDetector:
         return max(_compute_cosines(pairs, delta), default=0.0)
 
 
-def _derive_limit(calibration: Calibration, cosines: Sequence[float], delta_norm: float) -> float:
+def _derive_limit(calibration: Calibration, history: Sequence[Cosines], delta_norm: float) -> float:
+    cosines = [item.maximum for item in history]
+    return _scale_median(calibration, cosines, delta_norm)
+
+
+def _derive_reuse_limit(
+    calibration: Calibration, histories: Iterable[Sequence[Cosines]], delta_norm: float
+) -> float:
+    """Return the highest limit of `histories`, except those that a burst has filled."""
+    samples = (
+        [item.positive for item in items if item.positive is not None] for items in histories
+    )
+    limits = (
+        _scale_median(calibration, cosines, delta_norm)
+        for cosines in samples
+        if len(cosines) >= _MIN_HISTORY_LENGTH
+    )
+    return max(limits, default=calibration.max_cosine)
+
+
+def _scale_median(calibration: Calibration, cosines: Sequence[float], delta_norm: float) -> float:
     if len(cosines) < _MIN_HISTORY_LENGTH:
         return calibration.max_cosine
     factor = max(1.0, _SMALL_NORM_SHARE * calibration.typical_norm / (delta_norm or 1))
@@ -140,9 +192,10 @@ def _derive_limit(calibration: Calibration, cosines: Sequence[float], delta_norm
     return min(calibration.max_cosine, factor * (_LIMIT_OFFSET + _LIMIT_FACTOR * median))
 
 
-def _compute_max_cosine(samples: list[FloatArray], origin: FloatArray, child: FloatArray) -> float:
+def _measure_cosines(samples: list[FloatArray], origin: FloatArray, child: FloatArray) -> Cosines:
     pairs = [*pairwise(samples), *((origin, item) for item in samples)]
-    return max(map(abs, _compute_cosines(pairs, child - origin)), default=0.0)
+    cosines = _compute_cosines(pairs, child - origin)
+    return Cosines(max(map(abs, cosines), default=0.0), max([0.0, *cosines[: len(samples) - 1]]))
 
 
 def _compute_cosines(

@@ -4,6 +4,8 @@ import enum
 import math
 from dataclasses import dataclass
 
+NEAR_LIMIT_FACTOR = 2  # Honest turns reach this multiple of a statistical limit.
+
 _MAX_MAGNITUDE = 1e9  # The ledger stores millionths as integers.
 
 
@@ -46,6 +48,7 @@ class Finding:
     group: int | None = None
     has_recent_source: bool = False  # A copy is most similar to one of the newest versions.
     is_inconclusive: bool = False  # The turn is refused without a fee.
+    is_near_limit: bool = False  # Likewise, but it counts as evidence that the limits are too low.
 
     def __post_init__(self) -> None:
         digit_count = 4 if self.is_exact else 2

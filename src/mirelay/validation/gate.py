@@ -3,15 +3,24 @@
 journal/validation-rule.md and journal/reused-data.md have the measurements behind the constants.
 """
 
-from collections.abc import Iterable
+import dataclasses
+from collections.abc import Iterable, Sequence
 
 from mirelay.validation.calibration import MAX_GATE_EXAMPLE_COUNT, Calibration
-from mirelay.validation.comparison import Comparison, compare_versions, compute_standard_error
-from mirelay.validation.findings import Finding, ReasonCode
+from mirelay.validation.comparison import (
+    Comparison,
+    compare_outputs,
+    compare_versions,
+    compute_mean_slopes,
+    compute_standard_error,
+)
+from mirelay.validation.findings import NEAR_LIMIT_FACTOR, Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.weight_checks import check_weights, compute_delta_norm
 from mirelay.weights.model_weights import average_weights
+
+MEAN_VERSION_COUNT = 8  # Their mean stands in for the export.
 
 _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 # The self-check has none, so that another processor's rounding cannot cause a forfeit.
@@ -19,6 +28,12 @@ _ROUNDING_TOLERANCE = 0.005
 _ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
 _UPHILL_STANDARD_ERRORS = 1
+_MEAN_SLOPE_STANDARD_ERRORS = 2
+_OVERSHOOT_STANDARD_ERRORS, _MAX_HARM_PER_SLOPE = 7, 2
+# Honest turns with more harm and no slope improve the export, but such small ones hardly change it.
+_SMALL_HARM_STANDARD_ERRORS, _SMALL_HARM_LIMIT_SHARE = 2, 0.1
+# After a harmful version, or on an unusually good one, `find_export_harm` can refuse every turn.
+_MAX_INCONCLUSIVE_COUNT = 3
 _MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
 _MIN_SLOPE_PER_CURVATURE = 0.5  # The lowest mean of a chain whose loss does not rise.
 _NEGATIVE_SLOPE_LIMIT_SHARE = 0.3  # Of the limit on harm.
@@ -64,6 +79,36 @@ def find_uphill_delta(
     return None
 
 
+def find_export_harm(
+    cache: OutputCache,
+    calibration: Calibration,
+    ancestor_hashes: Sequence[str],
+    child_hash: str,
+    inconclusive_count: int,
+) -> Finding | None:
+    """Return a finding if the delta is uphill at the ancestors' mean, or has more harm than slope.
+
+    Wrong labels have a positive slope at the parent, which is the last of `ancestor_hashes`.
+    `inconclusive_count` is the number of its children that were refused without a fee.
+    """
+    if inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
+        return None
+    offsets = range(calibration.gate_example_count)
+    slopes = compute_mean_slopes(cache, ancestor_hashes, child_hash, offsets)
+    min_slope = -_MEAN_SLOPE_STANDARD_ERRORS * compute_standard_error(slopes)
+    if slopes.mean() < min_slope:
+        return Finding(ReasonCode.NO_BENEFIT, float(slopes.mean()), min_slope, is_inconclusive=True)
+    comparison = compare_outputs(cache, ancestor_hashes[-1], child_hash, offsets)
+    harm, harm_error = float(comparison.harms.mean()), compute_standard_error(comparison.harms)
+    slope, slope_error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
+    if harm > (limit := max(_OVERSHOOT_STANDARD_ERRORS * harm_error, _MAX_HARM_PER_SLOPE * slope)):
+        return Finding(ReasonCode.HARM, harm, limit, is_inconclusive=True)
+    max_small_harm = _SMALL_HARM_LIMIT_SHARE * calibration.refusal_limits.overall
+    if _SMALL_HARM_STANDARD_ERRORS * harm_error < harm < max_small_harm and slope < slope_error:
+        return Finding(ReasonCode.NO_BENEFIT, slope, slope_error, is_inconclusive=True)
+    return None
+
+
 def recheck_harm(
     cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
 ) -> Finding | None:
@@ -94,14 +139,19 @@ def check_comparisons(
     limits = calibration.refusal_limits
     for comparison in comparisons:
         if finding := find_harm(comparison, limits, _ERROR_RATE):
-            return finding
+            excess = find_harm(comparison, limits.scale_limits(NEAR_LIMIT_FACTOR), _ERROR_RATE)
+            return dataclasses.replace(finding, is_near_limit=excess is None)
         slope, error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
         min_slope = _compute_min_slope(calibration, delta_norm, comparison)
         if max(slope, -comparison.harms.mean()) > min_slope:
             if not is_harm_suspected(comparison, limits):
                 break
         elif slope + _REFUSAL_STANDARD_ERRORS * error <= min_slope:
-            return Finding(ReasonCode.NO_BENEFIT, slope, min_slope)
+            threshold = _compute_noise_threshold(calibration, delta_norm, comparison)
+            is_noise = NEAR_LIMIT_FACTOR * max(comparison.curvature, 0) < threshold
+            is_steep = slope + _REFUSAL_STANDARD_ERRORS * error < -limits.overall
+            is_near_limit = not (is_noise or is_steep)
+            return Finding(ReasonCode.NO_BENEFIT, slope, min_slope, is_near_limit=is_near_limit)
     return None
 
 
@@ -137,6 +187,14 @@ def _check_midpoint(
     return None
 
 
+def _compute_noise_threshold(
+    calibration: Calibration, delta_norm: float, comparison: Comparison
+) -> float:
+    """Below `typical_norm`, the curvature of a trained delta can fall with its squared norm."""
+    curvature = compute_calibrated_curvature(calibration, delta_norm, comparison)
+    return _MAX_NOISE_CURVATURE_RATIO * curvature * min(delta_norm / calibration.typical_norm, 1)
+
+
 def _compute_min_slope(
     calibration: Calibration, delta_norm: float, comparison: Comparison
 ) -> float:
@@ -146,11 +204,9 @@ def _compute_min_slope(
     do. Earlier turns can only lower the limit, by reducing the parent's gradient.
     """
     curvature = compute_calibrated_curvature(calibration, delta_norm, comparison)
-    # Below `typical_norm`, the curvature of a trained delta can fall with its squared norm.
-    norm_ratio = delta_norm / calibration.typical_norm
-    threshold = _MAX_NOISE_CURVATURE_RATIO * curvature * min(norm_ratio, 1)
+    threshold = _compute_noise_threshold(calibration, delta_norm, comparison)
     if threshold > max(comparison.curvature, 0):
         return _MIN_SLOPE_PER_CURVATURE * curvature * (1 - comparison.curvature / threshold)
-    if norm_ratio > 1:
+    if delta_norm > calibration.typical_norm:
         return 0.0
     return -_NEGATIVE_SLOPE_LIMIT_SHARE * calibration.refusal_limits.overall

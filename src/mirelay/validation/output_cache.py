@@ -3,9 +3,11 @@
 import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
+from torch import Tensor
+from torch.utils._pytree import tree_map_only
 
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Batch, Dataset, GroupedDataset, Indices, TaskError
@@ -84,7 +86,10 @@ class OutputCache:
         return next((item for item in hashes if not self.has_version(calibration, item)), None)
 
     def has_version(self, calibration: Calibration, weights_hash: str) -> bool:
-        keys = self._list_keys(range(calibration.score_example_count))
+        return self.has_outputs(weights_hash, range(calibration.score_example_count))
+
+    def has_outputs(self, weights_hash: str, offsets: range) -> bool:
+        keys = self._list_keys(offsets)
         return weights_hash in self._outputs and self._get_entry(weights_hash).keys() >= set(keys)
 
     def extend_lineage(self, calibration: Calibration, lineage_hashes: Sequence[str]) -> list[str]:
@@ -123,7 +128,7 @@ class OutputCache:
         """Decode each batch once. Return a copy, because a task may modify it in place."""
         if key not in self._batches:
             self._batches[key] = self._dataset.load_batch(self._batch_indices[key])
-        return {name: tensor.clone() for name, tensor in self._batches[key].items()}
+        return cast(Batch, tree_map_only(Tensor, Tensor.clone, dict(self._batches[key])))
 
     def _list_keys(self, offsets: range) -> range:
         size = self._batch_size

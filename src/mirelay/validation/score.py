@@ -17,7 +17,7 @@ from mirelay.validation.comparison import (
     compute_standard_error,
     remove_scale_effect,
 )
-from mirelay.validation.gate import compute_calibrated_curvature
+from mirelay.validation.gate import MEAN_VERSION_COUNT, compute_calibrated_curvature
 from mirelay.validation.harm import compute_overshoot_allowance
 from mirelay.validation.output_cache import STACK_LENGTH, OutputCache
 from mirelay.validation.outputs import Outputs
@@ -32,7 +32,6 @@ _CURVATURE_FLOOR = 0.25  # Without it, a delta would score the same at any scale
 _MIN_MEDIAN_CURVATURE_SHARE = 0.5
 _NEGLIGIBLE_CURVATURE_SHARE = 0.01
 
-_MEAN_VERSION_COUNT = 8
 # A turn that overfits raises its parent's loss. Its score falls to zero between these two values.
 _FREE_HARM_SHARE = 0.25  # Of the limit.
 _HARM_LIMIT = 0.2  # In standard deviations of the examples' slopes.
@@ -94,7 +93,7 @@ def measure_benefit(
     # The turn's change of the outputs, minus the part that refitting the stack would cancel.
     direction = steps[-1] - np.append(np.linalg.solve(matrix.T, steps[-1] @ hessian[:, :-1]), 0)
     stack_slopes = np.hstack([batch.compute_slopes(stack, direction) for batch in batches])
-    mean, count = np.zeros(len(hashes)), min(_MEAN_VERSION_COUNT, len(hashes) - 1)
+    mean, count = np.zeros(len(hashes)), min(MEAN_VERSION_COUNT, len(hashes) - 1)
     mean[-1 - count : -1] = 1 / count
     # These include the change in confidence. They only veto, so the turn gets a standard error.
     mean_slopes = np.hstack([batch.compute_slopes(mean, steps[-1])[0] for batch in batches])

@@ -21,8 +21,10 @@ def convert_finding(task: Task, finding: Finding | None) -> Reason | None:
         values["class_name"] = names[group] if 0 <= group < len(names) else int(group)
     if finding.has_recent_source:
         values["has_recent_source"] = 1
-    if finding.is_inconclusive:
+    if finding.is_inconclusive or finding.is_near_limit:
         values["is_inconclusive"] = 1
+    if finding.is_near_limit:
+        values["is_near_limit"] = 1
     return Reason(finding.reason_code.value, values)
 
 

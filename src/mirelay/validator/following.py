@@ -65,7 +65,7 @@ class ChainFollower:
         self._version = self._max_sampled_version = -1
         self._samples: OrderedDict[str, FloatArray] = OrderedDict()  # The last used comes last.
         self._lost_versions: set[int] = set()  # Undone ones that the archive cannot supply.
-        self._cosines: dict[tuple[int, int], float] = {}  # By version and `version_count`.
+        self._cosines: dict[tuple[int, int], copies.Cosines] = {}  # By version and its count.
         self._lock = asyncio.Lock()
 
     async def advance_to(self, version: int) -> None:
@@ -87,6 +87,7 @@ class ChainFollower:
         """Return a detector for one gate, with the limit that the ledger's verdicts imply."""
         sampled = await self._load_samples(await self._history.fetch_ancestry(turn.parent_version))
         detector = self._empty_detector.with_samples(sampled.select_samples(turn.parent_version))
+        detector.tests_reuse = turn.rules_version >= 3
         lineage = sampled.ancestry.lineage
         submissions = await self._history.list_submissions(turn, lineage)
         # The first version has no earlier delta.
@@ -104,6 +105,9 @@ class ChainFollower:
                 )
         detector.balanced_cosines = await self._list_balanced_cosines(sampled, submissions)
         return detector
+
+    async def count_inconclusive_siblings(self, turn: Turn) -> int:
+        return await self._history.count_inconclusive_siblings(turn)
 
     async def find_undone_copy(
         self, turn: Turn, calibration: Calibration, child: Weights
@@ -154,19 +158,29 @@ class ChainFollower:
 
     async def _list_balanced_cosines(
         self, sampled: _SampledAncestry, submissions: list[Turn]
-    ) -> list[float]:
+    ) -> list[copies.Cosines]:
         cosines = {
             item.turn_id: await self._get_cosine(sampled, item, MIN_ANCESTOR_COUNT)
             for item in submissions
         }
-        # Without this floor, many accounts with few turns could lower the audit's limit.
-        floor = sorted(cosines.values())[len(cosines) // 3] if cosines else 0.0
+        # Without these floors, many accounts with few turns could lower the audit's limits.
+        floor = _find_lower_tercile([item.maximum for item in cosines.values()])
+        positive_floor = _find_lower_tercile(
+            [item.positive for item in cosines.values() if item.positive is not None]
+        )
         balanced = select_balanced_turns(reversed(submissions), copies.MAX_HISTORY_LENGTH)
-        return [max(cosines[item.turn_id], floor) for item in balanced]
+        return [
+            copies.Cosines(
+                max(maximum, floor), None if positive is None else max(positive, positive_floor)
+            )
+            for maximum, positive in (cosines[item.turn_id] for item in balanced)
+        ]
 
-    async def _get_cosine(self, sampled: _SampledAncestry, turn: Turn, version_count: int) -> float:
+    async def _get_cosine(
+        self, sampled: _SampledAncestry, turn: Turn, version_count: int
+    ) -> copies.Cosines:
         if turn.refusal is not None:
-            return decode_refused_cosine(turn.refusal.finding)[0]
+            return copies.create_refusal_cosines(*decode_refused_cosine(turn.refusal.finding))
         version = turn.parent_version + 1
         if (cosine := self._cosines.get(key := (version, min(version_count, version + 1)))) is None:
             detector = self._empty_detector.with_samples(sampled.select_samples(version))
@@ -214,3 +228,7 @@ class ChainFollower:
                     self._max_sampled_version = max(record.version, self._max_sampled_version)
         self._samples.move_to_end(key)
         return self._samples[key]
+
+
+def _find_lower_tercile(values: list[float]) -> float:
+    return sorted(values)[len(values) // 3] if values else 0.0

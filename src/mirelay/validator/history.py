@@ -84,6 +84,16 @@ class HistoryReader:
                 result.append(item)
         return result[::-1]
 
+    async def count_inconclusive_siblings(self, turn: Turn) -> int:
+        """Return how many earlier children of the parent of `turn` were refused without a fee."""
+        count = 0
+        for turn_id in range(turn.turn_id - 1, 0, -1)[:_SEARCHED_TURN_COUNT]:
+            item = await self.get_judged_turn(turn_id)
+            if item.version is not None:
+                break
+            count += item.is_inconclusive and item.parent_version == turn.parent_version
+        return count
+
     async def get_judged_turn(self, turn_id: int) -> Turn:
         """The turn must have left the pipeline. Its audit and settlement may be outdated."""
         if turn_id not in self._turns:

@@ -4,6 +4,7 @@ A finding can cost a deposit, so only a property of the submission may cause one
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
+import dataclasses
 from collections.abc import Sequence
 from typing import assert_never
 
@@ -21,7 +22,15 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.evidence import evaluate_evidence
-from mirelay.validation.gate import check_submission, confirm_harm, find_uphill_delta, recheck_harm
+from mirelay.validation.findings import Finding
+from mirelay.validation.gate import (
+    MEAN_VERSION_COUNT,
+    check_submission,
+    confirm_harm,
+    find_export_harm,
+    find_uphill_delta,
+    recheck_harm,
+)
 from mirelay.validation.output_cache import (
     MAX_STACK_LENGTH,
     HashedWeights,
@@ -110,13 +119,33 @@ class JobRunner:
         finding = await worker.run_function(
             check_submission, worker.cache, calibration, parent, child
         ) or await follower.find_undone_copy(turn, calibration, child.weights)
-        if finding is None and turn.rules_version >= 3:  # Earlier rules would charge a fee.
+        if turn.rules_version < 3:  # Those rules charge a fee for every refusal.
+            finding = finding and dataclasses.replace(finding, is_near_limit=False)
+        elif finding is None:
             finding = await worker.run_function(
                 find_uphill_delta, worker.cache, calibration, parent, child
-            )
+            ) or await self._find_export_harm(turn, calibration, child)
         if finding is None:
             self._reader.recent.add_weights(child)
         return convert_finding(worker.runner.task, finding)
+
+    async def _find_export_harm(
+        self, turn: Turn, calibration: Calibration, child: HashedWeights
+    ) -> Finding | None:
+        """After a start, a takeover or a rotation, this also evaluates the missing ancestors."""
+        worker, cache = self.worker, self.worker.cache  # An audit may replace the cache.
+        offsets = range(calibration.gate_example_count)
+        lineage = await self._reader.list_lineage(turn.parent_version, MEAN_VERSION_COUNT)
+        for record in lineage:
+            if not await worker.run_function(cache.has_outputs, record.weights_hash, offsets):
+                weights = await self._reader.get_weights(record.version, record.weights_hash)
+                await worker.run_function(cache.compute_outputs, weights, offsets)
+        await worker.run_function(cache.compute_outputs, child, offsets)
+        hashes = [record.weights_hash for record in lineage]
+        count = await self._follower.count_inconclusive_siblings(turn)
+        return await worker.run_function(
+            find_export_harm, cache, calibration, hashes, child.weights_hash, count
+        )
 
     async def _score_turn(self, turn: Turn, calibration: Calibration) -> float:
         """Run in the gate's thread to reuse its outputs, and yield to a gate after any batch.
@@ -130,12 +159,13 @@ class JobRunner:
             return 0.0
         if await self._follower.repeats_ancestors(turn, calibration, lineage[-1]):
             return 0.0
+        hashes = [record.weights_hash for record in lineage]  # A turn can restore an ancestor.
         versions = {record.weights_hash: record.version for record in lineage}
         while True:
             cache = worker.cache  # A gate may replace it.
             missing_hash = await worker.run_function(cache.find_missing_hash, calibration, versions)
             if missing_hash is None:
-                return await worker.run_function(score_turn, cache, calibration, list(versions))
+                return await worker.run_function(score_turn, cache, calibration, hashes)
             weights = await self._reader.get_weights(versions[missing_hash], missing_hash)
             await self.worker.run_function(may_run.wait)
             await worker.run_function(cache.add_version, calibration, weights, may_run.is_set)
