@@ -13,7 +13,13 @@ from mirelay.protocol.types import to_micros
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.calibration import Calibration, adapt_calibration
-from mirelay.validation.gate import check_submission, find_uphill_delta
+from mirelay.validation.findings import Finding
+from mirelay.validation.gate import (
+    MEAN_VERSION_COUNT,
+    check_submission,
+    find_export_harm,
+    find_uphill_delta,
+)
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
@@ -65,6 +71,8 @@ class OfflineChain:
         self.hashes.append(version.weights_hash)
         self.versions = [*self.versions, version.weights][-self._kept_version_count :]
         self.cache.record_version(version)
+        self.cache.compute_outputs(version, range(self.calibration.gate_example_count))
+        self._inconclusive_count = 0  # Of the head's children.
 
     def apply_codec(self, trained: Weights) -> Weights:
         bits = self.parameters.bits_per_parameter
@@ -104,23 +112,36 @@ class OfflineChain:
         if result.outcome == "accepted" and not is_probe:
             self.scores_micros.append(result.score_micros)
             self.append_version(hashed)
+        elif result.credits == 0 and not is_probe:
+            self._inconclusive_count += 1
         return result
 
     def validate_child(self, child: HashedWeights) -> TurnResult:
         cache, calibration, parameters = self.cache, self.calibration, self.parameters
         versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
-        if finding := check_submission(cache, calibration, versions[-1], child):
+        finding = check_submission(cache, calibration, versions[-1], child)
+        if finding := finding or self._find_inconclusive_harm(versions[-1], child):
             if finding.is_exact or confirm_refusal(cache, versions[-1], child):
                 return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
-            return TurnResult("refused", -parameters.withdrawal_fee, finding.reason_code)
-        if finding := find_uphill_delta(cache, calibration, versions[-1], child):
-            return TurnResult("inconclusive", 0, finding.reason_code)
+            if finding.is_inconclusive:
+                return TurnResult("inconclusive", 0, finding.reason_code)
+            fee = 0 if finding.is_near_limit else parameters.withdrawal_fee
+            return TurnResult("refused", -fee, finding.reason_code)
         for version in (*versions[-STACK_LENGTH:], child):
             cache.add_version(calibration, version)
         lineage_hashes = [*self.hashes[-STACK_LENGTH:], child.weights_hash]
         micros = to_micros(score_turn(cache, calibration, lineage_hashes))
         reward = compute_reward(parameters, self.scores_micros[-PAY_HISTORY_LENGTH:], micros)
         return TurnResult("accepted", reward, score_micros=micros)
+
+    def _find_inconclusive_harm(
+        self, parent: HashedWeights, child: HashedWeights
+    ) -> Finding | None:
+        cache, calibration, hashes = self.cache, self.calibration, self.hashes[-MEAN_VERSION_COUNT:]
+        cache.compute_outputs(child, range(calibration.gate_example_count))
+        return find_uphill_delta(cache, calibration, parent, child) or find_export_harm(
+            cache, calibration, hashes, child.weights_hash, self._inconclusive_count
+        )
 
 
 def _hash_weights(weights: Weights) -> HashedWeights:
