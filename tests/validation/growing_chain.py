@@ -23,7 +23,7 @@ def _get_calibration():
 
 
 class GrowingChain(OfflineChain):
-    def __init__(self, version_count):
+    def __init__(self, version_count, seed_offset=0):
         runner, recipe, result = _get_calibration()
         super().__init__(
             runner,
@@ -33,7 +33,7 @@ class GrowingChain(OfflineChain):
             seed=0,
             kept_version_count=LONG_VERSION_COUNT,
         )
-        self._honest_seed, self._cheater_seed = 100, 10_000
+        self._honest_seed, self._cheater_seed = 100 + seed_offset, 10_000
         self._cheater_data = ClusterDataset(3, 65_536)
         self.honest_results = [self.run_honest_turn() for _ in range(version_count)]
 

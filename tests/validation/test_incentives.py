@@ -5,8 +5,12 @@ import statistics
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from mirelay.simulation.strategies.training import train_weights
+from mirelay.validation import gate
+from mirelay.validation.calibration import HarmLimits
+from mirelay.validation.comparison import Comparison
 from mirelay.validation.gate import check_submission, find_uphill_delta
 from mirelay.validation.output_cache import OutputCache, select_secret_indices
 from tests.validation.growing_chain import GrowingChain
@@ -53,23 +57,44 @@ def train_on_wrong_labels(chain, dataset, seed):
     return 0.3, chain.train_child(dataset, np.arange(len(dataset)), STEP_COUNT, seed)
 
 
-@pytest.mark.parametrize(
-    "create_poison",
-    [
-        negate_training,
-        pytest.param(
-            train_on_wrong_labels,
-            marks=expect_failure("F68: small deltas from wrong labels pass the gate"),
-        ),
-    ],
-)
-def test_poison_does_not_raise_the_loss_of_the_export(create_poison):
-    reference, chain = GrowingChain(36), GrowingChain(12)
-    for seed in range(900, 924):
+def compute_loss_ratio(create_poison, seed_offset=0):
+    """Return the export's loss with poison in every second turn, over that without."""
+    reference, chain = GrowingChain(36, seed_offset), GrowingChain(12, seed_offset)
+    for seed in range(900 + seed_offset, 924 + seed_offset):
         chain.run_honest_turn()
         factor, child = create_poison(chain, ClusterDataset(seed, 768), seed)
         chain.submit_delta(factor * (child.parameters - chain.versions[-1].parameters))
-    assert chain.compute_export_loss() <= 1.02 * reference.compute_export_loss()
+    return chain.compute_export_loss() / reference.compute_export_loss()
+
+
+@pytest.mark.parametrize("create_poison", [negate_training, train_on_wrong_labels])
+def test_poison_does_not_raise_the_loss_of_the_export(create_poison):
+    assert compute_loss_ratio(create_poison) <= 1.02
+
+
+@expect_failure("F68: some small deltas from wrong labels pass the gate")
+def test_wrong_labels_do_not_raise_the_loss_of_any_chain():
+    assert all(compute_loss_ratio(train_on_wrong_labels, item) <= 1.02 for item in (1000, 2000))
+
+
+@pytest.mark.parametrize(
+    ("harm", "slope", "is_refusal_expected"),
+    [
+        pytest.param(0.5, 0.2, True, id="harm-above-slope"),
+        pytest.param(0.5, 0.3, False, id="overshoot"),
+        pytest.param(0.05, 0.0, True, id="small-ascent"),
+        pytest.param(0.05, 0.05, False, id="small-descent"),
+        pytest.param(0.12, 0.0, False, id="ordinary-noise"),
+    ],
+)
+def test_harm_without_slope_is_refused(chain, monkeypatch, harm, slope, is_refusal_expected):
+    noise = np.resize([-0.45, 0.45], 512)  # The standard error is 0.02.
+    comparison = Comparison(harm + noise, slope + noise, 1.0, None)
+    monkeypatch.setattr(gate, "compare_outputs", lambda *_: comparison)
+    monkeypatch.setattr(gate, "compute_mean_slopes", lambda *_: noise)
+    calibration = replace(chain.calibration, refusal_limits=HarmLimits(1, 1))
+    finding = gate.find_export_harm(None, calibration, ["parent"], "child", 0)
+    assert bool(finding and finding.is_inconclusive) is is_refusal_expected
 
 
 @pytest.mark.parametrize("effort", [0.04, 0.1, 0.4])
@@ -105,13 +130,11 @@ def test_plain_reuse_of_examples_earns_nothing():
     assert max(result.credits for result in run_alternating_turns("reused-data")[1:]) <= 0
 
 
-@expect_failure("F71: the gate refuses honest collections of a single class as copies")
 def test_single_class_collections_pay_no_fee():
     chain = GrowingChain(12)
     assert min(chain.run_honest_turn(concentration=0).credits for _ in range(30)) >= 0
 
 
-@expect_failure("F71: the gate refuses honest turns on a converged model")
 def test_honest_turns_on_a_converged_model_pay_no_fee():
     chain = GrowingChain(0)
     for seed in range(10):
@@ -119,6 +142,14 @@ def test_honest_turns_on_a_converged_model_pay_no_fee():
         chain.append_version(hash_weights(chain.train_child(dataset, np.arange(8192), 96, seed)))
     for _ in range(200):
         assert chain.submit_child(chain.train_honest_child(), is_probe=True).credits >= 0
+
+
+@expect_failure("F71: honest training on unsuitable data does as much harm as poison")
+def test_collection_from_another_distribution_pays_no_fee():
+    chain, dataset = GrowingChain(36), ClusterDataset(900, 768)
+    dataset.labels //= 2  # Its owner distinguishes only pairs of classes.
+    child = chain.train_child(dataset, np.arange(768), STEP_COUNT, 900)
+    assert chain.submit_child(child).credits >= 0
 
 
 @expect_failure("F109: damage inside real training, and overfitting, are paid")
