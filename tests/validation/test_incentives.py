@@ -93,8 +93,9 @@ def test_harm_without_slope_is_refused(chain, monkeypatch, harm, slope, is_refus
     monkeypatch.setattr(gate, "compare_outputs", lambda *_: comparison)
     monkeypatch.setattr(gate, "compute_mean_slopes", lambda *_: noise)
     calibration = replace(chain.calibration, refusal_limits=HarmLimits(1, 1))
-    finding = gate.find_export_harm(None, calibration, ["parent"], "child", 0)
+    finding = gate.find_export_harm(None, calibration, ["first", "parent"], "child", 0)
     assert bool(finding and finding.is_inconclusive) is is_refusal_expected
+    assert gate.find_export_harm(None, calibration, ["first"], "child", 0) is None
 
 
 @pytest.mark.parametrize("effort", [0.04, 0.1, 0.4])
@@ -146,9 +147,9 @@ def test_honest_turns_on_a_converged_model_pay_no_fee():
 
 @expect_failure("F71: honest training on unsuitable data does as much harm as poison")
 def test_collection_from_another_distribution_pays_no_fee():
-    chain, dataset = GrowingChain(36), ClusterDataset(900, 768)
+    chain, dataset = GrowingChain(12), ClusterDataset(900, 8192)
     dataset.labels //= 2  # Its owner distinguishes only pairs of classes.
-    child = chain.train_child(dataset, np.arange(768), STEP_COUNT, 900)
+    child = chain.train_child(dataset, np.arange(8192), 4 * STEP_COUNT, 900)
     assert chain.submit_child(child).credits >= 0
 
 

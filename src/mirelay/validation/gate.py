@@ -91,7 +91,8 @@ def find_export_harm(
     Wrong labels have a positive slope at the parent, which is the last of `ancestor_hashes`.
     `inconclusive_count` is the number of its children that were refused without a fee.
     """
-    if inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
+    # Version 0 is a mean of checkpoints, so most of its children have more harm than slope.
+    if len(ancestor_hashes) == 1 or inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
         return None
     offsets = range(calibration.gate_example_count)
     slopes = compute_mean_slopes(cache, ancestor_hashes, child_hash, offsets)
