@@ -348,3 +348,12 @@ async def test_activation_exempts_only_named_members_and_no_majority(
     await network.operator.accept_restore()
     with pytest.raises(RequestError, match=message):
         await network.operator.activate_rules(exempt_members)
+
+
+async def test_repetition_of_a_completed_replacement_says_so(start_network, tmp_path):
+    network, secret_path = await start_network(1), tmp_path / "secret_data.txt"
+    await network.validator.stop_polling()
+    await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
+    with pytest.raises(FileExistsError, match="current keys of validator 0, of generation 1"):
+        await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
+    assert await poll_as_validator(tmp_path / "new") is None

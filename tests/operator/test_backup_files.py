@@ -1,5 +1,6 @@
 """No backup command destroys what a backup holds."""
 
+import re
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -150,3 +151,13 @@ def test_rules_2_back_up_a_refused_turn_without_its_abandoned_segment(
     else:
         with pytest.raises(BackupError, match="missing or corrupt"):
             create_backup(config, tmp_path / "second")
+
+
+def test_restore_names_the_path_that_repairs_a_damaged_blob(backup, tmp_path):
+    config = replace(backup.config, data_directory=tmp_path / "restored")
+    content = (path := next(backup.root.glob("store/blobs/*"))).read_bytes()
+    flip_bit(path)
+    with pytest.raises(BackupError, match="and repeat this command") as refusal:
+        restore_backup(backup.root, config)
+    Path(re.search(r"mirror to (.*), and", str(refusal.value))[1]).write_bytes(content)
+    assert restore_backup(backup.root, config).last_index == 2

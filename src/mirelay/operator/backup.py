@@ -55,6 +55,13 @@ class BackupError(ValueError):
 class _AbsentBlobError(BackupError):
     """The source has no intact copy of a blob."""
 
+    def __init__(self, kind: str, path: Path, target_path: Path) -> None:
+        super().__init__(
+            f"{kind} {path} is missing or corrupt. A running replica repairs it from its peers."
+        )
+        self.path = path
+        self.target_path = target_path
+
 
 class BackupSummary(Message, frozen=True):
     network_id: str
@@ -183,12 +190,20 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
         with _stage_log(backup, target) as log_path:
             content = _read_log_content(log_path, config.network_id)
             blobs, checkpoint_hashes = _replay_log(log_path, backup)
-            _copy_checkpoints(checkpoint_hashes, backup, target)
+            try:
+                _copy_checkpoints(checkpoint_hashes, backup, target)
+                copied_blob_count = _copy_blobs(blobs, backup, target)
+            except _AbsentBlobError as error:
+                raise BackupError(
+                    f"The backup's file {error.path} is missing or corrupt, and the ledger cannot "
+                    "run without it. Copy the file of that name from any replica's disk, backup "
+                    f"or mirror to {error.target_path}, and repeat this command."
+                ) from error
             with closing(SqliteLogStore(log_path)) as log:
                 log.remove_write_ids()
             open_write_counter(config).clear()  # Earlier releases do not read the marker.
             write_file_atomically(target.restore_marker_path, b"")
-            return content.create_summary(blobs, _copy_blobs(blobs, backup, target))
+            return content.create_summary(blobs, copied_blob_count)
 
 
 def _create_manifest(directory: Path, network_id: str) -> None:
@@ -324,7 +339,7 @@ def _copy_checkpoints(
             checkpoints.save(weights, weights_hash)
         elif is_required:
             raise _AbsentBlobError(
-                f"Checkpoint {path} is missing or corrupt. A running replica repairs it."
+                "Checkpoint", path, get_snapshot_path(target.checkpoint_directory, weights_hash)
             )
         else:
             _warn_of_absent_checkpoint(weights_hash)
@@ -389,7 +404,5 @@ def _copy_blobs(blobs: list[BlobReference], source: DataDirectory, target: DataD
     for blob_hash in absent_hashes:
         path = get_blob_path(source.blob_directory, blob_hash)
         if not path.exists() or store.put_file(path) != blob_hash:
-            raise _AbsentBlobError(
-                f"Blob {path} is missing or corrupt. A running replica repairs it from its peers."
-            )
+            raise _AbsentBlobError("Blob", path, get_blob_path(target.blob_directory, blob_hash))
     return len(absent_hashes)

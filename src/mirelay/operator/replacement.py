@@ -193,6 +193,7 @@ class _Replacement:
         if plan.has_key_in(output_directory):
             await self._commit_plan(plan)
         else:
+            self._require_no_current_key(output_directory)
             # The files come first, so that no local failure can follow the commit.
             with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
@@ -203,6 +204,17 @@ class _Replacement:
         self._plan_file.path.unlink()
         fsync_directory(self._operator.directory)
         return plan.member
+
+    def _require_no_current_key(self, output_directory: Path) -> None:
+        """Reporting success would be false if the operator wants to revoke that key."""
+        key_path, current = output_directory / names.SIGNING_KEY_FILE, self._current
+        if key_path.exists() and load_key(key_path).public_key == current.public_key:
+            raise FileExistsError(
+                f"{output_directory} holds the current keys of {current.role} {current.index}, of "
+                f"generation {current.generation}. If you are repeating an interrupted command, "
+                "it has completed: start that directory. To revoke those keys, give another "
+                "output directory."
+            )
 
     def _can_resume(self, plan: _Plan, output_directory: Path) -> bool:
         """Otherwise a new key and generation must revoke those of `plan`."""

@@ -75,7 +75,7 @@ def _load_secret(task: Task, path: Path) -> CheckedSecret:
 def _repack_secret(
     task: Task, source: Path, pack_path: Path, actual: CheckedSecret, expected_hash: str
 ) -> CheckedSecret:
-    """The first release selected other photos of a directory, which may have `expected_hash`."""
+    """An earlier release selected other files of a directory, which may have `expected_hash`."""
     if source.is_dir() and (write_pack := getattr(task, "pack_format1_dataset", None)):
         with suppress(ValueError):  # That selection is empty.
             write_pack(source, pack_path)

@@ -49,6 +49,6 @@ class RulesSupport:
             raise RequestError(
                 ErrorCode.STATE_CONFLICT,
                 f"Cannot activate rules_version={rules_version}: {', '.join(problems)}. "
-                "Upgrade and start every replica and validator first, or name each one that you "
-                "will replace, as in `--except validator-0`.",
+                "Upgrade and start every replica and validator first, or name each one that cannot "
+                "run yet, as in `--except validator-0`.",
             )

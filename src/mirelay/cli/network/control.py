@@ -59,7 +59,7 @@ async def change_parameters(
     "exempt_members",
     multiple=True,
     metavar="MEMBER",
-    help="A member that you will replace, such as validator-0. It need not run. Repeatable.",
+    help="A member that need not run, such as validator-0 before its replacement. Repeatable.",
 )
 async def activate_rules(operator: Operator, exempt_members: tuple[str, ...]) -> Output:
     """Switch to this release's rules, once every replica and validator runs it. This is final."""
