@@ -90,8 +90,8 @@ class Parameters(Message, frozen=True, kw_only=True):
 
     @property
     def heartbeat_interval_ms(self) -> int:
-        """A lease survives three lost heartbeats."""
-        return self.lease_ms // 4
+        """A lease survives three lost heartbeats. Only a poll tells a device of a shorter one."""
+        return min(self.lease_ms // 4, 30_000)
 
 
 class Role(StrEnum):
