@@ -60,9 +60,17 @@ def load_text(path: Path, sequence_length: int) -> TextDataset:
     return read_dataset(path, sequence_length)
 
 
-def _read_directory(directory: Path, sequence_length: int) -> TextDataset:
+def load_unfiltered_text(directory: Path, sequence_length: int) -> TextDataset:
+    """Also read the files with keys, as the release did to whose hash a ledger may commit."""
+    return _read_directory(directory, sequence_length, skips_keys=False)
+
+
+def _read_directory(
+    directory: Path, sequence_length: int, *, skips_keys: bool = True
+) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
-    paths = [Path(os.fsdecode(file.path)) for file in scan_text_files(directory).files]
+    scan = scan_text_files(directory, skips_keys=skips_keys)
+    paths = [Path(os.fsdecode(file.path)) for file in scan.files]
     sequences: list[Sequences] = []
     sources: list[Indices] = []
     source_indices: dict[str, int] = {}

@@ -24,11 +24,12 @@ _SECRET_PATTERNS = [
 ]
 
 
-def scan_text_files(directory: Path) -> Scan:
+def scan_text_files(directory: Path, *, skips_keys: bool = True) -> Scan:
     files, skipped_paths = scan_directory(directory, ())
     scan = Scan([], skipped_paths)
     for file in files:
-        if reason := _find_exclusion(directory / os.fsdecode(file.path)):
+        reason = _find_exclusion(directory / os.fsdecode(file.path))
+        if reason and (skips_keys or reason is not SkipReason.SECRET):
             scan.skipped_paths.append(SkippedPath(file.path, reason))
         else:
             scan.files.append(file)
