@@ -14,6 +14,8 @@ _RECENT_TURN_COUNT = 16
 # Added to the number of a deferred ticket, which ranks it behind all others.
 _DEFERRAL_OFFSET = 2**48
 _MAX_FAILURE_COUNT = 6
+# A longer lease protects turns, but must not keep absent devices in the queue.
+_MAX_PRESENCE_TIMEOUT_MS = 120_000
 
 
 @dataclass(slots=True)
@@ -63,15 +65,19 @@ class PresenceTable:
     def online_count(self) -> int:
         return len(self._ranked_numbers)
 
+    @property
+    def _timeout_ms(self) -> int:
+        return min(self._state.parameters.lease_ms, _MAX_PRESENCE_TIMEOUT_MS)
+
     def record_poll(self, account_id: str, presence: Presence, time_ms: int) -> None:
         """Refuse a replayed poll, and a second device while the first one is active."""
         if refusal := find_poll_refusal(self._state, account_id, presence.client_version):
             raise refusal
-        lease_ms = self._state.parameters.lease_ms
+        lease_ms, timeout_ms = self._state.parameters.lease_ms, self._timeout_ms
         device = self._devices.get(account_id)
         if device is not None and device.presence.device_id != presence.device_id:
             # A waiting device polls less than once a lease.
-            is_expected = time_ms < device.offline_ms - lease_ms // 2
+            is_expected = time_ms < device.offline_ms - timeout_ms // 2
             if (
                 is_expected and device.presence.is_available
             ) or time_ms - device.last_poll_ms < lease_ms:
@@ -88,10 +94,10 @@ class PresenceTable:
                 ErrorCode.STALE_SEQUENCE,
                 f"sequence={presence.sequence} is not above {device.presence.sequence}.",
             )
-        self._devices[account_id] = Device(presence, time_ms, time_ms + lease_ms)
+        self._devices[account_id] = Device(presence, time_ms, time_ms + timeout_ms)
         if account_id not in self._ranked_numbers:
             self._ranked_numbers[account_id] = None
-            heapq.heappush(self._expiry_heap, (time_ms + lease_ms, account_id))
+            heapq.heappush(self._expiry_heap, (time_ms + timeout_ms, account_id))
         number = self.find_rank_number(account_id) if presence.is_available else None
         self._set_rank(account_id, number)
 
@@ -105,7 +111,7 @@ class PresenceTable:
     def expect_poll(self, account_id: str, interval_ms: int) -> None:
         """Keep the account online until one lease after its next poll is due."""
         if device := self._devices.get(account_id):
-            device.offline_ms = device.last_poll_ms + interval_ms + self._state.parameters.lease_ms
+            device.offline_ms = device.last_poll_ms + interval_ms + self._timeout_ms
 
     def find_online_device(self, account_id: str, time_ms: int) -> Device | None:
         device = self._devices.get(account_id)
@@ -170,13 +176,13 @@ class PresenceTable:
         that the previous leader had called come first, so that their downloads are not wasted.
         """
         parameters, elapsed_ms = self._state.parameters, time_ms - self._start_ms
-        front_poll_ms = parameters.turn_duration_ms // 4 + parameters.lease_ms
+        front_poll_ms = parameters.turn_duration_ms // 4 + self._timeout_ms
         if self._front_number is None or elapsed_ms >= front_poll_ms:
             return seniors
         front = [item for item in seniors if item[0] <= self._front_number + count]
         if elapsed_ms < parameters.heartbeat_interval_ms:
             return [item for item in front if self._devices[item[1]].claims_call]
-        return front if front or elapsed_ms < parameters.lease_ms else seniors
+        return front if front or elapsed_ms < self._timeout_ms else seniors
 
     def _set_rank(self, account_id: str, number: int | None) -> None:
         previous_number = self._ranked_numbers[account_id]
