@@ -152,3 +152,21 @@ def test_only_adapters_have_a_default_learning_rate(options, expected_rate):
     backbone = {"name": "vit", "library": "transformers"}
     task = load_task("photo-classes", {"class_names": CLASS_NAMES, "backbone": backbone, **options})
     assert task.get_recipe_defaults(is_pretrained=True).get("learning_rate") == expected_rate
+
+
+@pytest.mark.parametrize(
+    ("architecture", "fields", "message"),
+    [
+        ("mobilenet_v1", {"depth_multiplier": 0.25}, "does not support lora_rank=2; omit it"),
+        ("bit", {"depths": [1], "hidden_sizes": [128]}, "subclasses and grouped convolutions"),
+    ],
+)
+def test_model_without_support_for_adapters_names_that_cause(
+    tmp_path, architecture, fields, message
+):
+    transformers, directory = import_library("transformers"), tmp_path / "model"
+    config = transformers.AutoConfig.for_model(architecture, **fields)
+    transformers.AutoModelForImageClassification.from_config(config).save_pretrained(directory)
+    transformers.CLIPImageProcessorPil(size=32, crop_size=32).save_pretrained(directory)
+    with pytest.raises(TaskError, match=message):
+        import_options(directory, lora_rank=2)

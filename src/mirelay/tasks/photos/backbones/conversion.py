@@ -59,9 +59,14 @@ def import_model(
             mean=[round(value, 6) for value in pretrained.mean],
             std=[round(value, 6) for value in pretrained.std],
         )
+        images = torch.zeros(1, 3, size, size)
+        with report_library_errors(f"{name} does not support image_size={size}"), torch.no_grad():
+            pretrained.model.eval()(images)
         model = configure_tuning(pretrained.model, options).eval()
-    with report_library_errors(f"{name} does not support image_size={size}"), torch.no_grad():
-        model(torch.zeros(1, 3, size, size))
+    if rank := options.lora_rank:
+        action = f"{name} does not support lora_rank={rank}; omit it. With adapters, it raises"
+        with report_library_errors(action), torch.no_grad():
+            model(images)
     safetensors.torch.save_model(model, str(checkpoint))
     return fields
 

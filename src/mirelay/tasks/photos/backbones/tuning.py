@@ -25,7 +25,8 @@ def configure_tuning(model: nn.Module, options: PhotoClassOptions) -> nn.Module:
     if not (target_names := [name for name, layer in layers.items() if layer in selected]):
         raise TaskError(
             f"lora_rank={options.lora_rank} requires a linear or convolutional layer in "
-            f"trainable_modules={list(options.trainable_modules)}"
+            f"trainable_modules={list(options.trainable_modules)}, besides the output layer; "
+            "nn.Conv2d's subclasses and grouped convolutions cannot have adapters"
         )
     peft = import_extra("peft")
     config = peft.LoraConfig(
