@@ -94,12 +94,13 @@ async def test_deleted_snapshot_directory_is_recreated(network, tmp_path):
     assert (await network.fetch_raw(0, "/v1/versions/3/weights")).status == 200
 
 
-async def test_replay_with_a_wrong_hash_does_not_end_the_replica(network, monkeypatch):
+@pytest.mark.parametrize("error_type", [ValueError, MemoryError])  # A wrong hash; a memory limit.
+async def test_failed_replay_does_not_end_the_replica(network, monkeypatch, error_type):
     directory, failed_directories = network.get_data_directory(0), set()
 
     def fail_write(cache, weights_hash):
         failed_directories.add(cache.directory)
-        raise ValueError("weights have another hash")
+        raise error_type("the replay has failed")
 
     async def have_both_failed():
         assert not network.replicas.tasks[0].done()

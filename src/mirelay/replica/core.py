@@ -4,6 +4,7 @@ The host delivers time, peer messages and requests, then calls `advance` and car
 effects. The process runtime and the deterministic simulator are both such hosts.
 """
 
+import contextlib
 import random
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from typing import cast
 import msgspec
 from msgspec.structs import replace
 
+from mirelay.consensus.errors import HistoryConflictError
 from mirelay.consensus.log import LogWrite
 from mirelay.consensus.messages import (
     AppendReply,
@@ -241,7 +243,9 @@ class ReplicaCore:
     def _resume_appending(self, now_ms: int) -> None:
         self._update_acknowledgment_limit()
         if request := self._append_filter.take_complete_request():
-            self.receive_message(request, now_ms)
+            # The caller cannot report a conflict, which the leader's retransmission repeats.
+            with contextlib.suppress(HistoryConflictError):
+                self.receive_message(request, now_ms)
 
     def record_lost_blob(self, blob_hash: str) -> None:
         self.inventory.record_lost(blob_hash)

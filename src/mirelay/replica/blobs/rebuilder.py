@@ -24,7 +24,7 @@ from mirelay.storage.files import TEMPORARY_SUFFIX, recreate_directory
 from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path
 
 # `ValueError` means that an input changed after its verification, or that memory is faulty.
-REBUILD_ERRORS = (BlobUnavailableError, OSError, ValueError)
+REBUILD_ERRORS = (BlobUnavailableError, MemoryError, OSError, ValueError)
 _DOWNLOAD_TIMEOUT_S = 10.0
 _SCAN_BATCH_LENGTH = 64
 
