@@ -173,3 +173,18 @@ def test_constant_latency_is_no_outage(latency_ms):
         harness.send_poll(harness.other, reply.time_ms)
         harness.run_for(harness.scheduler.compute_hold_ms(harness.other))
     assert harness.get_outcome(harness.turn) == CHARGED
+
+
+@pytest.mark.parametrize("is_outage", [True, False])
+def test_outages_do_not_count_as_failures_of_called_devices(is_outage):
+    """Without the replicas' evidence, the silence of every called device is no excuse."""
+    harness = Harness(account_count=2)
+    account_id = harness.accounts[0]
+    for _ in range(2):
+        harness.run_for(500, unready=harness.accounts)
+        assert account_id in harness.scheduler.calls
+        if is_outage:
+            harness.clock.record_disruption()
+        harness.run_for(3000)
+        assert account_id not in harness.scheduler.calls
+    assert harness.scheduler.presence.is_deferred(account_id) != is_outage

@@ -102,7 +102,9 @@ class CallList:
                     self._presence.record_failures(account_id, 1)
             elif device is None or device.presence.latency_ms > self._max_latency_ms:
                 del self._calls[account_id]
-                self._presence.record_failures(account_id, 1)
+                last_poll_ms = self._presence.get_last_poll_ms(account_id)
+                if device is not None or not self._leases.has_outage_since(last_poll_ms):
+                    self._presence.record_failures(account_id, 1)
             elif (
                 call.skipped_ms is not None
                 and call.skipped_ms < expired_ms

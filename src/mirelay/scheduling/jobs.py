@@ -45,7 +45,7 @@ class JobTable:
         self._job_states: dict[str, _JobState] = {}
         self._last_poll_ms: dict[int, int] = {}
         self._start_ms = state.time_ms
-        self._gate_durations = GateDurations()
+        self._gate_durations, self._audit_durations = GateDurations(), GateDurations()
 
     def list_online_validators(self, time_ms: int) -> set[int]:
         return {
@@ -126,17 +126,19 @@ class JobTable:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
         interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
-        indexes -= self._gate_durations.find_slow_validators(
-            indexes,
-            time_ms,
-            max(interval_ms, _VALIDATOR_TIMEOUT_MS),
-            tries_unmeasured=job.kind is JobKind.GATE,
+        limit_ms, gates = max(interval_ms, _VALIDATOR_TIMEOUT_MS), self._gate_durations
+        indexes -= gates.find_slow_validators(
+            indexes, time_ms, limit_ms, tries_unmeasured=job.kind is JobKind.GATE
         )
         if job.kind is JobKind.GATE:
             is_shared = len(state.unaudited_turns) <= _MAX_SHARED_BACKLOG
             indexes = (indexes & audit_indexes if is_shared else indexes - audit_indexes) or indexes
             return validator_index in (indexes & gate_indexes or indexes)
         if job.kind is JobKind.AUDIT:
+            slow_indexes = gates.find_slow_auditors(
+                self._audit_durations, indexes, time_ms, limit_ms
+            )
+            indexes = indexes - slow_indexes or indexes
             indexes = indexes & audit_indexes or indexes
         indexes = indexes - gate_indexes or indexes
         return validator_index in (indexes - audit_indexes or indexes)
@@ -154,10 +156,11 @@ class JobTable:
             job.job_id: self._job_states.get(job.job_id) or _JobState(job, time_ms, time_ms)
             for job in _list_jobs(self._state)
         }
+        durations = {JobKind.GATE: self._gate_durations, JobKind.AUDIT: self._audit_durations}
         for job_id, item in previous_states.items():
-            is_closed_gate = item.job.kind is JobKind.GATE and job_id not in self._job_states
-            if is_closed_gate and item.validator_index is not None:
-                self._gate_durations.record_gate(item.validator_index, item.changed_ms, time_ms)
+            is_measured = item.job.kind in durations and job_id not in self._job_states
+            if is_measured and item.validator_index is not None:
+                durations[item.job.kind].record_gate(item.validator_index, item.changed_ms, time_ms)
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
             timeout_ms = self._state.get_terms(job_state.job.turn).gate_timeout_ms

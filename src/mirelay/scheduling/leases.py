@@ -79,6 +79,10 @@ class LeaseTable:
         """Return when the newest network fault began. A device may have exited unnoticed since."""
         return max(self._clock.disrupted_ms, self._outage_start_ms)
 
+    def has_outage_since(self, time_ms: int) -> bool:
+        """Only the replicas' own evidence counts: a group with every call can cause a silence."""
+        return self._clock.disrupted_ms >= time_ms
+
     def compute_hold_ms(self) -> int:
         """Return how long the leader may hold a poll that arrives now."""
         hold_ms = min(self._get_min_lease_ms() // 4, MAX_WAIT_MS)

@@ -121,6 +121,9 @@ class PresenceTable:
         refusal = find_poll_refusal(self._state, account_id, device.presence.client_version)
         return None if refusal else device
 
+    def get_last_poll_ms(self, account_id: str) -> int:
+        return self._devices[account_id].last_poll_ms
+
     def record_failures(self, account_id: str, count: int) -> None:
         """Record wasted calls or turns. From the second one on, defer the account.
 

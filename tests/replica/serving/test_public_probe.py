@@ -18,10 +18,10 @@ async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_coun
     async def answer_probe(request):
         if int(request.path.split("/")[1]) not in ports.reachable_ids:
             request.transport.abort()
-        return web.Response()
+        return web.json_response({"is_serving": True, "leader_id": own_id} | ports.status_fields)
 
-    async def is_probe_failing(*reachable_ids):
-        ports.reachable_ids = reachable_ids
+    async def is_probe_failing(*reachable_ids, **status_fields):
+        ports.reachable_ids, ports.status_fields = reachable_ids, status_fields
         await probe.update_reachability()
         return core.proposer.scheduler.is_public_probe_failing
 
@@ -40,6 +40,9 @@ async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_coun
         assert not await is_probe_failing()
         assert not await is_probe_failing(*range(replica_count))
         assert await is_probe_failing()
+        # Such a replica answers, but passes no challenge to this leader.
+        assert await is_probe_failing(*range(replica_count), is_serving=False)
+        assert await is_probe_failing(*range(replica_count), leader_id=None)
         assert await is_probe_failing(own_id) == (replica_count > 1)
         assert not await is_probe_failing((own_id + 1) % replica_count)
         if replica_count > 1:  # The only peer whose URL has ever answered stops reporting.

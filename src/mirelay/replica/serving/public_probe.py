@@ -6,6 +6,7 @@ import logging
 from typing import NoReturn
 
 import aiohttp
+import msgspec
 
 from mirelay.protocol.network import Role
 from mirelay.replica.core import ReplicaCore
@@ -14,6 +15,15 @@ from mirelay.replica.runtime import get_monotonic_ms
 _INTERVAL_S = 0.5
 _TIMEOUT = aiohttp.ClientTimeout(total=2.0)
 
+
+class _Status(msgspec.Struct):
+    """The fields of `ReplicaStatus` that every release sends."""
+
+    is_serving: bool
+    leader_id: int | None = None
+
+
+_STATUS_DECODER = msgspec.json.Decoder(_Status)
 _logger = logging.getLogger(__name__)
 
 
@@ -64,11 +74,17 @@ class PublicProbe:
         return any(await asyncio.gather(*map(self._probe_url, urls)))
 
     async def _probe_url(self, url: str | None) -> bool:
-        """Each probe has a new connection, which a stateful firewall treats like a client's."""
-        with contextlib.suppress(aiohttp.ClientError, OSError):
+        """Return whether a challenge that is sent to `url` would reach the leader.
+
+        Each probe has a new connection, which a stateful firewall treats like a client's.
+        """
+        with contextlib.suppress(aiohttp.ClientError, OSError, msgspec.DecodeError):
             async with self._session.get(
                 f"{url}/v1/replica", headers={"Connection": "close"}, timeout=_TIMEOUT
-            ):
+            ) as response:
                 self._answered_urls.add(url)
-                return True
+                if not response.ok:  # An overloaded replica still forwards some requests.
+                    return True
+                status = _STATUS_DECODER.decode(await response.read())
+                return status.is_serving and status.leader_id == self._core.node.leader_id
         return False
