@@ -21,6 +21,9 @@
 - A successful read from the leader no longer ends the forwarding, and reads avoid that replica meanwhile.
 - After a read of over 0.3 s, a called device searches the nearest replica again. That was the suspected mechanism.
 
+**After the fix,** with the lease of 8 s, no turn paid or was voided in 12 recorded onsets (8 at 10 kB/s, 4 at 20), or in 8 more at 10 kB/s with unmodified programs and pauses
+that outlast the forwarding. The chain made 10 to 20 versions during each 9 s, instead of 1 to 5. All 13 processes shared four cores of a busy machine.
+
 **Rejected.** An excuse for slow polls, which a staller can imitate. A shorter hold at the leader would not move any traffic.
 
 **Cost.** A late poll costs a request and a handshake at each replica. If `lease_ms` exceeds both the slack and 4 s, unlike the defaults, a ready device replaces a held poll, and its connection,

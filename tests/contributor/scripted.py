@@ -64,6 +64,16 @@ class ScriptedContributor(Contributor):
         return len(UsedExamples(self.device.directory).ids)
 
 
+class CrashingContributor(ScriptedContributor):
+    """Raises `InterruptedError` at the start of its turn, which stays pending."""
+
+    async def start_session(self, turn):
+        raise InterruptedError
+
+    async def sign_off(self):
+        pass
+
+
 class HeldTraining:
     """A `before_step` function that waits until the test releases it."""
 

@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import contextlib
+import contextvars
 import os
 import sys
 from types import SimpleNamespace
@@ -95,3 +96,30 @@ def test_unsupported_setting_names_the_variable(monkeypatch, setting):
     monkeypatch.setenv("HTTPS_PROXY", setting)
     with use_system_proxies(), pytest.raises(ProxySettingError, match="HTTPS_PROXY must"):
         find_proxy("https://replica.test")
+
+
+@pytest.mark.parametrize(
+    ("setting", "credentials"),
+    [
+        ("mina:gr%C3%BC%C3%9Fe", "mina:grüße".encode()),
+        ("мина:пароль€", "мина:пароль€".encode()),
+        ("mina:%FC%40%25%2541", b"mina:\xfc@%%41"),
+        (":secret", b":secret"),
+    ],
+)
+async def test_proxy_receives_the_bytes_of_the_credentials(
+    proxy, network, monkeypatch, setting, credentials
+):
+    state = await network.create_account()
+    monkeypatch.setenv("HTTPS_PROXY", os.environ["HTTPS_PROXY"].replace("user:secret", setting))
+    with use_system_proxies():
+        async with state.create_client(timeout_s=5) as client:
+            await client.get_status()
+    assert b"Basic %s\r\n" % base64.b64encode(credentials) in proxy.requests[0]
+
+
+def test_plain_call_enables_the_proxy(monkeypatch):
+    monkeypatch.setenv("HTTPS_PROXY", "proxy.test:3128")
+    context = contextvars.copy_context()
+    context.run(use_system_proxies)
+    assert str(context.run(find_proxy, "https://replica.test")) == "http://proxy.test:3128"

@@ -6,7 +6,7 @@ from mirelay.cli import sessions
 from mirelay.client import confirmed_reads, network_client
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.contributor.requirements import Limits
-from tests.contributor.scripted import ScriptedContributor
+from tests.contributor.scripted import CrashingContributor
 
 
 async def verify_after_crash(state):
@@ -37,13 +37,6 @@ async def test_start_without_a_turn_requires_a_majority(network, monkeypatch):
 
 async def test_pending_turn_resumes_without_a_majority(network, monkeypatch):
     state = await network.create_account()
-
-    class CrashingContributor(ScriptedContributor):
-        async def start_session(self, turn):
-            raise InterruptedError
-
-        async def sign_off(self):
-            pass
 
     with pytest.raises(InterruptedError):
         await network.contribute(state, contributor_type=CrashingContributor)

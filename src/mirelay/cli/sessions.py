@@ -113,6 +113,8 @@ class Session:
 
     def prepare_data(self, task: TaskSpecification, min_photo_count: int = 0) -> None:
         """Index photos before the wait in the queue, because that can take longer than a call."""
+        if self._has_pending_turn:  # Its lease is running, and the trainer loads the index too.
+            return
         options = msgspec.json.decode(task.options_json)
         index_with_progress(task.name, options, self._data, min_photo_count, is_contributed=True)
 

@@ -291,8 +291,9 @@ class Contributor(Worker):
                 return
             if attempt_index == 1:
                 _logger.warning(
-                    "This machine or its uplink is too slow for the deadline of a turn. It takes "
-                    "no turn, at no cost, until a later measurement fits. Run `mirelay check`."
+                    "This machine, the disk of DATA or the uplink is too slow for the deadline of "
+                    "a turn. It takes no turn, at no cost, until a later measurement fits. Run "
+                    "`mirelay check`."
                 )
             if attempt_index:
                 await asyncio.sleep(parameters.turn_duration_ms / 1000)

@@ -24,8 +24,9 @@ class TurnBudget:
     interval_ms: int = 1
     pipeline_depth: int = 1
     max_step_count: int = 1
+    required_step_count: int = 1  # Fewer would publish a delta of too few private examples.
     byte_count: int = 1
-    startup_ms: float = 0  # The start of the session and its first step.
+    startup_ms: float = 0  # The scan of the data, the start of the session and the required steps.
     step_ms: float = 0
     encode_ms: float = 0
     downlink_bytes_per_s: float | None = None  # None if it is not measured.
@@ -76,7 +77,13 @@ class Pacer:
 
     @property
     def has_enough_steps(self) -> bool:
-        return self.step_count >= min(MIN_STEP_COUNT, self.budget.max_step_count)
+        min_count = min(MIN_STEP_COUNT, self.budget.max_step_count)
+        return self.step_count >= max(min_count, self.budget.required_step_count)
+
+    @property
+    def missing_step_count(self) -> int:
+        """The steps without which the result must not be submitted."""
+        return max(self.budget.required_step_count - self.step_count, 0)
 
     def record_step(self, duration_ms: float) -> None:
         self.step_count += 1
@@ -94,6 +101,8 @@ class Pacer:
 
     def should_holder_train(self, due_in_ms: float, slack_ms: float) -> bool:
         """Call it after the first step on the head."""
+        if self.missing_step_count:
+            return True
         if not self.has_enough_steps:
             max_upload_ms = _MIN_HOLD_SHARE * self.budget.interval_ms  # The slowest supported link.
             upload_ms = min(MIN_BYTE_SHARE * self.budget.upload_ms, max_upload_ms)

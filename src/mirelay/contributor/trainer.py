@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 import time
 from pathlib import Path
 
@@ -23,18 +24,23 @@ from mirelay.tasks.backend_selection import (
 )
 from mirelay.tasks.example_ids import list_example_ids, resolve_aliases
 from mirelay.tasks.heap import release_freed_memory, retain_freed_memory
+from mirelay.tasks.memory_guard import limit_model_memory
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import Dataset, ExampleIds, Indices
+from mirelay.tasks.task import Dataset, ExampleIds, Indices, MinimumTurnTask
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
 from mirelay.weights.segment import get_turn_byte_budget
+
+# A turn scans the data before its session, and may first wait for the periodic scan of its call.
+_STARTUP_SCAN_COUNT = 2
+_STEP_MARGIN = 1.5  # A turn that misses its `required_step_count` is withdrawn for a fee.
 
 _logger = logging.getLogger(__name__)
 
@@ -97,17 +103,23 @@ class Trainer:
     def warm_up(self, terms: TurnTerms) -> TurnBudget:
         """Select the backend, and time a step and an encoding, before a deposit is locked."""
         weights = self.runner.create_initial_weights(0)
-        self.select_backend(weights)
+        with limit_model_memory():
+            self.select_backend(weights)
+        scan_start_time = time.monotonic()
+        self.read_data_stamps()
         session_start_time = time.monotonic()
         budget = self.start_session(HeldVersion(0, weights.compute_hash(), weights), terms)
-        self.run_step()  # The first step also creates the optimizer's state.
+        with limit_model_memory():
+            self.run_step()  # The first step also creates the optimizer's state.
         start_time = time.monotonic()
         self.run_step()
         step_end_time = time.monotonic()
         self.encode_result(0, self.finish_session(), byte_share=1.0)
+        scan_s = _STARTUP_SCAN_COUNT * (session_start_time - scan_start_time)
+        steps_s = _STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
         budget = dataclasses.replace(
             budget,
-            startup_ms=1000 * (start_time - session_start_time),
+            startup_ms=1000 * (scan_s + start_time - session_start_time + steps_s),
             step_ms=1000 * (step_end_time - start_time),
             encode_ms=1000 * (time.monotonic() - step_end_time),
         )
@@ -135,8 +147,14 @@ class Trainer:
             pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
             max_step_count=step_count,
+            required_step_count=min(self._count_required_steps(), step_count),
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
         )
+
+    def _count_required_steps(self) -> int:
+        task = self.runner.task
+        example_count = task.min_example_count if isinstance(task, MinimumTurnTask) else 1
+        return max(math.ceil(example_count / self.recipe.batch_size), 1)
 
     def run_step(self) -> None:
         run_recipe_step(self.session, self.recipe, self.base.version)

@@ -155,8 +155,14 @@ class TurnMachine:
     def _is_out_of_time(self, reply: PresenceReply) -> bool:
         """Ledger time stands still during an outage, so only a reply can show that it is late."""
         due_ms, deadline_ms = self.turn.due_ms, self.turn.deadline_ms
-        if due_ms is None or deadline_ms is None or self._base_version == self.turn.parent_version:
+        if due_ms is None or deadline_ms is None:
             return False
+        if self._base_version == self.turn.parent_version:
+            pacer = self.pacer
+            if pacer is None or not pacer.step_count or not pacer.missing_step_count:
+                return False
+            # One slow step says little about the next ones, so only the deadline ends the turn.
+            return reply.time_ms + pacer.step_ms > deadline_ms
         return reply.time_ms > due_ms + LATE_TRAINING_SHARE * (deadline_ms - due_ms)
 
     def _plan_training(self, pacer: Pacer, now_ms: float, time_ms: float, position: int) -> None:

@@ -53,6 +53,14 @@ def assess_data(result: PracticeResult) -> Finding:
 
 def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
     step_share, slack_s = result.step_count / result.full_step_count, parameters.slack_ms / 1000
+    if result.shortest_turn_s > (deadline_s := parameters.interval_ms / 1000 + slack_s):
+        return Finding(
+            "Speed",
+            Verdict.FAILED,
+            f"The scan of DATA and the fewest steps of a turn need {result.shortest_turn_s:.1f} s "
+            f"({deadline_s:g} s allowed).",
+            "Use fewer files or a local disk, plug in, or allow more --threads.",
+        )
     min_step_count = min(MIN_STEP_COUNT, result.full_step_count)
     detail = (
         f"{result.step_count} steps ({result.full_step_count} are typical) on {result.backend}, "

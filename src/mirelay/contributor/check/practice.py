@@ -21,6 +21,7 @@ class PracticeResult(Message, frozen=True):
     training_s: float
     checking_s: float  # Encoding and the self-check.
     backend: str
+    shortest_turn_s: float = 0.0  # The scan of the data, the required steps and the encoding.
 
 
 class PracticeTurn(Worker):
@@ -33,6 +34,8 @@ class PracticeTurn(Worker):
         """Raise `InsufficientDataError` before the download, if the data is too small."""
         await self.used_examples.update_from_lineage(self.client)
         await self.load_trainer()
+        if self._shortest_turn_ms > (await self.client.get_parameters()).interval_ms:
+            await self.measure_practice_budget()  # The first measurement includes imports.
         await self.follower.obtain_version((await self.client.get_head()).version)
         trainer, head, terms = self.trainer, self.follower.head, await fetch_terms(self.client)
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
@@ -58,7 +61,12 @@ class PracticeTurn(Worker):
             training_s=training_s,
             checking_s=time.monotonic() - start_time - training_s,
             backend=str(trainer.runner.training_backend),
+            shortest_turn_s=self._shortest_turn_ms / 1000,
         )
+
+    @property
+    def _shortest_turn_ms(self) -> float:
+        return self.practice_budget.startup_ms + self.practice_budget.encode_ms
 
     def _check_result(self) -> None:
         trainer = self.trainer

@@ -9,7 +9,6 @@ from mirelay.contributor.check.link_probe import measure_link
 from mirelay.contributor.check.practice import PracticeResult, PracticeTurn
 from mirelay.contributor.check.resources import (
     measure_available_disk_bytes,
-    measure_available_memory_bytes,
     measure_peak_memory_bytes,
 )
 from mirelay.contributor.requirements import Limits, Requirements
@@ -20,6 +19,7 @@ from mirelay.protocol.overview import WaitEstimate
 from mirelay.protocol.pages import PaySummary
 from mirelay.protocol.stalls import Stall
 from mirelay.protocol.types import Message
+from mirelay.tasks.available_memory import measure_available_memory_bytes
 
 
 class ReadinessReport(Message, frozen=True):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import shutil
 import sys
-from pathlib import Path
 
 import psutil
 
@@ -12,11 +11,10 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.check import findings
 from mirelay.contributor.requirements import LimitError, Requirements
 from mirelay.contributor.state import StateDirectory
+from mirelay.tasks.available_memory import measure_available_memory_bytes
 
 if sys.platform != "win32":
     import resource
-
-_CONTAINER_MEMORY_PATH = Path("/sys/fs/cgroup/memory.max")
 
 
 async def require_resources(client: NetworkClient, directory: StateDirectory) -> None:
@@ -42,19 +40,6 @@ async def require_segment_space(directory: StateDirectory, segment_bytes: int) -
             f"Disk: {directory.path} has {free_bytes} free bytes, and each version of a turn needs "
             f"{segment_bytes}. Free some space, or move the --directory to another drive."
         )
-
-
-def measure_available_memory_bytes() -> int:
-    """The memory of this process counts as available."""
-    usage = psutil.Process().memory_info()
-    limits = [psutil.virtual_memory().available + usage.rss]
-    if sys.platform != "win32":
-        address_bytes = resource.getrlimit(resource.RLIMIT_AS)[0]
-        if address_bytes != resource.RLIM_INFINITY:
-            limits.append(address_bytes - usage.vms + usage.rss)
-    with contextlib.suppress(OSError, ValueError):  # Without a limit, the file contains "max".
-        limits.append(int(_CONTAINER_MEMORY_PATH.read_text()))
-    return int(min(limits))
 
 
 def measure_peak_memory_bytes() -> int:

@@ -1,0 +1,96 @@
+"""What every turn must do is measured before a deposit, and never skipped."""
+
+import dataclasses
+import time
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from mirelay.cli import sessions
+from mirelay.contributor import effects
+from mirelay.contributor.check import findings
+from mirelay.contributor.requirements import Limits
+from mirelay.contributor.trainer import Trainer
+from mirelay.contributor.turn_machine import StopMode
+from mirelay.contributor.work import fetch_terms
+from mirelay.protocol.api import QueueState
+from mirelay.protocol.commands import WithdrawalCause
+from tests.contributor.scripted import CrashingContributor
+from tests.contributor.test_core import Device
+from tests.contributor.test_findings import RESULT, TERMS
+
+
+def create_holder(**times):
+    device = Device()
+    budget = device.results[effects.StartSession]
+    device.results[effects.StartSession] = dataclasses.replace(budget, required_step_count=32)
+    device.become_holder(**times)
+    return device
+
+
+@pytest.fixture
+async def trainer(network):
+    task = (await network.client.get_genesis()).task
+    trainer = Trainer(task, None, network.create_options().data_path)
+    trainer.select_examples(np.empty(0, np.uint64))
+    return trainer
+
+
+def test_late_holder_runs_the_required_steps():
+    device = create_holder(due_in_ms=5000)
+    device.run_effects()
+    assert len(device.step_versions) == 32
+    assert device.find_effect(effects.EncodeResult)
+
+
+@pytest.mark.parametrize("cause", [WithdrawalCause.STOPPED, WithdrawalCause.OUT_OF_TIME])
+def test_holder_without_the_required_steps_withdraws(cause):
+    device = create_holder(due_in_ms=10_000, slack_ms=10_500)
+    device.run_effects(20_000 if cause is WithdrawalCause.OUT_OF_TIME else 9000)
+    if cause is WithdrawalCause.STOPPED:
+        device.core.request_stop(StopMode.ORDERLY)
+    device.receive_reply(QueueState.ASSIGNED, turn=device.core.turn)
+    assert device.find_effect(effects.Withdraw).cause is cause
+
+
+async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, trainer):
+    trainer.runner.task.min_example_count = 300
+    budget = trainer.warm_up(await fetch_terms(network.client))
+    assert budget.required_step_count * trainer.recipe.batch_size >= 300
+    assert budget.startup_ms > (budget.required_step_count - 1) * budget.step_ms > 0
+
+
+async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypatch):
+    delay_s, get_time = 0, time.monotonic
+
+    def scan_slowly():
+        nonlocal delay_s
+        delay_s += 1000
+
+    terms = await fetch_terms(network.client)
+    with monkeypatch.context() as patch:
+        patch.setattr(trainer, "read_data_stamps", scan_slowly)
+        patch.setattr(time, "monotonic", lambda: get_time() + delay_s)
+        assert trainer.warm_up(terms).startup_ms > 1_000_000
+
+
+def test_check_fails_if_the_shortest_turn_exceeds_the_deadline():
+    finding = findings.assess_speed(replace(RESULT, shortest_turn_s=291.0), TERMS)
+    assert finding.verdict is findings.Verdict.FAILED
+
+
+async def test_restart_during_a_turn_polls_before_it_indexes(network, monkeypatch):
+    async def count_indexings():
+        paths = []
+        monkeypatch.setattr(sessions, "index_with_progress", lambda *_, **__: paths.append(1))
+        with state.lock_device() as device:
+            session = sessions.Session(device, state.path, None, Limits())
+            session.prepare_data(await session.verify_contribution(None))
+        return len(paths)
+
+    state = await network.create_account()
+    assert await count_indexings() == 1
+    with pytest.raises(InterruptedError):
+        await network.contribute(state, contributor_type=CrashingContributor)
+    assert await count_indexings() == 0
