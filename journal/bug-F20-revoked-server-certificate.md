@@ -27,7 +27,7 @@ majority reports. A validator has no such command, so it stores nothing.
 
 **Rejected.** Generations in the invite would protect newcomers, but the previous release refuses an invite with another field.
 
-**What remains.** A client that has reached no current replica since the replacement can get false reads from the revoked server.
+**What remains.** A client that can reach no current replica, and has not since the replacement, can get false reads from the revoked server (see the end).
 If it reaches that server and only one current replica, the server can make it refuse both, until `accept-restore`.
 
 **Cost.** One request to each replica for each replacement that a client learns, which takes up to 4 s if an address is silent. A
@@ -51,3 +51,17 @@ reproduction `withdraw_learns_no_replacement`). While three replicas moved one a
 
 **An independent, model-run attempt to break the fix** also showed that `accept-restore` found no majority after a restore had lost
 two moves. [F381](bug-F381-restore-keeps-lost-addresses.md) has the fix, and the case that remains.
+
+## Newcomers
+
+A newcomer, a command with `--invite`, and a client that had been offline trusted whichever server answered first, also while current replicas were reachable.
+
+- Fix: before its first request, every public client asks all replicas for their status, and waits for a majority that has a leader, or for 2 s. If any announces a replacement that it does not know, it learns
+  the revocations first. Only a `contribute` that resumes a turn, and the simulation's light clients, skip this.
+- A majority's confirmation is repeated if the client learned of a revocation during it.
+- A related site: a revoked server could name itself as the successor of the others, and then answer as a majority. A status must now come with the certificate of the replica that it names.
+- Cost: one status request and one handshake at each replica for each client object, and up to 2 s if a majority is silent. The commands that confirm their reads already had those handshakes.
+- Tests: `tests/end_to_end/test_revoked_servers.py`. Its first test was the expected failure.
+
+**No client can fix the rest.** If only the revoked server is reachable, its answers are exactly those that it gave as an honest minority before the replacement. Refusing them would end all reads and turns on a minority, which
+the promises allow. Generations in the invite would help only those who got a new invite. The commands that need a majority fail. `test_isolated_newcomer_refuses_a_revoked_certificate` is the expected failure.

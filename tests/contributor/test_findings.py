@@ -47,27 +47,17 @@ def test_link_verdicts_at_200_million_parameters(
 
 def test_disk_limit_that_the_remedy_names_is_accepted(requirements):
     min_bytes, default_bytes = requirements.min_disk_bytes, requirements.compute_disk_bytes(None)
-    finding = findings.assess_disk(default_bytes, min_bytes, available_bytes=4 * 10**9)
+    finding = findings.assess_disk(default_bytes, min_bytes, available_bytes=3 * 10**9)
     disk_bytes = round(float(finding.remedy.split("--max-disk ")[1].split(",")[0]) * 1e9)
     requirements.check_limits(Limits(disk_bytes=disk_bytes))
     assert finding.verdict is Verdict.WARNING
-    assert requirements.compute_disk_bytes(disk_bytes) == disk_bytes < 4 * 10**9
+    assert requirements.compute_disk_bytes(disk_bytes) == disk_bytes < 3 * 10**9
 
 
-@pytest.mark.parametrize(
-    "size_bytes",
-    [
-        8_000_000,
-        pytest.param(
-            800_000_000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="F334: two more copies spill to disk"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("size_bytes", [8_000_000, 800_000_000])
 def test_four_times_the_size_of_the_model_is_enough_disk(size_bytes):
     terms = replace(TERMS, max_upload_bytes=size_bytes // 4)
     genesis = create_genesis(1, terms)
     genesis = replace(genesis, weights=replace(genesis.weights, size_bytes=size_bytes))
     assert Requirements(genesis, terms).min_disk_bytes <= 4 * size_bytes
+    assert Requirements(genesis, terms).compute_disk_bytes(None) <= 4 * size_bytes

@@ -41,3 +41,18 @@ async def test_turn_after_failed_probes_assumes_the_slowest_uplink(network, monk
     await network.contribute(await network.create_account(), contributor_type=RecordingContributor)
     assert len(replica_ids) >= 3
     assert MIN_BYTE_SHARE * budgets[0].upload_ms == pytest.approx(budgets[0].interval_ms / 2)
+
+
+async def test_turn_is_withdrawn_after_a_local_error(network):
+    state, check_count = await network.create_account(), 0
+
+    class FailingContributor(ScriptedContributor):
+        async def check_result(self, turn, result):
+            nonlocal check_count
+            check_count += 1
+            raise OSError("No space left on device")
+
+    with pytest.raises(OSError, match="No space left"):
+        await network.contribute(state, contributor_type=FailingContributor)
+    assert check_count == 1
+    assert (await network.wait_for_turn(1)).settlement.reason_code == "withdrawn"

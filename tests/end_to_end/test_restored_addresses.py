@@ -1,6 +1,7 @@
 """`accept-restore` returns to the addresses that a lost replacement had overwritten."""
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.contributor.account import join_network
@@ -53,3 +54,12 @@ async def test_restore_on_the_original_machines_is_accepted(start_network, tmp_p
         *_, errors = await run_mirelay_process("validator", validator_path)
         assert "unknown task" in errors and not has_learned_urls(validator_config)
         await replace_running_replica(network, 1, "repeated")
+
+
+async def test_proxy_outage_stores_no_direct_address(start_network, tmp_path):
+    network, state = await start_network(3), StateDirectory(tmp_path / "account")
+    with reserve_replicas(1) as (proxy,):
+        invite = replace(network.invite, urls=(proxy.url, *network.invite.urls[1:]))
+        await join_network(state, invite, None)
+        assert await accept_restore(state) is None
+    assert state.load_current_invite() == invite

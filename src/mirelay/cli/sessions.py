@@ -134,8 +134,9 @@ class Session:
         self, turn_count: int | None, max_deposit: int | None, *, allow_battery: bool, as_json: bool
     ) -> None:
         max_deposit = max_deposit or self._agreed_deposit
-        # Only a pending turn passes `verify_contribution` unconfirmed. This prints no head version.
-        async with self._create_client(math.inf, allows_unconfirmed_start=True) as client:
+        # A pending turn cannot wait for a majority. This prints no head version.
+        client = self._create_client(math.inf, allows_unconfirmed_start=self._has_pending_turn)
+        async with client:
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)

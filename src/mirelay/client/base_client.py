@@ -7,7 +7,7 @@ import logging
 import ssl
 from collections import Counter
 from collections.abc import Callable
-from typing import Self
+from typing import Self, cast
 
 from mirelay.client.calls import Call, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
@@ -43,6 +43,7 @@ DEFAULT_TIMEOUT_S = 30.0
 _MEMBER_REFRESH_INTERVAL_S = 2.0
 _REBUILD_TIMEOUT_S = 600.0
 _BUSY_RETRY_DELAY_S = 2.0
+_ANNOUNCEMENT_TIMEOUT_S = 2.0  # After it, a client that reaches only a minority continues.
 # `learn_revocations` can wait twice for the silent address of a replaced replica.
 _FINAL_REFRESH_TIMEOUT_S = 3 * SILENCE_TIMEOUT_S
 
@@ -56,8 +57,8 @@ class BaseClient:
     `NetworkUnavailableError` after `timeout_s` seconds without progress (`math.inf`: never).
     No result is older than an earlier result, or than `min_index`, and a ledger that lacks an
     entry that the client saw causes `HistoryDivergedError`. `checkpoint_file` extends both across
-    restarts. If an earlier process could not complete that file, `async with` first requires the
-    confirmation of a majority, unless `allows_unconfirmed_start` is set.
+    restarts. Unless `allows_unconfirmed_start` is set, `async with` asks a majority for revoked
+    certificates, and requires its confirmation if an earlier process could not complete that file.
     Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
     Their old certificates are refused, with `generation_file` also after a restart.
     With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
@@ -85,6 +86,10 @@ class BaseClient:
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
+        # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
+        self._can_compare_servers = (
+            not is_internal and self.replica_count > 1 and invite.urls[0].startswith("https:")
+        )
         self._allows_unconfirmed_start = allows_unconfirmed_start
         self._membership = Membership(invite.urls, is_internal, on_urls_changed, generation_file)
         self._genesis: Genesis | None = None
@@ -163,6 +168,27 @@ class BaseClient:
         """The newest generation of each replica that this client knows of."""
         return self._membership.generations
 
+    async def _check_announcements(self) -> None:
+        """Any one server may have a revoked key, so hear from a majority before trusting one."""
+        current_count = 0
+        tasks = [
+            asyncio.create_task(self._call_replica(REPLICA_STATUS_CALL, replica_id))
+            for replica_id in range(self.replica_count)
+        ]
+        try:
+            for task in asyncio.as_completed(tasks, timeout=_ANNOUNCEMENT_TIMEOUT_S):
+                with contextlib.suppress(NetworkUnavailableError, RequestError, TimeoutError):
+                    status = await task
+                    current_count += status.is_serving and status.leader_id is not None
+                if 2 * current_count > self.replica_count:
+                    break
+        finally:
+            for other_task in tasks:
+                other_task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        if self._membership.may_lack_revocations:
+            await self.learn_revocations()
+
     async def learn_revocations(self) -> int:
         """Ask every replica, since any one may have a revoked key. Return how many answered."""
         reports = await self._fetch_generations()
@@ -204,6 +230,8 @@ class BaseClient:
         if not get_replica_generations(description.members) <= self.generations:
             await self.learn_revocations()  # They may include the server of `description`.
             description = await self._execute(call)
+        first_members = cast(Genesis, self._genesis).members
+        self._membership.record_earlier_urls(description.members, first_members, self.urls)
         self._membership.adopt_members(description.members, self._transport.urls)
         self.mirrors.update_urls(description)
         return description

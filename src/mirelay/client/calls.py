@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Generic, Protocol, runtime_checkable
+from typing import Any, Generic, Protocol, runtime_checkable
 
 import msgspec
 
@@ -18,6 +18,7 @@ class Response:
     replica_id: int
     headers: Mapping[str, str]
     body: bytes
+    peer_certificate: Mapping[str, Any] | None = None  # None without TLS.
 
 
 @dataclass(frozen=True)

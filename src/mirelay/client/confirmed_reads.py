@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Collection
 from typing import TYPE_CHECKING
 
@@ -27,10 +28,13 @@ async def confirm_current_view(
     deadline = time.monotonic() + timeout_s
     while True:
         try:
+            generations = Counter(client.generations)
             status = await _fetch_newest_status(client)
             # A follower applies an entry only after the leader has acknowledged it.
             index = status.applied_index if status.is_leader else status.last_index
             await client.get_network(min_index=index)
+            if client.generations != generations:
+                raise NetworkUnavailableError("A replaced replica may have been counted.")
             client.record_confirmation()
             return status.replica_id
         except NetworkUnavailableError as error:

@@ -2,14 +2,28 @@
 
 import ssl
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
+from typing import Any
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from mirelay.protocol.tls import NodeIdentity
 from mirelay.protocol.tls_connector import RevocationConnector
 from mirelay.protocol.tls_contexts import TrafficClass, get_public_client_context
+
+
+class CertifiedResponse(aiohttp.ClientResponse):
+    """Keeps the server's certificate, since a short response releases its connection at once."""
+
+    peer_certificate: Mapping[str, Any] | None = None
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        if connection.transport is None:
+            raise aiohttp.ServerDisconnectedError
+        self.peer_certificate = connection.transport.get_extra_info("peercert")
+        return await super().start(connection)
 
 
 class ConnectionPool:
@@ -57,6 +71,7 @@ class ConnectionPool:
     def _create_session(self) -> aiohttp.ClientSession:
         return aiohttp.ClientSession(
             connector=RevocationConnector(self._is_current),
+            response_class=CertifiedResponse,
             timeout=aiohttp.ClientTimeout(),
             auto_decompress=False,
             skip_auto_headers=("Accept-Encoding",),

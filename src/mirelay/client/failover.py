@@ -15,12 +15,14 @@ from collections import Counter
 from dataclasses import replace
 from typing import Any, Generic
 
-from mirelay.client.calls import Call, create_json_decoder
-from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.calls import Call, Response
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.replica_selector import NEAR_MARGIN_S, ReplicaSelector
 from mirelay.client.transport import AttemptError, Transport
 from mirelay.protocol.api import MAX_WAIT_MS, UNREACHABLE_HEADER, ReplicaStatus
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
+from mirelay.protocol.tls import get_peer_identity
 from mirelay.protocol.types import T
 
 HEDGE_DELAY_S = 0.5  # Below the shortest election, so that probes run when a leader appears.
@@ -30,7 +32,21 @@ _MAX_SHED_COUNT = 3  # Reset sockets after which a waiting client asks who leads
 _FORWARDING_PROBE_COUNT = 5  # Probes that must confirm a silent leader, which takes 1.3 s.
 _SLOW_READ_S = 0.3  # After a slower read, a called device searches the nearest replica again.
 
-REPLICA_STATUS_CALL = Call("GET", "/v1/replica", create_json_decoder(ReplicaStatus), is_local=True)
+_STATUS_DECODER = LenientDecoder(ReplicaStatus)
+
+
+def _decode_replica_status(response: Response) -> ReplicaStatus:
+    """One server must not count as a majority by answering at several URLs."""
+    status = _STATUS_DECODER.decode(response.body)
+    certificate = response.peer_certificate
+    if certificate and (index := get_peer_identity(certificate).index) != status.replica_id:
+        raise InvalidResponseError(
+            f"the certificate of replica {index} answers as replica {status.replica_id}"
+        )
+    return status
+
+
+REPLICA_STATUS_CALL = Call("GET", "/v1/replica", _decode_replica_status, is_local=True)
 
 
 class CallExecution(Generic[T]):

@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from mirelay.client.earlier_urls import EarlierUrls
 from mirelay.protocol.types import Message, Natural
 from mirelay.storage.files import lock_files, write_file_atomically
 
@@ -18,6 +19,7 @@ class _Content(Message, frozen=True):
 class GenerationFile:
     def __init__(self, directory: Path, name: str = "generations.json") -> None:
         self._path = directory / name
+        self.earlier_urls = EarlierUrls(directory)
 
     def load_generations(self) -> Counter[int]:
         try:

@@ -64,6 +64,23 @@ class Membership:
             except OSError as error:
                 _logger.warning("Cannot store the generations of replaced replicas: %s", error)
 
+    def record_earlier_urls(
+        self, members: Sequence[Member], first_members: Sequence[Member], urls: Sequence[str]
+    ) -> None:
+        """Call this before `adopt_members` overwrites `urls`."""
+        if self._generation_file is None:
+            return
+        first_urls = {item.index: item.url for item in first_members if item.role is Role.REPLICA}
+        earlier_urls = {
+            item.index: [url for url in (urls[item.index], first_urls.get(item.index)) if url]
+            for item in members
+            if item.role is Role.REPLICA and item.generation > 0 and item.index < len(urls)
+        }
+        try:
+            self._generation_file.earlier_urls.add_urls(earlier_urls)
+        except OSError as error:
+            _logger.warning("Cannot store the earlier URLs of replaced replicas: %s", error)
+
     def adopt_members(self, members: Sequence[Member], urls: list[str]) -> None:
         """Write the URLs of replaced replicas into `urls`, and have them stored."""
         self.members, self._replacement_count = members, count_replica_replacements(members)

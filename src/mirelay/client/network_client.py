@@ -79,8 +79,11 @@ class NetworkClient(BaseClient):
         async with contextlib.AsyncExitStack() as stack:
             await super().__aenter__()
             stack.push_async_exit(self)
-            if self.needs_confirmation and not self._allows_unconfirmed_start:
-                await self.require_confirmation()
+            if not self._allows_unconfirmed_start:
+                if self._can_compare_servers:
+                    await self._check_announcements()
+                if self.needs_confirmation:
+                    await self.require_confirmation()
             stack.pop_all()
         return self
 

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import cast
 
@@ -29,26 +30,49 @@ class Restore(msgspec.Struct, frozen=True):
 
 
 async def find_restored_urls(
-    invite: Invite, internal_context: ssl.SSLContext | None = None
+    invite: Invite,
+    internal_context: ssl.SSLContext | None = None,
+    *,
+    earlier_urls: Mapping[int, Sequence[str]] | None = None,
 ) -> tuple[str, ...]:
-    """Return `invite.urls`, with the ledger's URL for each replica that answers only there.
+    """Return `invite.urls`, with another URL for each replica that answers only there.
 
-    A stored URL can come from a replacement that the restore lost. `internal_context` has the
+    A stored URL can come from a replacement that the restore lost. The candidates are a replica's
+    `earlier_urls`, and then the ledger's URL. A replica that `earlier_urls` lacks was never
+    replaced, and keeps its URL, which may name a proxy that is down. `internal_context` has the
     client certificate if `invite.urls` are the internal ports.
     """
     urls, is_internal = list(invite.urls), internal_context is not None
     create_client = partial(NetworkClient, ssl_context=internal_context, is_internal=is_internal)
-    if unreachable_ids := await _find_unreachable_ids(invite, create_client):
+    if earlier_urls is None:
+        earlier_urls = dict.fromkeys(range(len(urls)), ())
+    missing_ids = await _find_unreachable_ids(invite, create_client) & earlier_urls.keys()
+
+    def create_invite(changes: Mapping[int, str]) -> Invite:
+        changed_urls = tuple(changes.get(index, url) for index, url in enumerate(urls))
+        return msgspec.structs.replace(invite, urls=changed_urls)
+
+    async def adopt_reachable_urls(candidates: Mapping[int, str | None]) -> None:
+        changes = {i: url for i in missing_ids if (url := candidates.get(i)) and url != urls[i]}
+        if changes:
+            unreachable_ids = await _find_unreachable_ids(create_invite(changes), create_client)
+            for index in changes.keys() - unreachable_ids:
+                urls[index] = changes[index]
+                missing_ids.remove(index)
+
+    for candidates in itertools.zip_longest(*earlier_urls.values()):
+        await adopt_reachable_urls(dict(zip(earlier_urls, candidates, strict=True)))
+    if missing_ids:
         with contextlib.suppress(NetworkUnavailableError):
-            async with create_client(invite, timeout_s=_MEMBERS_TIMEOUT_S) as client:
-                for member in (await client.get_network()).members:
-                    if member.role is Role.REPLICA and member.index in unreachable_ids:
-                        url = member.internal_url if is_internal else member.url
-                        urls[member.index] = url or urls[member.index]
-    if tuple(urls) != invite.urls:
-        restored_invite = msgspec.structs.replace(invite, urls=tuple(urls))
-        for index in await _find_unreachable_ids(restored_invite, create_client):
-            urls[index] = invite.urls[index]
+            async with create_client(create_invite({}), timeout_s=_MEMBERS_TIMEOUT_S) as client:
+                members = (await client.get_network()).members
+            await adopt_reachable_urls(
+                {
+                    member.index: member.internal_url if is_internal else member.url
+                    for member in members
+                    if member.role is Role.REPLICA
+                }
+            )
     return tuple(urls)
 
 

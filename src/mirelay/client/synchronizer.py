@@ -5,7 +5,7 @@ import itertools
 import math
 import re
 from collections import OrderedDict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import (
+    PARTIAL_SUFFIX,
     count_stored_bytes,
     download_blob,
     download_weights,
@@ -49,8 +50,13 @@ class WeightsSynchronizer:
         cache_size: int = 1,
         max_disk_bytes: int | None = None,
         copy_weights: Callable[[Weights], Weights] = Weights.copy,
+        count_copy_bytes: Callable[[int], int] = lambda snapshot_bytes: 0,
     ) -> None:
-        """`copy_weights` gives the memory in which a cached version is replayed. It may block."""
+        """`copy_weights` gives the memory in which a cached version is replayed. It may block.
+
+        `count_copy_bytes` returns how much of `max_disk_bytes` that function can occupy.
+        """
+        self._count_copy_bytes = count_copy_bytes
         self._copy_weights = copy_weights
         self._client = client
         self._directory = directory
@@ -136,9 +142,11 @@ class WeightsSynchronizer:
         # A client that follows the head would only wait for a mirror, which lags behind it.
         is_mirrored = base.weights_hash not in self._cache
         if base.weights_hash in self._cache:
+            await self._evict_files({})
             weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
         else:
-            await self._evict_files(base.version)
+            snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
+            await self._evict_files({self._get_snapshot_path(base): snapshot_bytes})
             weights = await self._download_snapshot(base)
         for index in reversed(range(base_index)):
             record, parent = lineage[index], lineage[index + 1]
@@ -225,7 +233,9 @@ class WeightsSynchronizer:
     async def _download_segments(
         self, version: int, references: Sequence[BlobReference], is_mirrored: bool = False
     ) -> list[bytes]:
-        await self._evict_files(version)
+        await self._evict_files(
+            {self._get_segment_path(version, blob): blob.size_bytes for blob in references}
+        )
         return [
             await download_blob(
                 self._client, blob, self._get_segment_path(version, blob), is_mirrored=is_mirrored
@@ -233,14 +243,17 @@ class WeightsSynchronizer:
             for blob in references
         ]
 
-    async def _evict_files(self, protected_version: int) -> None:
-        """Delete the files of the oldest versions, so that one more snapshot fits the limit."""
+    async def _evict_files(self, download_sizes: Mapping[Path, int]) -> None:
+        """Delete other files of the oldest versions, so that these downloads fit the limit."""
         snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
+        max_bytes = self._max_disk_bytes or MAX_DISK_SNAPSHOT_COUNT * snapshot_bytes
+        if self._cache:  # Only cached weights are copied.
+            max_bytes -= self._count_copy_bytes(snapshot_bytes)
         await asyncio.to_thread(
             _prepare_directory,
             self._directory,
-            (self._max_disk_bytes or MAX_DISK_SNAPSHOT_COUNT * snapshot_bytes) - snapshot_bytes,
-            _format_prefix(protected_version),
+            max_bytes - sum(download_sizes.values()),
+            {path.name for path in download_sizes},
         )
 
     def _get_snapshot_path(self, record: Version) -> Path:
@@ -258,12 +271,16 @@ def _estimate_cost(path: Path, size_bytes: int) -> float:
     return size_bytes * (_LOCAL_READ_COST + 1) - count_stored_bytes(path)
 
 
-def _prepare_directory(directory: Path, max_bytes: int, protected_prefix: str) -> None:
+def _prepare_directory(directory: Path, max_bytes: int, protected_names: Collection[str]) -> None:
     directory.mkdir(parents=True, exist_ok=True)
     paths = (path for path in directory.iterdir() if _FILE_NAME_REGEX.fullmatch(path.name))
-    sizes = {path: path.stat().st_size for path in sorted(paths)}
+    sizes = {
+        path: path.stat().st_size
+        for path in sorted(paths)
+        if path.name.removesuffix(PARTIAL_SUFFIX) not in protected_names
+    }
     excess_bytes = sum(sizes.values()) - max_bytes
     for path, size in sizes.items():
-        if excess_bytes > 0 and not path.name.startswith(protected_prefix):
+        if excess_bytes > 0:
             path.unlink()
             excess_bytes -= size

@@ -9,13 +9,14 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from http import HTTPStatus
+from typing import cast
 
 import aiohttp
 import msgspec
 from yarl import URL
 
 from mirelay.client.calls import Attempt, Call, Observer, Response, StartObserver
-from mirelay.client.connection_pool import ConnectionPool
+from mirelay.client.connection_pool import CertifiedResponse, ConnectionPool
 from mirelay.client.errors import InvalidResponseError
 from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.proxies import find_proxy
@@ -201,7 +202,8 @@ class Transport:
                     ):
                         response.close()
                         break
-        return Response(attempt.replica_id, response.headers, bytes(body))
+        certificate = cast(CertifiedResponse, response).peer_certificate
+        return Response(attempt.replica_id, response.headers, bytes(body), certificate)
 
     def _decode_response(
         self, call: Call[T], attempt: Attempt, response: Response

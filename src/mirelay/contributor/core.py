@@ -175,7 +175,10 @@ class ContributorCore:
                     effects.ObtainVersion
                 )
                 usable_version = self._held_version if is_usable else None
-                machine.plan_effects(now_ms, self.estimate_time_ms(now_ms), reply, usable_version)
+                # An effect whose error has caused the stop would fail before the withdrawal.
+                if self.stop_mode is not StopMode.IMMEDIATE or machine.needs_only_a_request:
+                    time_ms = self.estimate_time_ms(now_ms)
+                    machine.plan_effects(now_ms, time_ms, reply, usable_version)
             if self.stop_mode is None:
                 self._plan_download(reply)
                 self._plan_bookkeeping(reply)

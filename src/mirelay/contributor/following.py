@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
-from mirelay.contributor.spilling import spill_weights
+from mirelay.contributor.spilling import count_spilled_bytes, spill_weights
 from mirelay.weights.model_weights import Weights
 
 
@@ -24,6 +24,7 @@ class Follower:
             directory,
             max_disk_bytes=max_disk_bytes,
             copy_weights=lambda weights: spill_weights(weights, directory) or weights.copy(),
+            count_copy_bytes=count_spilled_bytes,
         )
 
     async def obtain_version(self, version: int) -> None:

@@ -5,12 +5,11 @@ from dataclasses import dataclass
 
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
 from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_BYTE_SHARE
-from mirelay.contributor.spilling import MIN_SPILL_BYTES
+from mirelay.contributor.spilling import count_spilled_bytes
 from mirelay.protocol.network import Genesis, Parameters
 
 BYTES_PER_UNIT = {"GB": 10**9, "Mbit/s": 125_000}
 _BITS_PER_SNAPSHOT_VALUE = 32
-_SPILLED_SNAPSHOT_COUNT = 2  # The base of a session, and one that the kernel has yet to free.
 # The session's weights, two moments of its optimizer, its activations and the head.
 _RESIDENT_SNAPSHOT_COUNT = 5
 _LIBRARY_MEMORY_BYTES = 300_000_000
@@ -43,16 +42,17 @@ class Requirements:
         self.min_memory_bytes = (
             _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes + _LIBRARY_MEMORY_BYTES
         )
-        spilled_count = _SPILLED_SNAPSHOT_COUNT if self.snapshot_bytes >= MIN_SPILL_BYTES else 0
-        self._other_disk_bytes = spilled_count * self.snapshot_bytes + parameters.max_upload_bytes
-        self.min_disk_bytes = self._other_disk_bytes + MIN_DISK_SNAPSHOT_COUNT * self.snapshot_bytes
+        self._other_disk_bytes = parameters.max_upload_bytes
+        download_bytes = max(self.snapshot_bytes, parameters.max_upload_bytes)
+        self.min_disk_bytes = self._other_disk_bytes + max(
+            MIN_DISK_SNAPSHOT_COUNT * self.snapshot_bytes,
+            count_spilled_bytes(self.snapshot_bytes) + download_bytes,
+        )
 
     def compute_cache_bytes(self, disk_bytes: int | None) -> int:
-        """Return the share of `disk_bytes` that remains for downloaded weights."""
-        max_bytes = MAX_DISK_SNAPSHOT_COUNT * self.snapshot_bytes
-        return (
-            max_bytes if disk_bytes is None else min(disk_bytes - self._other_disk_bytes, max_bytes)
-        )
+        """Return the share of `disk_bytes` that remains for downloaded and spilled weights."""
+        max_bytes = max(MAX_DISK_SNAPSHOT_COUNT * self.snapshot_bytes, self.min_disk_bytes)
+        return min(disk_bytes or max_bytes, max_bytes) - self._other_disk_bytes
 
     def compute_disk_bytes(self, disk_bytes: int | None) -> int:
         """Return the most that the state directory holds under the limit `disk_bytes`."""

@@ -11,8 +11,13 @@ from mirelay.tasks.heap import release_freed_memory
 from mirelay.weights.model_weights import Weights
 
 MIN_SPILL_BYTES = 64 * 1024 * 1024  # A smaller copy is not worth a write to the disk.
+_SPILLED_SNAPSHOT_COUNT = 2  # The base of a session, and one that the kernel has yet to free.
 
 _logger = logging.getLogger(__name__)
+
+
+def count_spilled_bytes(snapshot_bytes: int) -> int:
+    return _SPILLED_SNAPSHOT_COUNT * snapshot_bytes if snapshot_bytes >= MIN_SPILL_BYTES else 0
 
 
 def spill_weights(weights: Weights, directory: Path) -> Weights | None:

@@ -69,6 +69,10 @@ class TurnMachine:
         return self.phase in (Phase.LOADING, Phase.ENCODING, Phase.DELIVERING)
 
     @property
+    def needs_only_a_request(self) -> bool:
+        return self.phase is Phase.WITHDRAWING or self._can_submit
+
+    @property
     def _can_submit(self) -> bool:
         return self.phase is Phase.DELIVERING and (
             self._result is self._checked_result is self._uploaded_result

@@ -19,7 +19,7 @@ class InsufficientDataError(ValueError):
 class WorkOptions:
     data_path: Path
     trusted_task: str | None = None  # The file or the import path of a task that is not built in.
-    max_cache_bytes: int | None = None  # Limits the directory of downloaded weights.
+    max_cache_bytes: int | None = None  # Limits the downloaded and the spilled weights.
 
 
 @dataclass(frozen=True)

@@ -69,4 +69,5 @@ class LightAccounts:
             min_index=min_index,
             observer=observer,
             timeout_s=math.inf,
+            allows_unconfirmed_start=True,  # The load must not grow with each client object.
         )

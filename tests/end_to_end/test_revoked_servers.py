@@ -1,0 +1,77 @@
+"""A client that has not heard of a replacement does not trust the revoked certificate."""
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
+
+from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.client.restores import find_restored_urls
+from mirelay.operator.replacement import replace_replica
+from mirelay.protocol.api import ReplicaStatus
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.tls_contexts import create_public_server_context
+from mirelay.protocol.types import encode_canonical_json
+from tests.end_to_end.test_revocation import load_replica_config, serve_revoked_certificate
+
+
+async def revoke_replica(network, directory):
+    """Return the configuration of the revoked replica 2, whose process has ended."""
+    old_config = load_replica_config(network, 2)
+    await replace_replica(network.operator, 2, directory, {})
+    network.cluster.kill_node(Role.REPLICA, 2)
+    return old_config
+
+
+async def test_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
+    network = await start_network(3)
+    old_config = await revoke_replica(network, tmp_path / "new")
+    async with (
+        serve_revoked_certificate(old_config, old_config.port, await network.client.get_network()),
+        NetworkClient(network.operator.invite) as client,
+    ):
+        with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
+            await client.get_replica_status(2)
+
+
+@pytest.mark.xfail(strict=True, raises=RequestError, reason="F20: no current replica is reachable")
+async def test_isolated_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
+    network = await start_network(3)
+    old_config = await revoke_replica(network, tmp_path / "new")
+    description = await network.client.get_network()
+    for index in (0, 1):
+        network.cluster.kill_node(Role.REPLICA, index)
+    async with (
+        serve_revoked_certificate(old_config, old_config.port, description),
+        NetworkClient(network.operator.invite) as client,
+    ):
+        with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
+            await client.get_replica_status(2)
+
+
+async def test_one_certificate_cannot_answer_for_other_replicas(start_network):
+    network = await start_network(3)
+    config = load_replica_config(network, 2)
+
+    async def answer_as_replica(request):
+        replica_id = int(request.path.split("/")[1])
+        status = ReplicaStatus(replica_id, True, replica_id == 0, 0, 1, 1, 1)
+        return web.Response(body=encode_canonical_json(status))
+
+    server = RawTestServer(answer_as_replica, host="127.0.0.1")
+    await server.start_server(
+        ssl=create_public_server_context(config.certificate_file, config.tls_key_file)
+    )
+    urls = [f"https://127.0.0.1:{server.port}/{index}" for index in range(3)]
+    try:
+        async with NetworkClient(replace(network.invite, urls=tuple(urls))) as client:
+            assert (await client.get_replica_status(2)).replica_id == 2
+            with pytest.raises(NetworkUnavailableError, match="replica 2 answers as replica 0"):
+                await client.get_replica_status(0)
+        network.cluster.kill_node(Role.REPLICA, 0)
+        restored_urls = await find_restored_urls(network.invite, earlier_urls={0: [urls[0]]})
+        assert restored_urls == network.invite.urls
+    finally:
+        await server.close()
