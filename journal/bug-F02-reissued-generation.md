@@ -44,3 +44,13 @@ has had a cold start, also by a reboot, cannot replace a member and stay on rule
 **An independent, model-run attempt to break the fix** restored a backup of rules 2 after a validator had got a generation from the clock. Its replacement needed rules 3, whose
 activation needed that validator. The exemption solves that too. The cases of these tests for rules 2 now require the refusal, run the command that it names,
 and then require the same revocation as under rules 3.
+
+**A second independent, model-run attempt** kept one replica on 6b06b76 (the reproductions `old_replica_hides_restore_from_replace`
+and `exemption_fails_on_old_replica`).
+
+- That release reports no `cold_start_index`, so the command reissued a generation when that replica answered. Under rules 2, it
+  now searches the ledger for a cold start if the status has none. That costs one download of the ledger.
+- That release cannot decode an exemption. The activation now names the cause and the remedy. While such a replica leads, it must
+  be upgraded, stopped or cut off first: it could not decide the activation in any form.
+
+The test is `test_replica_of_an_earlier_release_hides_no_restore`.

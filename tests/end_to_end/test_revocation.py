@@ -25,7 +25,7 @@ from mirelay.operator.payouts import export_payouts
 from mirelay.operator.replacement import ReplacementError, replace_replica
 from mirelay.protocol import rules_versions
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig, ValidatorConfig
 from mirelay.protocol.tls_contexts import create_public_server_context
@@ -357,3 +357,27 @@ async def test_repetition_of_a_completed_replacement_says_so(start_network, tmp_
     with pytest.raises(FileExistsError, match="current keys of validator 0, of generation 1"):
         await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
     assert await poll_as_validator(tmp_path / "new") is None
+
+
+@pytest.mark.parametrize("start_with_rules", [2], indirect=True)
+async def test_replica_of_an_earlier_release_hides_no_restore(start_with_rules, tmp_path):
+    network, secret_path = await start_with_rules(1), tmp_path / "secret_data.txt"
+    await back_up_network(network)
+    get_status = NetworkClient.get_status
+
+    async def get_earlier_status(client):
+        return replace(await get_status(client), cold_start_index=0)
+
+    operator = copy_operator(network)
+    with mock.patch.object(NetworkClient, "get_status", get_earlier_status):
+        await replace_stub_validator(network.operator, 0, tmp_path / "first", secret_path)
+        await restore_network(network)
+        with pytest.raises(ReplacementError, match="cannot revoke"):
+            await replace_stub_validator(operator, 0, tmp_path / "second", secret_path)
+
+    error = RequestError(ErrorCode.MALFORMED_REQUEST, "Object contains unknown field")
+    with (
+        mock.patch.object(NetworkClient, "submit_request", side_effect=error),
+        pytest.raises(ValueError, match=r"earlier release.*block its internal port"),
+    ):
+        await operator.activate_rules(("validator-0",))

@@ -55,6 +55,7 @@ from mirelay.protocol.commands import (
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
@@ -287,7 +288,16 @@ class Operator:
     async def activate_rules(self, exempt_members: tuple[str, ...] = ()) -> Receipt:
         """Switch to this release's rules. Every member that is not exempt must support them."""
         request = ActivateRules(MAX_RULES_VERSION, exempt_members or msgspec.UNSET)
-        return await self._submit_request(request)
+        try:
+            return await self._submit_request(request)
+        except RequestError as error:
+            if error.code is not ErrorCode.MALFORMED_REQUEST or not exempt_members:
+                raise
+            raise ValueError(
+                "The request reached a replica of an earlier release, which cannot exempt members. "
+                "Upgrade or stop it, or block its internal port on the other replicas' machines "
+                "so that it cannot lead. Then repeat this command."
+            ) from error
 
     async def set_excluded(self, account_id: str, is_excluded: bool, explanation: str) -> Receipt:
         account_id = account_id.strip().lower()
