@@ -13,6 +13,7 @@ from mirelay.validation.calibration import HarmLimits
 from mirelay.validation.comparison import Comparison
 from mirelay.validation.gate import check_submission, find_uphill_delta
 from mirelay.validation.output_cache import OutputCache, select_secret_indices
+from mirelay.weights.model_weights import average_weights
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.image_context import get_image_context
 from tests.validation.offline_chain import CLASS_COUNT, STEP_COUNT, ClusterDataset, hash_weights
@@ -46,6 +47,15 @@ def test_majority_of_negligible_deltas_earns_at_most_the_minimum():
     for delta in deltas * 7:
         results.append(chain.submit_delta(0.006 * delta * (generator.random(len(delta)) < 0.12)))
     assert max(result.credits for result in results) <= 2
+
+
+@expect_failure("F403: negligible versions displace all others from a validator's history")
+def test_negligible_versions_do_not_get_averaging_paid():
+    chain, generator = GrowingChain(36), np.random.default_rng(0)
+    mean = average_weights(chain.versions[-8:])
+    for delta in [train_honest_delta(chain) for _ in range(16)] * 20:
+        chain.submit_delta(0.006 * delta * (generator.random(len(delta)) < 0.12))
+    assert chain.submit_delta(0.5 * (mean.parameters - chain.versions[-1].parameters)).credits <= 2
 
 
 def negate_training(chain, dataset, seed):
@@ -126,7 +136,7 @@ def test_delta_without_new_examples_earns_nothing(name):
     assert max(result.credits for result in run_alternating_turns(name)[1:]) <= 0
 
 
-@expect_failure("F64: plain reuse of examples stays below the limit on cosines, and is paid")
+@expect_failure("F64: reuse of examples that the model hardly memorizes is paid")
 def test_plain_reuse_of_examples_earns_nothing():
     assert max(result.credits for result in run_alternating_turns("reused-data")[1:]) <= 0
 
