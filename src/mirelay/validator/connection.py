@@ -31,7 +31,9 @@ def has_learned_urls(config: ValidatorConfig) -> bool:
 async def store_restored_urls(config: ValidatorConfig) -> None:
     """Replace the learned URLs of replacements that a restore has lost."""
     invite, learned_urls, ssl_context = _load_connection(config)
-    if (urls := await find_restored_urls(invite, ssl_context)) != invite.urls:
+    earlier_urls = {index: [url] for index, url in enumerate(_get_configured_urls(config))}
+    urls = await find_restored_urls(invite, ssl_context, earlier_urls=earlier_urls)
+    if urls != invite.urls:
         learned_urls.save_urls(urls)
 
 
