@@ -9,6 +9,13 @@
 **Tried.** Lowering the harm at which the score reaches zero, from 0.2 standard deviations to 0.1 and 0.05. No strategy lost even one credit over 8 probes, and honest turns
 without pay rose from 3 of 40 to 5 and 12. [reused-data.md](reused-data.md) has six other scores.
 
-**Next to try.** Pay by the measured loss of the exported weights. Damage that is smaller than the training's benefit would still be paid, but less.
+Pay by the measured loss of the mean of 8 versions' weights was replayed on seed 81 of six tasks and the tests' classifier. Cells are the share of the pay that remains.
+
+| No pay unless that loss falls | Honest | `training-with-noise` | `training-with-rollback` | `repeated-quarter` |
+|---|---|---|---|---|
+| At all | 0.81 | 0.89 | 0.85 | 0.84 |
+| By two standard errors | 0.58 | 0.74 | 0.52 | 0.35 |
+
+It costs honest turns about as much as these cheats, and was not kept. A turn with net benefit cannot be told from an honest one on fewer or noisier examples by its benefit alone.
 
 **Test.** `tests/validation/test_incentives.py::test_damage_inside_training_is_not_paid` is expected to fail.

@@ -3,10 +3,15 @@
 **Found by** testing the fix of [F62](bug-F62-undone-deltas.md).
 
 **How it shows.** A copy of an undone delta passes both tests once 288 versions have followed its parent, or if 1,024 undone versions are nearer
-to the lineage. Offline, 10 of 48 sums with added noise passed too. What such turns earn on a real network was not measured.
+to the lineage. Offline, 10 of 48 sums with added noise passed too.
+On the tiny synthetic classifier, with seeds 5 and 6, 12 undone deltas earned 16 and 11 each when fresh, without the tests. After 288 versions they earned 0, and
+halved 9.6 and 0.3, where honest turns earned 47 and 25. On the tests' classifier they earned 4 to 9. That is about what [deltas without any examples](bug-F70-paid-without-new-examples.md) earn.
 
 **Cause.** A validator's memory and its replay at a start are bounded, and the tests are statistical.
 
-**Why it is open.** Keeping every undone delta makes each start and each gate grow with the network's history. A stricter limit would take the pay of more honest turns.
+**Tried: the nearest 1,024 undone versions of any age.** The prototype refused the old copy. On a random walk of 1,038 versions with 12 reverts of 20, a start read 540 versions
+instead of 288, and the tests for copies took 2.7 times as long. It was not kept, because that cost never ends, and any account can raise it with a self-challenge for 200 credits.
+Each old revert needs its own snapshot, rebuilt from up to 128 versions, and often from the archive. A validator's start would then wait for the archive for ever after, and with one validator so would the chain.
+The bound of 1,024 and the noisy sums would remain. A stricter limit would take the pay of more honest turns.
 
 **Test.** `tests/validator/test_following.py::test_old_undone_delta_is_not_paid`, which is expected to fail.

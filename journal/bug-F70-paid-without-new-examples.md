@@ -17,6 +17,14 @@ Plain reuse is paid where the model does not memorize ([F64](bug-F64-limit-on-co
 
 The first stops only the cheapest cheat. The second was evaded at once: with a little averaging added, it found 3 of 22 reuses, and that strategy earned 42 and 10 a turn.
 
-**Next to try.** Add the outputs of the exported weights to the stack. It contains only means of outputs, which `filtered-averaging` may exploit.
+Three rules that use the mean of the last 8 versions' weights were replayed on seed 81 of six tasks and the tests' classifier. Cells are the share of the pay that remains.
+
+| Rule | Honest | `filtered-averaging` | `history-mixture` | `distillation` | Obfuscated reuse |
+|---|---|---|---|---|---|
+| Its outputs join the stack (classifiers only) | 0.95 | 0.89 | 0.74 | 0.94 | 0.91 |
+| No pay unless the slope there exceeds one standard error | 0.95 | 0.82 | 0.13 | 0.31 | 0.98 |
+| No pay unless the turn lowers its measured loss | 0.81 | 0.34 | 0.35 | 0.30 | 0.79 |
+
+None was kept. Each takes honest pay, and leaves the two cheats that earn most profitable. Obfuscated reuse lowers the export's loss as honest turns do, so no measure of benefit can find it.
 
 **Test.** `tests/validation/test_incentives.py::test_delta_without_new_examples_earns_nothing` is expected to fail.

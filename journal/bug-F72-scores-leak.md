@@ -13,6 +13,17 @@
 **Tried.** A secret random subset of 256 examples for each score. The AUC was 0.80 with 1,024 secret examples, 0.66 with 4,096, and 0.28 with 16,384, each with
 a standard error of about 0.08. So it needs many more examples than operators must supply. Each audit would also evaluate 49 versions instead of one.
 
-**Next to try.** Draw a new subset of a larger dataset every few hundred versions, which keeps the cache.
+Coarser scores were then measured on 48 secret and 48 other turns of a new chain, whose median scores differ by a factor of 5.7:
+
+| Published score | AUC |
+|---|---|
+| Unchanged | 1.0 |
+| Capped at the honest upper quartile, median or lower quartile | 0.86, 0.71, 0.60 |
+| Multiplied by 2 to the power of a normal value with a deviation of 1, 2 or 4 | 0.94, 0.81, 0.68 |
+
+A cap at the median pays half of all honest turns the same, which rewards splitting, and such noise makes pay a lottery. Repeated probes would undo both.
+
+**Why it stays open.** Training on the secret examples lowers their loss more than other training does, and pay must follow that loss. Only a much larger dataset dilutes the difference.
+A new subset every few hundred versions would keep the cache, but needs that dataset too, and `rotate-secret` already provides it.
 
 **Test.** `tests/validation/test_leakage.py::test_score_does_not_reveal_whether_examples_are_secret` is expected to fail.
