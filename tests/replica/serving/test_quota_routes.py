@@ -112,6 +112,19 @@ async def test_held_presence_polls_are_limited(network):
     assert "presence polls" in reply.error.message
 
 
+async def test_exhausted_presence_polls_spare_a_turn(network):
+    (endpoint,), holder = network.endpoints, await network.add_contributor()
+    turn = await holder.start_turn()
+    await holder.stop_polling()
+    network.quotas.presence_polls = ConcurrencyLimit("presence polls", per_key=1, total=0)
+    revision = None
+    for sequence in range(10**6, 10**6 + 3):
+        presence = api.Presence("device", sequence, turn_id=turn.turn_id, seen_revision=revision)
+        reply = await endpoint.exchange(format_signed(network, holder.key, presence))
+        assert reply.outcome == "ok"
+        revision = json.loads(reply.body)["revision"]
+
+
 async def test_registrations_and_tickets_are_limited_but_other_requests_are_not(network):
     (endpoint,), key = network.endpoints, (await network.add_contributor()).key
     network.quotas.join_requests = ConcurrencyLimit("join requests", per_key=1, total=0)

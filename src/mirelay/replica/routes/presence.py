@@ -103,7 +103,8 @@ class PresenceApi:
 
         if reply.revision == presence.seen_revision:
             hold_ms = self._scheduler.compute_hold_ms(account_id)
-            with self._quotas.presence_polls.acquire(f"Account {account_id}"):
+            limit, has_turn = self._quotas.presence_polls, reply.turn is not None
+            with limit.acquire(f"Account {account_id}", has_priority=has_turn):
                 await wait_for_scheduler(self._runtime, is_reply_outdated, hold_ms)
             reply = self._scheduler.create_presence_reply(account_id)
         return create_json_response(self._add_token(account_id, reply))
