@@ -38,6 +38,9 @@ class MockMirrors:
                 raise web.HTTPFound(request.path.replace(behavior, "honest"))
             case "empty" | "failing":
                 return web.Response(status=404 if behavior == "empty" else 500)
+            case "slow-empty":
+                await asyncio.sleep(0.3)
+                return web.Response(status=404)
             case "silent":
                 await asyncio.Event().wait()
         response = web.StreamResponse()
@@ -95,3 +98,10 @@ async def test_followers_and_the_gate_never_ask_a_mirror(mock, client, servers, 
     assert await count_replica_files(mock, synchronizer, 2) == 1
     await synchronizer.get_segments(3, mock.versions[3].segments)
     assert not servers.request_counts
+
+
+async def test_mirror_whose_misses_are_slow_is_asked_once(mock, servers, synchronizer, monkeypatch):
+    monkeypatch.setattr(mirrors, "_MAX_MISS_S", 0.2)
+    servers.announce("slow-empty")
+    assert await count_replica_files(mock, synchronizer, 3) == 4
+    assert servers.request_counts == {"slow-empty": 1}

@@ -32,3 +32,11 @@ def test_resized_copy_stays_used_without_its_original(tmp_path):
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(StateError, match=r"signatures\.npy"):
         find_used_copies(path, copies, used_ids)
+
+
+def test_signatures_of_a_turn_without_a_verdict_are_kept(tmp_path):
+    path, trained = tmp_path / "signatures.npy", create_dataset(tmp_path / "a", [0], (400, 300))
+    ids, copies = trained.get_example_ids(), create_dataset(tmp_path / "b", [0], (200, 150))
+    find_used_copies(path, trained, ids[:0])
+    assert len(find_used_copies(path, copies, ids[:0], pending_ids=ids)) == 0
+    assert list(find_used_copies(path, copies, ids)) == list(copies.get_example_ids())

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import stat
+import threading
 
 import pytest
 
@@ -44,3 +45,23 @@ async def test_concurrent_exports_to_one_file_succeed(network, tmp_path):
     path = tmp_path / "model.safetensors"
     results = await asyncio.gather(*(export_model(network.client, path, 0) for _ in range(4)))
     assert len(set(results)) == 1 and not list(tmp_path.glob(".model*"))
+
+
+@pytest.mark.parametrize("kind", EXPORTS)
+async def test_export_to_a_pipe_without_a_reader_can_be_cancelled(network, tmp_path, kind):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    # Without it, a blocked event loop would hang the test.
+    timer = threading.Timer(20, pipe.read_bytes)
+    timer.start()
+    try:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(EXPORTS[kind](network.client, pipe), 2)
+        assert timer.is_alive()
+    finally:
+        timer.cancel()
+
+
+async def test_model_directory_that_would_contain_the_output_is_refused(tmp_path):
+    arguments = ("-m", "mirelay", "model", "export", "--model-directory", tmp_path)
+    exit_code, _, stderr = await run_python(tmp_path, *arguments, "-o", tmp_path / "model")
+    assert (exit_code, "must stay empty" in stderr) == (2, True)

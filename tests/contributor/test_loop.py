@@ -197,3 +197,17 @@ async def test_task_code_named_by_the_network_is_not_loaded(tmp_path, monkeypatc
         with pytest.raises(TaskError, match="--task"):
             await network.contribute(state, network.create_options(trusted_task=trusted_task))
         assert (await network.get_account(state)).ticket is None
+
+
+async def test_examples_of_an_undone_turn_are_read_last(network):
+    state, turn_indices = await network.create_account(), []
+
+    def record_indices(trainer):
+        turn_indices.append(set(trainer.indices[: trainer.session.used_example_count]))
+        return trainer.finish_session()
+
+    options = network.create_options(create_weights=record_indices)
+    await network.contribute(state, options)
+    await network.operator.revert_version(1, "Test")
+    await network.contribute(state, options)
+    assert len(turn_indices) == 2 and not set.intersection(*turn_indices)

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from mirelay.client import proxies
+from mirelay.client import mirrors, proxies
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.proxies import ProxySettingError, find_proxy, use_system_proxies
 
@@ -70,6 +70,19 @@ async def test_only_contributor_commands_use_the_proxy(proxy, network):
         async with state.create_client(timeout_s=1) as client:
             await client.get_status()
     assert "secret" not in str(raised.value)
+
+
+async def test_invalid_response_of_the_proxy_reveals_no_password(proxy, network, tmp_path):
+    state, proxy.status = await network.create_account(), 12345
+    with use_system_proxies():
+        with pytest.raises(NetworkUnavailableError) as replica_error:
+            async with state.create_client(timeout_s=1) as client:
+                await client.get_status()
+        with pytest.raises(mirrors.MirrorError) as mirror_error:
+            async with mirrors.create_mirror_session() as session:
+                url, path = state.load_invite().urls[0], tmp_path / "file"
+                await mirrors.append_from_url(session, url, path, 1, timeout_s=20)
+    assert proxy.requests and "secret" not in f"{replica_error.value} {mirror_error.value}"
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,7 @@
 import io
+import signal
+import subprocess
+import sys
 import threading
 from contextlib import redirect_stderr, redirect_stdout
 
@@ -6,6 +9,18 @@ import click
 from rich.console import Console
 
 from mirelay.cli.terminal import convert_output_errors
+
+BLOCKED_PROGRAM = """
+import asyncio, signal
+from mirelay.cli import common, terminal
+terminal._STOP_OUTPUT_TIMEOUT_S = 0.1
+async def print_until_stopped():
+    with terminal.convert_output_errors():
+        print("x" * 10**7)
+        signal.raise_signal(signal.SIGTERM)
+        await asyncio.Event().wait()
+common.run_command(print_until_stopped())
+"""
 
 
 def test_blocked_output_delays_no_caller_and_keeps_its_order():
@@ -26,3 +41,9 @@ def test_blocked_output_delays_no_caller_and_keeps_its_order():
         finally:
             can_write.set()
     assert stream.buffer.getvalue().split() == [b"receipt", b"activity", b"warning"]
+
+
+def test_stop_signal_ends_a_process_whose_output_is_blocked():
+    command = [sys.executable, "-c", BLOCKED_PROGRAM]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        assert process.wait(30) == -signal.SIGTERM

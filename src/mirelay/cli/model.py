@@ -61,6 +61,12 @@ def export_weights(
     as_json: bool,
 ) -> None:
     """Write a safetensors file that plain PyTorch loads. An interrupted download resumes."""
+    for path in filter(None, (output, code_path)):
+        if model_directory is not None and path.resolve().is_relative_to(model_directory.resolve()):
+            raise click.UsageError(
+                f"--model-directory {model_directory} must stay empty, but would contain {path}. "
+                "Name a new directory."
+            )
 
     async def fetch_task() -> TaskSpecification:
         async with create_reading_client(directory, invite) as client:

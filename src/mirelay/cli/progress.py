@@ -3,10 +3,11 @@
 import asyncio
 import logging
 import math
+import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import NamedTuple, NoReturn
+from contextlib import contextmanager, redirect_stdout
+from typing import NamedTuple, NoReturn, TextIO
 
 import click
 from rich.console import Console, Group, RenderableType
@@ -61,6 +62,7 @@ class ActivityDisplay(logging.Handler):
         self._console = Console(stderr=True)
         self._activity = self._printed_activity = Activity("")
         self._printed_time = -math.inf
+        self._output: TextIO | None = None
         # Its own thread draws, because a terminal that blocks must not delay a heartbeat.
         self._live = Live(
             console=self._console,
@@ -93,10 +95,17 @@ class ActivityDisplay(logging.Handler):
 
     def print_output(self, text: str) -> None:
         """Print to standard output, which may be the same terminal."""
-        if self._live.is_started and Console().is_terminal:
+        if self._live.is_started and Console(file=self._output).is_terminal:
             self._console.print(Text(text))
         else:
-            click.echo(text)
+            click.echo(text, self._output)
+
+    @contextmanager
+    def reserve_output(self) -> Iterator[None]:
+        """Keep standard output for `print_output`, since a task's code may print anything."""
+        self._output = sys.stdout
+        with redirect_stdout(sys.stderr):
+            yield
 
     def emit(self, record: logging.LogRecord) -> None:
         self._console.print(Text(self.format(record)), soft_wrap=True)

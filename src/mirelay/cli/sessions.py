@@ -126,7 +126,7 @@ class Session:
         async with self._create_client() as client:
             options = await self._create_options(client)
             check = ReadinessCheck(client, self._device, options, self._limits)
-            with self._display.capture_logs():
+            with self._display.reserve_output(), self._display.capture_logs():
                 display = self._display.run(CheckActivity(check).get_activity)
                 return await run_until_first_exit(display, check.run())
 
@@ -136,14 +136,16 @@ class Session:
         max_deposit = max_deposit or self._agreed_deposit
         # A pending turn cannot wait for a majority. This prints no head version.
         client = self._create_client(math.inf, allows_unconfirmed_start=self._has_pending_turn)
-        async with client:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.enter_context(convert_output_errors())  # It can end the process, so it ends last.
+            await stack.enter_async_context(client)
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
             activity = ContributorActivity(contributor)
             restrict_suspension(lambda: not contributor.core.needs_heartbeats)
             try:
-                with convert_output_errors(), display.capture_logs():
+                with display.reserve_output(), display.capture_logs():
                     work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.set_availability)]),
                         inhibit_sleep(lambda: contributor.core.needs_heartbeats),

@@ -7,13 +7,14 @@ import signal
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor, wait
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from typing import Any, TextIO, cast
 
 from mirelay.cli.signals import HANGUP_SIGNAL
 
 _MAX_QUEUED_WRITE_COUNT = 10_000  # Per stream. Further output is dropped while it blocks.
+_STOP_OUTPUT_TIMEOUT_S = 10.0
 
 _logger = logging.getLogger(__name__)
 
@@ -55,14 +56,22 @@ class _QueuedStream:
 def convert_output_errors() -> Iterator[None]:
     """Write stdout and stderr in a thread, so that a blocked terminal delays no heartbeat.
 
-    A failed write sends SIGHUP instead of raising, and mutes the stream.
+    A failed write sends SIGHUP instead of raising, and mutes the stream. After a cancellation,
+    output that stays blocked is dropped, and the process ends.
     """
     with (
         ThreadPoolExecutor(1, "output") as writer,
         redirect_stdout(cast(TextIO, _QueuedStream(sys.stdout, writer))),
         redirect_stderr(cast(TextIO, _QueuedStream(sys.stderr, writer))),
     ):
-        yield
+        try:
+            yield
+        except asyncio.CancelledError:
+            # The interpreter cannot exit while a thread is blocked in a write.
+            if wait([writer.submit(lambda: None)], _STOP_OUTPUT_TIMEOUT_S).not_done:
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+                signal.raise_signal(signal.SIGTERM)
+            raise
 
 
 def restrict_suspension(can_suspend: Callable[[], bool]) -> None:

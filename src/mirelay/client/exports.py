@@ -1,10 +1,14 @@
 """Exports of the ledger and of the model. An interrupted export leaves the output unchanged."""
 
 import asyncio
+import contextlib
+import errno
+import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import filelock
 import msgspec
@@ -25,6 +29,8 @@ from mirelay.storage.files import is_special_file, open_output
 from mirelay.weights.model_weights import Weights, average_weights
 from mirelay.weights.snapshot import write_weights
 
+_READER_CHECK_INTERVAL_S = 0.1
+
 
 class ModelExport(msgspec.Struct, frozen=True):
     version: int
@@ -34,11 +40,26 @@ class ModelExport(msgspec.Struct, frozen=True):
     evaluation: Evaluation | None = None  # The newest one, which may be of an earlier version.
 
 
+@contextlib.asynccontextmanager
+async def _open_export(path: Path) -> AsyncIterator[BinaryIO]:
+    """Wait for a pipe's reader here, because a blocking `open` would ignore a cancellation."""
+    with contextlib.ExitStack() as stack:
+        while await asyncio.to_thread(path.is_fifo):
+            try:
+                stack.callback(os.close, os.open(path, os.O_WRONLY | os.O_NONBLOCK))
+                break
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+            await asyncio.sleep(_READER_CHECK_INTERVAL_S)
+        yield stack.enter_context(open_output(path))
+
+
 async def export_ledger(client: NetworkClient, path: Path) -> Head:
     """Write the entries up to the current head as JSON lines, and return that head."""
     head = await client.get_head()
     index, previous_hash = GENESIS_INDEX, GENESIS_PREVIOUS_HASH
-    with open_output(path) as file:
+    async with _open_export(path) as file:
         while index <= head.ledger_index:
             page = await client.get_stored_entries(
                 index, min(MAX_PAGE_SIZE, head.ledger_index - index + 1)
@@ -102,7 +123,7 @@ async def _write_mean(
             yield asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop).result()
 
     weights = await asyncio.to_thread(average_weights, iterate_weights())
-    with open_output(path) as file:
+    async with _open_export(path) as file:
         await asyncio.to_thread(write_weights, weights, file)
     weights_hash = await asyncio.to_thread(weights.compute_hash)
     return ModelExport(version, versions, weights_hash, weights.manifest.parameter_count)

@@ -22,6 +22,7 @@ MIRROR_TIMEOUT_S = 3.0  # For a response, and for each chunk beyond its time at 
 MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M parameters.
 _CHUNK_BYTES = 4 * 1024 * 1024
 _RETRY_DELAY_S = 300.0
+_MAX_MISS_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -92,6 +93,8 @@ async def append_from_url(
             raise MirrorError(f"{url} is too slow for timeout_s={timeout_s}") from error
         except aiohttp.ClientHttpProxyError as error:
             raise MirrorError(f"the proxy refused {url} with status {error.status}") from None
+        except aiohttp.ClientResponseError as error:  # Its text can have the proxy's password.
+            raise MirrorError(f"{url} sent an invalid response: {error.message}") from None
         except (aiohttp.ClientError, ProxySettingError) as error:
             raise MirrorError(f"{url} failed: {error}") from error
 
@@ -127,12 +130,14 @@ class MirrorSet:
     ) -> T | None:
         """Complete `path`, or return None and leave what has arrived for the replicas to resume."""
         for url, retry_time in list(self._retry_times.items()):
-            if time.monotonic() < retry_time:
+            if (start_time := time.monotonic()) < retry_time:
                 continue
             try:
                 return await self._fetch_url(f"{url}/{key}", path, size_bytes, read_verified)
             except MirrorMissError as error:
                 _logger.debug("%s", error)
+                if time.monotonic() - start_time > _MAX_MISS_S:  # Each file would wait as long.
+                    self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S
             except (MirrorError, ValueError) as error:
                 _logger.info("Skipping the mirror %s for %d s: %s", url, _RETRY_DELAY_S, error)
                 self._retry_times[url] = time.monotonic() + _RETRY_DELAY_S

@@ -232,6 +232,8 @@ def _describe_error(error: Exception) -> str:
     """aiohttp's text has the `repr` of the SSL context, and omits the name of the errno."""
     if isinstance(error, aiohttp.ClientHttpProxyError):  # Its text can have the proxy's password.
         return f"the proxy refused the connection with status {error.status}"
+    if isinstance(error, aiohttp.ClientResponseError):  # So can the text of its base class.
+        return f"invalid response: {error.message}"
     if not isinstance(error, aiohttp.ClientConnectorError):
         return str(error) or type(error).__name__
     cause, prefix = error.os_error, "cannot connect"

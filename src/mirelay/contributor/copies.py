@@ -11,10 +11,12 @@ from mirelay.tasks.example_ids import ComparableDataset, list_example_ids
 from mirelay.tasks.task import Dataset, ExampleIds
 
 
-def find_used_copies(path: Path, dataset: Dataset, used_ids: ExampleIds) -> ExampleIds:
+def find_used_copies(
+    path: Path, dataset: Dataset, used_ids: ExampleIds, pending_ids: ExampleIds | None = None
+) -> ExampleIds:
     """Return the ids of the copies in `dataset` that `used_ids` lacks.
 
-    Afterwards, `path` has the signatures of the used examples and of those in `dataset`.
+    Afterwards, `path` has the signatures of `used_ids`, `pending_ids` and `dataset`.
     """
     if not isinstance(dataset, ComparableDataset):
         return used_ids[:0]
@@ -27,8 +29,10 @@ def find_used_copies(path: Path, dataset: Dataset, used_ids: ExampleIds) -> Exam
         raise StateError(
             f"Cannot read {path}: {error} Without this file, only exact copies count as used."
         ) from error
-    removed = stored[np.isin(stored["id"], np.setdiff1d(used_ids, ids))]
-    np.save(buffer := io.BytesIO(), np.concatenate([removed, records]))
+    kept_ids = used_ids if pending_ids is None else np.concatenate([used_ids, pending_ids])
+    kept = stored[np.isin(stored["id"], np.setdiff1d(kept_ids, ids))]
+    removed = kept[np.isin(kept["id"], used_ids)]
+    np.save(buffer := io.BytesIO(), np.concatenate([kept, records]))
     write_file_atomically(path, buffer.getvalue(), mode=0o600)
     if len(removed) == 0:  # The search would read every signature again.
         return used_ids[:0]

@@ -48,8 +48,9 @@ def _check_data(
     try:
         from mirelay.contributor.trainer import Trainer
 
-        trainer, used_ids = Trainer(task, task_file, data_path), UsedExamples(directory).ids
-        copied_ids = trainer.pack_copied_ids(used_ids, directory.signatures_path)
+        trainer, examples = Trainer(task, task_file, data_path), UsedExamples(directory)
+        used_ids, pending_ids = examples.ids, examples.read_latest_ids()
+        copied_ids = trainer.pack_copied_ids(used_ids, pending_ids, directory.signatures_path)
         trainer.select_examples(used_ids, np.frombuffer(copied_ids, "<u8"))
     except (ValueError, OSError, ImportError, MemoryError) as error:
         error_path.write_bytes(os.fsencode(str(error) or type(error).__name__))

@@ -60,6 +60,18 @@ class UsedExamples:
         parts = [item.packed_ids for item in content.submissions if item.is_used]
         return [np.frombuffer(part, _ID_TYPE) for part in (content.packed_ids, *parts)]
 
+    def read_released_id_arrays(self) -> list[ExampleIds]:
+        """The ids of the submissions that are undone, refused or still without a verdict."""
+        submissions = self._map_content().submissions
+        return [
+            np.frombuffer(item.packed_ids, _ID_TYPE) for item in submissions if not item.is_used
+        ]
+
+    def read_latest_ids(self) -> ExampleIds:
+        """The ids of the newest submission, which may yet be accepted."""
+        submissions = self._map_content().submissions
+        return np.frombuffer(submissions[-1].packed_ids if submissions else b"", _ID_TYPE).copy()
+
     def add_ids(self, packed_ids: bytes) -> None:
         """Mark ids as used for ever. Adding one again has no effect."""
         packed_ids += self._map_content().packed_ids

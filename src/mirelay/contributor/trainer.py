@@ -4,6 +4,7 @@ import dataclasses
 import logging
 import math
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -80,14 +81,25 @@ class Trainer:
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
 
-    def pack_copied_ids(self, used_ids: ExampleIds, signatures_path: Path) -> bytes:
+    def pack_copied_ids(
+        self, used_ids: ExampleIds, pending_ids: ExampleIds, signatures_path: Path
+    ) -> bytes:
         """Return the ids of the examples that `used_ids` contains only as an alias or a copy."""
-        ids = find_used_copies(signatures_path, self.dataset, used_ids)
+        ids = find_used_copies(signatures_path, self.dataset, used_ids, pending_ids)
         return np.union1d(ids, resolve_aliases(self.dataset, used_ids)).astype("<u8").tobytes()
 
-    def select_examples(self, *used_id_arrays: ExampleIds) -> None:
-        """Raise `InsufficientDataError` if the unused ones are too few for a turn."""
+    def select_examples(
+        self, *used_id_arrays: ExampleIds, released_id_arrays: Sequence[ExampleIds] = ()
+    ) -> None:
+        """Raise `InsufficientDataError` if the unused ones are too few for a turn.
+
+        Released examples come last, because a turn that repeats an undone one earns nothing.
+        """
         self.indices = self._order.list_unused_indices(*used_id_arrays)
+        if released_id_arrays:
+            new_indices = self._order.list_unused_indices(*used_id_arrays, *released_id_arrays)
+            is_released = np.isin(self.indices, new_indices, invert=True, kind="table")
+            self.indices = np.concatenate([new_indices, self.indices[is_released]])
         release_freed_memory()  # The heap would retain the previous indices, up to 32 MB each.
         min_count = get_min_example_count(self.runner.task)
         if len(self.indices) < min_count:

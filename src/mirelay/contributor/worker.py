@@ -111,10 +111,19 @@ class Worker:
             if is_new_dataset or self._copied_ids:
                 used_ids, path = self.used_examples.ids, self.device.directory.signatures_path
                 self._copied_ids = await asyncio.to_thread(
-                    self.trainer.pack_copied_ids, used_ids, path
+                    self.trainer.pack_copied_ids,
+                    used_ids,
+                    self.used_examples.read_latest_ids(),
+                    path,
                 )
             ids = np.frombuffer(self._copied_ids, "<u8")
-            await self.run_computation(lambda: self.trainer.select_examples(*read_id_arrays(), ids))
+            await self.run_computation(
+                lambda: self.trainer.select_examples(
+                    *read_id_arrays(),
+                    ids,
+                    released_id_arrays=self.used_examples.read_released_id_arrays(),
+                )
+            )
             self._selected_revision = revision
 
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:

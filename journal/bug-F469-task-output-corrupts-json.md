@@ -1,0 +1,13 @@
+# F469: a task that prints corrupted the output of `--json`
+
+**Found by** an independent, model-run test of the clients, as a lead.
+
+**How it showed.** In the test only: its lines appeared between the receipts.
+
+**Cause.** `check` and `contribute` run the task in their own process.
+
+**Fix.** While they do, `sys.stdout` is standard error, and only the receipts use the original stream.
+
+**Cost.** Native code that writes to descriptor 1 is not redirected.
+
+**Test.** `contributor/test_task_output.py`.
