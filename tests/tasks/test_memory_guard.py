@@ -1,5 +1,7 @@
 """A network's options cannot make a process exceed the available memory."""
 
+from unittest.mock import Mock
+
 import psutil
 import pytest
 import torch
@@ -40,3 +42,26 @@ def test_forward_pass_is_stopped(monkeypatch):
     with pytest.raises(TaskError, match="Memory"), memory_guard.limit_model_memory():
         model(torch.zeros(1, 64))
     model(torch.zeros(1, 64))
+
+
+def test_sparse_expanded_and_shared_tensors_count_with_their_storage(monkeypatch):
+    set_free_memory(monkeypatch, 200e6)
+    model, shape, shared = torch.nn.Module(), (1 << 20, 1 << 20), torch.empty(1 << 20)
+    with memory_guard.limit_model_memory():
+        model.register_buffer("sparse", torch.empty(shape, layout=torch.sparse_coo))
+        model.register_buffer("expanded", torch.zeros(()).expand(shape))
+        for index in range(100):
+            model.register_buffer(f"shared_{index}", shared)
+        with pytest.raises(TaskError, match="Memory"):
+            model.register_buffer("dense", torch.empty(1 << 26))
+
+
+def test_unsaved_buffer_and_discarded_layer_need_no_copies(monkeypatch):
+    def create_model():
+        model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4096, 4096))
+        model.register_buffer("table", torch.empty(1 << 24), persistent=False)
+        del model[1]
+        return model
+
+    set_free_memory(monkeypatch, 200e6)
+    assert ModelRunner(Mock(create_model=create_model)).manifest.parameter_count == 20

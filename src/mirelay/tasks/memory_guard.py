@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 import psutil
+import torch
 from torch import Tensor, nn
 from torch.nn.modules import module as hooks
 
@@ -20,9 +21,12 @@ class _MemoryBudget:
         self._max_bytes = int(_MAX_MEMORY_SHARE * measure_available_memory_bytes())
         self._reserved_bytes = self._process.memory_info().rss
 
-    def reserve_memory(self, size_bytes: int) -> None:
-        self._reserved_bytes += size_bytes
-        if max(self._process.memory_info().rss, self._reserved_bytes) > self._max_bytes:
+    def reserve_memory(self, size_bytes: int, copy_count: int) -> None:
+        self._reserved_bytes += copy_count * size_bytes
+        if (
+            max(self._process.memory_info().rss + size_bytes, self._reserved_bytes)
+            > self._max_bytes
+        ):
             raise TaskError(
                 f"Memory: the network's model needs more than the {self._max_bytes // 10**6} MB "
                 "that are available. Close other programs, or use a machine with more memory."
@@ -33,8 +37,8 @@ _active_limit = ContextVar[tuple[_MemoryBudget, int] | None]("active_limit", def
 
 
 @contextmanager
-def limit_model_memory(copy_count: int = 1) -> Iterator[None]:
-    """Raise `TaskError` unless `copy_count` copies of each model built in the block would fit.
+def limit_model_memory(copy_count: int = 0) -> Iterator[None]:
+    """Raise `TaskError` if a new tensor would not fit, or `copy_count` copies of all new ones.
 
     A layer registers a parameter before it initializes it, so the refused one occupies no memory.
     The process's memory is also checked after each module's forward pass.
@@ -50,13 +54,22 @@ def limit_model_memory(copy_count: int = 1) -> Iterator[None]:
 def _reserve_copies(size_bytes: int) -> None:
     if limit := _active_limit.get():
         budget, copy_count = limit
-        budget.reserve_memory(copy_count * size_bytes)
+        budget.reserve_memory(size_bytes, copy_count)
 
 
 def _reserve_tensor(module: nn.Module, name: str, tensor: Tensor | None) -> None:
+    if _active_limit.get() is None:
+        return
     is_new = name not in module._parameters and name not in module._buffers
-    if is_new and tensor is not None and not nn.parameter.is_lazy(tensor) and not tensor.is_meta:
-        _reserve_copies(tensor.numel() * tensor.element_size())
+    is_plain = type(tensor) in (Tensor, nn.Parameter)
+    if (
+        is_new
+        and is_plain
+        and tensor is not None
+        and tensor.is_cpu
+        and tensor.layout is torch.strided
+    ):
+        _reserve_copies(tensor.untyped_storage().nbytes())
 
 
 # These stay registered, because removing one fails any thread that is building a model.

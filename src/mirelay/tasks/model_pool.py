@@ -21,7 +21,9 @@ class ModelPool:
 
     def __init__(self, task: Task) -> None:
         self._task = task
-        with limit_model_memory(_MIN_COPY_COUNT):
+        # A custom task may share or discard what it builds, so only its actual memory counts.
+        module_name = getattr(task.create_model, "__module__", None) or ""
+        with limit_model_memory(_MIN_COPY_COUNT if module_name.startswith("mirelay.") else 0):
             model = task.create_model()
         self.manifest = create_manifest(model, allows_shared_memory=isinstance(task, Format1Task))
         self._idle_models = defaultdict(list, cpu=[_prepare_model(model)])
