@@ -127,6 +127,10 @@ class Operator:
         return self._checkpoint_file
 
     def save_urls(self, urls: tuple[str, ...]) -> None:
+        pairs = enumerate(zip(self.invite.urls, urls, strict=True))
+        self.generation_file.earlier_urls.add_urls(
+            {i: [old] for i, (old, new) in pairs if old != new}
+        )
         self.invite = msgspec.structs.replace(self.invite, urls=urls)
         save_invite(self.directory, self.invite)
 
@@ -178,7 +182,9 @@ class Operator:
 
     async def accept_restore(self) -> Restore | None:
         """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
-        if (urls := await find_restored_urls(self.invite)) != self.invite.urls:
+        earlier_urls = self.generation_file.earlier_urls.load_urls()
+        urls = await find_restored_urls(self.invite, earlier_urls=earlier_urls)
+        if urls != self.invite.urls:
             self.save_urls(urls)
         async with self.create_client(uses_checkpoint=False) as client:
             await require_common_history(client)
