@@ -10,6 +10,8 @@ at 200M parameters. It discarded each download shortly before the end, and could
 **Fix.** A download has only its own limits for the response and for each chunk. A replica resumes an interrupted one, from a peer or the archive, for as long as each attempt adds bytes.
 The other requests of that session have short limits of their own, or carry small bodies.
 
+**Result.** In the reproduction, the replica was current after 844 s. It still downloads a later checkpoint that it could rebuild, while its timeout for the base grows.
+
 **Cost.** A slow source that keeps delivering is no longer left for another one.
 
 **Test.** `tests/end_to_end/test_long_downloads.py`. Both tests fail without the fix.

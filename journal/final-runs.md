@@ -17,3 +17,16 @@ All ran on one 32-core machine beside other tests, mostly at a load average of 2
 
 The reproduction of F08 needs 451 versions. In five of six repetitions, the chain ended at version 382 to 421. That looked like a stall, but in the two whose logs were read, both
 contributors had used their million examples, because a faster machine trains more in each turn. With two million each, it passed.
+
+## What the fixes cost a failover
+
+`scenarios/faults-leader.toml` with `count = 15` and `turn_count = 110` ran three times on each commit, alternating, on an idle machine with 32 cores.
+
+| Commit | Longest commit delay of each run | Honest turns that survived | Turns accepted during the faults | Duration |
+|---|---|---|---|---|
+| 6b06b76 | 1.40, 2.00 and 1.22 s | 142 of 142 | 80, 85 and 87 | 145, 122 and 129 s |
+| 2ffcdbe | 1.21, 1.25 and 1.40 s | 136 of 136 | 81, 77 and 78 | 144, 145 and 148 s |
+
+So a single fault costs no more than before. That does not explain the longer delays under overlapping faults. The chain may be about 7% slower, but the ranges overlap.
+
+A first attempt had `count = 24`, and none of its six runs finished, on either commit: they stopped at 109 of 110 turns, or timed out. The faults probably outlasted the turns that their triggers need.

@@ -125,6 +125,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
     # These tags need rules version 3, which no release has stored. Its release needs an archive.
     unreleased_tags = {"accept_restore", "activate_rules", "rules_activated"}
+    unreleased_tags |= {"refund_fee", "fee_refunded"}
     assert {*Outcome, *tags} - stored == (unreleased_tags if MAX_RULES_VERSION == 3 else set())
 
 
