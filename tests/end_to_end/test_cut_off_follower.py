@@ -17,7 +17,7 @@ from tests.end_to_end.test_replication import kill_replicas, start_replicas
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
 
-LEASE_MS = 6000
+LEASE_MS = 4000
 
 
 async def restart_with_links(network, stack):
@@ -35,17 +35,22 @@ async def restart_with_links(network, stack):
     return links
 
 
+async def poll_follower(network, follower_id, contributor, turn):
+    """The poll is that of a device which has not learned of its turn."""
+    presence = Presence("device", 0, turn.parent_hash, seen_time_ms=turn.assigned_ms)
+    poll = contributor.key.sign(network.invite.network_id, Purpose.PRESENCE, presence)
+    data = msgspec.json.encode(poll)
+    response = await network.send_raw(follower_id, "POST", "/v1/presence", data=data)
+    assert response.decode_error().code is ErrorCode.NOT_LEADER
+
+
 async def lose_turn(network, holder, follower_id=None):
     """Return a turn that has paid a fee. With `follower_id`, its last heartbeat goes there."""
     while True:  # A loaded machine can delay the other device, which excuses the turn.
         turn = await holder.start_turn()
         await holder.stop_polling()
         if follower_id is not None:
-            presence = Presence("device", 0, turn_id=turn.turn_id)
-            poll = holder.key.sign(network.invite.network_id, Purpose.PRESENCE, presence)
-            data = msgspec.json.encode(poll)
-            response = await network.send_raw(follower_id, "POST", "/v1/presence", data=data)
-            assert response.decode_error().code is ErrorCode.NOT_LEADER
+            await poll_follower(network, follower_id, holder, turn)
         turn = await wait_until(
             lambda turn=turn: holder.client.get_turn(turn.turn_id), lambda turn: turn.settlement
         )
@@ -70,8 +75,11 @@ async def test_fee_returns_when_the_follower_has_a_leader_again(start_network):
             holder, dropout, bystander = [await network.add_contributor() for _ in range(3)]
             bystander.start_polling()
             lost_turn = await lose_turn(network, dropout)
+            await lose_turn(network, dropout)  # So that more than a lease passes.
+            await lose_turn(network, dropout)
+            await poll_follower(network, follower_id, dropout, lost_turn)
             turn = await lose_turn(network, holder, follower_id)
         await network.wait_for_turn(turn.turn_id, lambda item: not item.settlement.forfeited)
         await network.audit_ledger()
         assert await holder.get_balance() == INITIAL_BALANCE
-        assert await dropout.get_balance() == INITIAL_BALANCE - lost_turn.settlement.forfeited
+        assert await network.client.get_turn(lost_turn.turn_id) == lost_turn

@@ -22,14 +22,17 @@ from tests.ledger.driver import (
     get_refusal_code,
 )
 
+START_MS, END_MS, LEASE_MS = 10_000, 15_000, 500
+
 
 def expire_turn(driver, key=HOLDER):
     """Return the request that refunds the fee of 100."""
-    request = commands.RefundFee(key.public_key, driver.start_turn(key), driver.state.index)
+    driver.advance_time(START_MS)
+    turn_id = driver.start_turn(key)
     driver.send(SUCCESSOR, commands.JoinQueue())
-    driver.apply(commands.ExpireTurn(request.turn_id, ()), elapsed_ms=5000)
-    assert driver.get_settlement(request.turn_id) == ("abandoned", 0, DEPOSIT - 100, 100)
-    return request
+    driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=END_MS - START_MS)
+    assert driver.get_settlement(turn_id) == ("abandoned", 0, DEPOSIT - 100, 100)
+    return commands.RefundFee(key.public_key, START_MS, START_MS)
 
 
 @pytest.mark.parametrize("sponsored_amount", [30, DEPOSIT])
@@ -60,11 +63,20 @@ def test_rules_2_refund_nothing():
     assert get_refusal_code(driver.send(REPLICA, expire_turn(driver))) == "unauthorized"
 
 
-def test_heartbeat_excuses_neither_an_earlier_fee_nor_another_account(driver):
-    request = expire_turn(driver)
-    for changes in ({"applied_index": driver.state.index}, {"account_id": SUCCESSOR.public_key}):
-        entry = driver.send(REPLICA, replace(request, **changes))
-        assert get_refusal_code(entry) == "state_conflict"
+@pytest.mark.parametrize(
+    ("changes", "expected_fee"),
+    [
+        ({"seen_time_ms": START_MS - LEASE_MS}, 0),
+        ({"seen_time_ms": START_MS - LEASE_MS - 1}, 100),
+        ({"seen_time_ms": END_MS + 1}, 100),
+        ({"min_arrival_ms": END_MS + LEASE_MS}, 0),
+        ({"min_arrival_ms": END_MS + LEASE_MS + 1}, 100),
+        ({"account_id": SUCCESSOR.public_key}, 100),
+    ],
+)
+def test_poll_excuses_only_the_turn_of_its_time_and_account(driver, changes, expected_fee):
+    driver.send(REPLICA, replace(expire_turn(driver), **changes))
+    assert driver.state.turns[1].settlement.forfeited == expected_fee
 
 
 @pytest.mark.parametrize("decision", [commands.GateDecision.REJECT, commands.GateDecision.REFUSE])
@@ -73,5 +85,5 @@ def test_verdict_on_a_submission_is_not_refunded(driver, decision):
     driver.report_gate(turn_id, decision)
     driver.report_confirmation(turn_id, None)
     assert driver.state.turns[turn_id].settlement.forfeited
-    entry = driver.send(REPLICA, commands.RefundFee(HOLDER.public_key, turn_id, 0))
+    entry = driver.send(REPLICA, commands.RefundFee(HOLDER.public_key, 0, 0))
     assert get_refusal_code(entry) == "state_conflict"

@@ -128,12 +128,12 @@ class LedgerMachine(RuleBasedStateMachine):
     def close_network(self):
         self.driver.send(OPERATOR, commands.CloseNetwork(""))
 
-    @rule(key=KEYS, applied_index=st.integers(0, 40))
-    def refund_newest_fee(self, key, applied_index):
+    @rule(key=KEYS, min_arrival_ms=st.integers(0, WINDOW_MS))
+    def refund_newest_fee(self, key, min_arrival_ms):
         self.driver.assign_turn(key)
         for turn in self.driver.state.list_recent_turns(key.public_key, 1):
             self.driver.send(key, commands.WithdrawTurn(turn.turn_id))
-            request = commands.RefundFee(key.public_key, turn.turn_id, applied_index)
+            request = commands.RefundFee(key.public_key, turn.assigned_ms, min_arrival_ms)
             self.driver.send(REPLICA, request)
 
     @rule(key=KEYS)

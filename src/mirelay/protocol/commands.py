@@ -153,11 +153,11 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
 
 
 class RefundFee(_Request, frozen=True, tag="refund_fee"):
-    """The account's heartbeats for the turn reached the signer, which had no leader."""
+    """A poll of the account reached the signer, which had no leader."""
 
     account_id: PublicKey
-    turn_id: Natural
-    applied_index: Natural  # The signer's, at the first of those heartbeats.
+    seen_time_ms: Natural  # Of that poll. It selects the turn.
+    min_arrival_ms: Natural  # A lower bound on the ledger time at which the poll arrived.
 
 
 # Signed by the operator.

@@ -40,6 +40,7 @@ def create_late_holder(replica_count):
         (["slow probe", "slow probe"], True),
         (["slow blobs", "slow blobs"], True),
         (["slow probe", "dead"], True),
+        (["slow probe", "refusing"], True),
         (["fast"], False),
         (["fast", "fast"], False),
         (["slow probe", "fast"], False),

@@ -17,7 +17,9 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica import server
 from mirelay.replica.proposer import Proposer
+from mirelay.replica.routes.priority_tokens import create_token
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
+from mirelay.storage.keys import load_key
 from tests.replica.raw_http import Endpoint, format_request, format_signed, format_upload
 from tests.support.waiting import wait_until
 
@@ -154,6 +156,16 @@ async def test_total_of_upload_probes_gives_overloaded(network):
     network.quotas.total_probe_bytes.charge_quota("This replica", 10**6)
     reply = await network.endpoints[0].exchange(format_request("PUT", "/v1/probe", b"a"))
     assert reply.outcome == "overloaded"
+
+
+@pytest.mark.parametrize(("account_id", "expected"), [("replica", "ok"), ("0" * 64, "overloaded")])
+async def test_upload_probes_of_clients_do_not_limit_the_leaders(network, account_id, expected):
+    await network.client.get_head()
+    network.quotas.total_probe_bytes.charge_quota("This replica", 10**6)
+    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    token = create_token(load_key(config.signing_key_file), config.network_id, account_id, 10**9)
+    request = format_request("PUT", "/v1/probe", b"a", headers={api.PRIORITY_HEADER: token})
+    assert (await network.endpoints[0].exchange(request)).outcome == expected
 
 
 async def test_both_keys_of_an_address_stay_below_a_total(network):

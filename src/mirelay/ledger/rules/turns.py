@@ -13,6 +13,7 @@ from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Outcome, Turn, TurnState
 
 LOST_SEGMENT_REASONS = (Reason("outage"),)
+_REFUNDABLE_TURN_COUNT = 64  # The newest of an account.
 
 
 def get_own_training_turn(state: LedgerState, account_id: str, turn_id: int) -> Turn:
@@ -72,26 +73,22 @@ def record_disruption(state: LedgerState, command: commands.RecordDisruption) ->
 
 
 def refund_fee(state: LedgerState, signer: str, request: commands.RefundFee) -> list[Event]:
-    """Only a fee that was charged while the replica lacked a leader, or just after, returns."""
+    """Return the fee of the turn during which the poll may have arrived."""
     replica = state.find_member(Role.REPLICA, signer)
     if replica is None or state.rules_version < 3:
         raise RequestError(
             ErrorCode.UNAUTHORIZED, f"Signer {signer} is not a replica under rules_version=3."
         )
-    turn = state.get_turn(request.turn_id)
-    settlement = turn.settlement
-    if (
-        turn.account_id != request.account_id
-        or turn.submission is not None
-        or settlement is None
-        or settlement.ledger_index <= request.applied_index
-        or not (amount := settlement.forfeited)
-    ):
+    state.require_account(request.account_id)
+    turns = state.list_recent_turns(request.account_id, _REFUNDABLE_TURN_COUNT)
+    turn = next((item for item in turns if _is_refundable(state, item, request)), None)
+    if turn is None or turn.settlement is None:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
-            f"Turn {turn.turn_id} did not cost account {request.account_id} a fee for time after "
-            f"index {request.applied_index}.",
+            f"Account {request.account_id} paid no fee for time in a turn at "
+            f"seen_time_ms={request.seen_time_ms} and min_arrival_ms={request.min_arrival_ms}.",
         )
+    amount = turn.settlement.forfeited
     deposit_account = books.get_deposit_account(turn.turn_id)
     sponsored_amount = min(amount, turn.sponsored_deposit)  # Those credits were forfeited first.
     reason = Reason("fee_refunded", {"replica_index": replica.index})
@@ -103,6 +100,15 @@ def refund_fee(state: LedgerState, signer: str, request: commands.RefundFee) -> 
             (deposit_account, turn.account_id, amount - sponsored_amount),
         ),
     ]
+
+
+def _is_refundable(state: LedgerState, turn: Turn, request: commands.RefundFee) -> bool:
+    """A silent device can still be assigned for one lease, and needs one to try other replicas."""
+    settlement, lease_ms = turn.settlement, state.get_terms(turn).lease_ms
+    if turn.submission is not None or settlement is None or not settlement.forfeited:
+        return False
+    is_selected = turn.assigned_ms - lease_ms <= request.seen_time_ms <= settlement.time_ms
+    return is_selected and request.min_arrival_ms <= settlement.time_ms + lease_ms
 
 
 def is_voidable_refusal(state: LedgerState, turn: Turn) -> bool:

@@ -16,6 +16,7 @@ from mirelay.protocol import api
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.commands import RefundFee
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
+from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import decode_json
 from mirelay.replica.core import ReplicaCore
@@ -31,7 +32,8 @@ from mirelay.replica.signed_messages import (
 _INTERVAL_S = 0.25
 _TIMEOUT = aiohttp.ClientTimeout(total=2 * api.MAX_WAIT_MS / 1000)
 _ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
-_MAX_TURN_COUNT = 8  # Of one account.
+_SCHEDULER_DECODER = LenientDecoder(api.SchedulerStatus)
+_MAX_POLL_COUNT = 8  # Of one account.
 _MAX_ACCOUNT_COUNT = 1024  # Beyond it, only the accounts in this replica's ledger are recorded.
 
 
@@ -40,7 +42,8 @@ class CutOffPolls:
         self._core = core
         self._session = session
         self._key = key
-        self._requests: dict[str, dict[int, RefundFee]] = {}  # By account, then by turn.
+        # The monotonic time of each first poll, by account and then by `seen_time_ms`.
+        self._arrivals_ms: dict[str, dict[int, int]] = {}
         self._leaderless_ms = 0  # The last monotonic time without a leader.
 
     async def refuse_poll(self, request: web.Request) -> None:
@@ -52,11 +55,11 @@ class CutOffPolls:
         is_poll = (request.method, request.path) == (hdrs.METH_POST, PRESENCE_PATH)
         if not (is_poll and core.is_serving and core.node.leader_id is None):
             return
-        index = core.applied_index
         body = await read_body(request, api.MAX_REQUEST_BYTES)
         message, presence = admit_message(core, body, Purpose.PRESENCE, PRESENCE_DECODER)
-        if presence.turn_id is not None:
-            self._record_request(RefundFee(message.signer, presence.turn_id, index))
+        # A called device may get a turn of which it never learns.
+        if presence.turn_id is not None or presence.weights_hash is not None:
+            self._record_poll(message.signer, presence.seen_time_ms)
         raise RequestError(ErrorCode.NOT_LEADER, "This replica is not the leader.")
 
     async def run_in_background(self, app: web.Application) -> AsyncIterator[None]:
@@ -66,15 +69,15 @@ class CutOffPolls:
         task.cancel()
         await asyncio.wait([task])
 
-    def _record_request(self, request: RefundFee) -> None:
-        account_id, state = request.account_id, self._core.get_ledger().state
-        has_capacity = len(self._requests) < _MAX_ACCOUNT_COUNT or account_id in self._requests
+    def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
+        accounts, state = self._arrivals_ms, self._core.get_ledger().state
+        has_capacity = len(accounts) < _MAX_ACCOUNT_COUNT or account_id in accounts
         if has_capacity or account_id in state.account_turn_ids:
             self._leaderless_ms = get_monotonic_ms()
-            requests = self._requests.setdefault(account_id, {})
-            requests.setdefault(request.turn_id, request)
-            if len(requests) > _MAX_TURN_COUNT:
-                del requests[next(iter(requests))]
+            arrivals_ms = accounts.setdefault(account_id, {})
+            arrivals_ms.setdefault(seen_time_ms, self._leaderless_ms)
+            if len(arrivals_ms) > _MAX_POLL_COUNT:
+                del arrivals_ms[next(iter(arrivals_ms))]
 
     async def _request_refunds_forever(self) -> NoReturn:
         while True:
@@ -85,30 +88,37 @@ class CutOffPolls:
                 await self._request_refunds()
 
     async def _request_refunds(self) -> None:
-        """Wait one lease, after which each recorded turn has expired or has reached the leader."""
-        lease_ms = self._core.get_ledger().state.parameters.lease_ms
-        if get_monotonic_ms() - self._leaderless_ms < lease_ms:
+        """Wait two leases, after which each recorded device has lost its turn or has returned."""
+        core = self._core
+        state, leader_id = core.get_ledger().state, core.node.leader_id
+        is_due = get_monotonic_ms() - self._leaderless_ms >= 2 * state.parameters.lease_ms
+        if not (is_due and self._arrivals_ms) or leader_id is None:
             return
-        for account_id, requests in list(self._requests.items()):
-            for request in list(requests.values()):
-                if not await self._send_request(request):
+        if state.rules_version < 3:
+            self._arrivals_ms.clear()
+            return
+        url = core.peers.get_peer(leader_id).internal_url
+        async with self._session.get(
+            f"{url}/v1/scheduler", timeout=_TIMEOUT, raise_for_status=True
+        ) as response:
+            time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
+        offset_ms = time_ms - get_monotonic_ms()  # Ledger time never runs faster than this clock.
+        for account_id, arrivals_ms in list(self._arrivals_ms.items()):
+            for seen_time_ms, arrival_ms in list(arrivals_ms.items()):
+                request = RefundFee(account_id, seen_time_ms, max(arrival_ms + offset_ms, 0))
+                if not await self._send_request(url, request):
                     return
-                requests.pop(request.turn_id, None)
-            if not requests:
-                del self._requests[account_id]
+                arrivals_ms.pop(seen_time_ms, None)
+            if not arrivals_ms:
+                del self._arrivals_ms[account_id]
 
-    async def _send_request(self, request: RefundFee) -> bool:
+    async def _send_request(self, url: str, request: RefundFee) -> bool:
         """Return whether the outcome is final. The leader refuses a turn that paid no fee."""
         core = self._core
-        if core.get_ledger().state.rules_version < 3:
-            return True
-        if (leader_id := core.node.leader_id) is None:
-            return False
         checkpoint = Checkpoint(core.applied_index, core.get_entry_hash(core.applied_index))
         message = self._key.sign(core.network_id, Purpose.REQUEST, request, checkpoint)
-        url = core.peers.get_peer(leader_id).internal_url + REQUESTS_PATH
         data = msgspec.json.encode(message)
-        async with self._session.post(url, data=data, timeout=_TIMEOUT) as response:
+        async with self._session.post(url + REQUESTS_PATH, data=data, timeout=_TIMEOUT) as response:
             if response.ok:
                 return True
             return not decode_json(await response.read(), _ERROR_DECODER).code.is_retryable

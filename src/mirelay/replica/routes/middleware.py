@@ -11,7 +11,8 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
 from mirelay.replica.routes.cut_off_polls import CutOffPolls
-from mirelay.replica.routes.priority_tokens import find_token_account
+from mirelay.replica.routes.priority_tokens import REPLICA_ACCOUNT_ID, find_token_account
+from mirelay.replica.routes.probe import IS_REPLICA_PROBE
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
 from mirelay.replica.serving.http import (
@@ -72,6 +73,7 @@ class ProtocolMiddleware:
             state = self._core.get_ledger().state
             if account_id := find_token_account(state, request.headers[PRIORITY_HEADER]):
                 grant_priority(request, account_id)
+                request[IS_REPLICA_PROBE] = account_id == REPLICA_ACCOUNT_ID
 
     def _add_index(self, response: web.StreamResponse, is_verified: bool) -> web.StreamResponse:
         """A forwarded response keeps the leader's index and hash.

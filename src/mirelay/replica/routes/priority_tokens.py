@@ -11,6 +11,7 @@ from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SigningKey
 from mirelay.protocol.types import Message, decode_json
 
 LIFETIME_MS = 60_000  # Of ledger time. Every poll renews the token.
+REPLICA_ACCOUNT_ID = "replica"  # In the tokens of the leader's own probes. No account has it.
 
 
 class _Grant(Message, frozen=True):

@@ -12,7 +12,7 @@ from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, PRIORITY_HEADER
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
 from mirelay.replica.core import ReplicaCore
-from mirelay.replica.routes.priority_tokens import create_token
+from mirelay.replica.routes.priority_tokens import REPLICA_ACCOUNT_ID, create_token
 
 _CHECK_INTERVAL_S = 0.1
 _PROBES_PER_SLACK = 8
@@ -56,7 +56,7 @@ class BandwidthProbe:
         size_bytes = terms.max_upload_bytes * _SAMPLE_MS // terms.slack_ms
         size_bytes = min(max(size_bytes, 1), MAX_UPLOAD_CHUNK_BYTES)
         # With priority like a holder's, but with quotas and a queue that no account can use up.
-        token = create_token(self._key, core.network_id, f"replica-{peers.replica_id}", time_ms)
+        token = create_token(self._key, core.network_id, REPLICA_ACCOUNT_ID, time_ms)
         blob_hash = next((blob.hash for blob in state.head.segments), None)
         urls = [state.members[Role.REPLICA, i].url for i in peers.peer_ids or [peers.replica_id]]
         results = await asyncio.gather(
@@ -94,7 +94,8 @@ class BandwidthProbe:
         headers: dict[str, str],
         timeout_s: float,
         body: bytes | None = None,
-    ) -> bool:
+    ) -> bool | None:
+        """Return None after a refusal, which says nothing about the link."""
         try:
             async with (
                 asyncio.timeout(timeout_s),
@@ -103,4 +104,4 @@ class BandwidthProbe:
                 await response.read()
         except TimeoutError:
             return True
-        return False
+        return False if response.ok else None
