@@ -20,6 +20,9 @@ Only replicas take part, and the probe has its own quotas, so a holder cannot cl
 
 Each row is one run. The limits were chosen before them.
 
+**Found in the fix.** An independent, model-run attempt to break it filled one follower's slots for upload probes (F451, `refused_probe_counts_as_fast`). Its quick refusal counted as a fast link,
+and honest holders paid 100. A refusal now counts as no answer, and the leader's probes are exempt from those limits. `test_upload_probes_of_clients_do_not_limit_the_leaders` fails without that.
+
 **Cost.** Three connections and up to 2 MiB for each peer and probe. If the leader's path to all its peers' public URLs is that slow for good, stalls are free.
 
 **Impossible for a bottleneck that only clients cross,** such as the uplink of a site with all replicas. Every replica then receives the same bytes at the same times as from a holder

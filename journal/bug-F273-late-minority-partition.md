@@ -6,17 +6,21 @@
 
 **Cause.** The leader receives exactly the same from a dead follower and a holder who vanished. Only the follower knows better.
 
-**Fix.** A replica without a leader records each signed heartbeat that names a turn. One lease after it has a leader again, it signs `refund_fee` for each.
-The ledger returns the fee if that account's turn closed without a submission, after the last entry that the replica had applied.
+**Fix.** A replica without a leader records each signed poll of a device that has a turn or weights. Two leases after it has a leader again, it signs `refund_fee` for each, with
+the poll's `seen_time_ms` and a lower bound on its ledger time. The ledger returns the fee of that account's unsubmitted turn at `seen_time_ms`, unless the poll came over a lease after its end.
 With stock contributors on real processes, the turn paid 50, and got it back after the partition.
 
 **Failed first.** Excusing every silent turn while any follower is silent. For as long as one replica is down, every holder could then stall for free
 (`test_dead_followers_excuse_neither_a_later_dropout_nor_a_stall`). A dead replica signs nothing, so the refund does not have that effect.
+
+**Found in the fix.** An independent, model-run attempt to break it found two faults of the first version, which recorded the poll's `turn_id` and the replica's last index.
+Polls just before a follower's return refunded three earlier stalls (F449, `late_poll_refunds_staller`). And a device that was cut off just before its assignment names no turn, so it kept its fee
+(F450, `turn_assigned_during_partition_pays`). The times above replace both fields. The bound is lower by as long as ledger time stood still since the poll, so it never denies an honest refund.
 
 **Cost.** A request and an event of rules version 3. A closed turn's `forfeited` can fall to 0 later, and `contribute` still counts that turn as a loss.
 While a replica is cut off from its peers but not from clients, a staller who polls it is refunded too, if that replica rejoins without a restart.
 
 **Still open.** The record is in memory, so the fee stands if the follower restarts first. If it never returns, no fix is possible: the rest of the network has the inputs of a dead follower and a dropout.
 
-**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, and shows that a dropout in the same partition still pays. `tests/ledger/test_refunds.py` covers the rule.
+**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. `tests/ledger/test_refunds.py` covers the rule.
 `scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns, and is expected to fail.

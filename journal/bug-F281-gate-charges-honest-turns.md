@@ -48,3 +48,9 @@ that three cheaters pay every fee while any turn passes, and that a stranger's r
 
 **Impossible for one account.** A sole contributor whom the gate always refuses sends what a sole cheater sends, and no contributor may claim an excuse alone.
 The stock client stops after three losses.
+
+## F452: free refusals started the waiver
+
+Refusals near a limit are free, and counted like others. In an independent, model-run attempt (`free_refusals_start_waiver`), two accounts started the waiver for 20 credits with scaled-down gradient ascent.
+The 12 consecutive refusals must now be conclusive, so they cost 11 fees again. `test_consecutive_refusals_start_a_waiver_only_after_eleven_fees` fails without that.
+They still count toward 32 of 128, which takes 11 accounts unless their turns also pass. Otherwise a network whose honest refusals are mostly near a limit would pay for the others for ever.

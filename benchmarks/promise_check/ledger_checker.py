@@ -202,15 +202,15 @@ class LedgerChecker:
         counts[account_id] = counts[account_id] + 1 if is_refused else 0
         is_counted = 1 <= counts[account_id] <= 3
         self._verdicts.append((turn_id, account_id if is_counted else None))
-        refusals = [*self._refusals, (turn_id, account_id)] if is_refused else []
+        charged = [] if "is_waived" in turn else [(turn_id, account_id)]  # Unless inconclusive.
+        refusals = self._refusals + charged if is_refused else []
         self._refusals = [(key, item) for key, item in refusals if key > turn_id - 512]
         totals = Counter(item for _, item in self._refusals)
         if sum(min(total, 6) for total in totals.values()) >= 12:
             turn["is_waived"] = True
-        for length, min_count in ((12, 12), (128, 32)):
-            ids = [item for key, item in self._verdicts[-length:] if item and key > turn_id - 512]
-            if is_counted and len(ids) >= min_count and len(set(ids)) >= 3:
-                turn["is_waived"] = True
+        ids = [item for key, item in self._verdicts[-128:] if item and key > turn_id - 512]
+        if is_counted and len(ids) >= 32 and len(set(ids)) >= 3:
+            turn["is_waived"] = True
 
     def _apply_review_event(self, event: Json, entry: Json, turn: Json) -> None:
         transfers = self._expected_transfers

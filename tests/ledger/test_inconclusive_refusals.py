@@ -42,10 +42,19 @@ def test_inconclusive_refusals_neither_start_a_waiver_nor_shorten_the_slack(driv
 
 
 def test_refusals_near_a_limit_start_a_waiver_that_does_not_shorten_the_slack(driver):
-    turns = [refuse_turn(driver, {"is_inconclusive": 1, "is_near_limit": 1}) for _ in range(11)]
+    turns = [refuse_turn(driver, {"is_inconclusive": 1, "is_near_limit": 1}) for _ in range(31)]
     turns += [refuse_turn(driver, {}) for _ in range(10)]
     assert {turn.settlement.forfeited for turn in turns} == {0}
     assert turns[-1].deadline_ms - turns[-1].due_ms == driver.state.parameters.slack_ms
+    view = LedgerView([json.loads(line) for line in driver.export_lines()])
+    assert list(check_outcome_amounts(view, None)) == []
+
+
+def test_consecutive_refusals_start_a_waiver_only_after_eleven_fees(driver):
+    for _ in range(12):
+        refuse_turn(driver, {"is_inconclusive": 1, "is_near_limit": 1})
+    fees = [refuse_turn(driver, {}).settlement.forfeited for _ in range(13)]
+    assert fees == [10] * 11 + [0] * 2
     view = LedgerView([json.loads(line) for line in driver.export_lines()])
     assert list(check_outcome_amounts(view, None)) == []
 

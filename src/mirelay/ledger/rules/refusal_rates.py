@@ -8,8 +8,8 @@ from itertools import islice, takewhile
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Turn
 
-# The refusals that suffice, by the number of latest verdicts.
-_MIN_REFUSAL_COUNTS = {12: 12, 128: 32}
+_MIN_CONSECUTIVE_COUNT = 12
+_MIN_REFUSAL_COUNT, _VERDICT_COUNT = 32, 128  # That many refusals among the latest verdicts.
 _SEARCHED_TURN_COUNT = 512
 _MIN_ACCOUNT_COUNT = 3
 _MIN_CONSECUTIVE_ACCOUNT_COUNT = 2  # Suffices while no turn passes.
@@ -24,9 +24,9 @@ def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
         return True
     # While no turn passes, an account that tries again is no more at fault than before.
     refusals = _list_consecutive_refusals(state, turn.turn_id, 0)
-    counts, min_count = Counter(item.account_id for item in refusals), min(_MIN_REFUSAL_COUNTS)
-    quota = min_count // _MIN_CONSECUTIVE_ACCOUNT_COUNT
-    return sum(min(count, quota) for count in counts.values()) >= min_count
+    counts = Counter(item.account_id for item in refusals if not item.is_inconclusive)
+    quota = _MIN_CONSECUTIVE_COUNT // _MIN_CONSECUTIVE_ACCOUNT_COUNT
+    return sum(min(count, quota) for count in counts.values()) >= _MIN_CONSECUTIVE_COUNT
 
 
 def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
@@ -38,7 +38,7 @@ def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revisi
     refusals = [turn for turn in unaccepted_turns if turn.refusal]  # Inconclusive ones too.
     account_count = len({turn.account_id for turn in refusals})
     is_shared = account_count >= _MIN_CONSECUTIVE_ACCOUNT_COUNT
-    if len(refusals) >= min(_MIN_REFUSAL_COUNTS) and is_shared:
+    if len(refusals) >= _MIN_CONSECUTIVE_COUNT and is_shared:
         return True
     return _exceeds_refusal_rate(state, last_turn_id, min_recipe_revision)
 
@@ -61,13 +61,9 @@ def _list_consecutive_refusals(
 
 def _exceeds_refusal_rate(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
     turns = _iterate_latest_turns(state, last_turn_id, min_recipe_revision)
-    latest_turns = list(islice(turns, max(_MIN_REFUSAL_COUNTS)))
-    for turn_count, min_count in _MIN_REFUSAL_COUNTS.items():
-        window = latest_turns[:turn_count]
-        account_ids = [turn.account_id for turn in window if _is_counted_refusal(state, turn)]
-        if len(account_ids) >= min_count and len(set(account_ids)) >= _MIN_ACCOUNT_COUNT:
-            return True
-    return False
+    window = islice(turns, _VERDICT_COUNT)
+    account_ids = [turn.account_id for turn in window if _is_counted_refusal(state, turn)]
+    return len(account_ids) >= _MIN_REFUSAL_COUNT and len(set(account_ids)) >= _MIN_ACCOUNT_COUNT
 
 
 def _is_counted_refusal(state: LedgerState, turn: Turn) -> bool:

@@ -25,7 +25,8 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
             count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0
             consecutive_counts[account_id] = count
             verdicts.append((turn_id, account_id if 1 <= count <= 3 else None))
-            refusals.append((turn_id, account_id))
+            if not is_inconclusive_refusal(event):
+                refusals.append((turn_id, account_id))
             refusals = [(key, item) for key, item in refusals if count and key > turn_id - 512]
             if ledger.get_entry(assigned.index)["rules_version"] < 3:
                 continue
@@ -33,8 +34,7 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
                 waived_ids.add(turn_id)
             if verdicts[-1][1] is None:
                 continue
-            for length, min_count in ((12, 12), (128, 32)):
-                ids = [item for key, item in verdicts[-length:] if item and key > turn_id - 512]
-                if len(ids) >= min_count and len(set(ids)) >= 3:
-                    waived_ids.add(turn_id)
+            ids = [item for key, item in verdicts[-128:] if item and key > turn_id - 512]
+            if len(ids) >= 32 and len(set(ids)) >= 3:
+                waived_ids.add(turn_id)
     return waived_ids
