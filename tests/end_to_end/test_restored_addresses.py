@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from mirelay.client.errors import NetworkUnavailableError
 from mirelay.contributor.account import join_network
 from mirelay.contributor.restores import accept_restore
 from mirelay.contributor.state import StateDirectory
@@ -17,12 +16,8 @@ from tests.end_to_end.test_revocation import replace_running_replica
 from tests.support.commands import run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 
-_NO_KNOWN_ADDRESS = pytest.mark.xfail(
-    strict=True, raises=NetworkUnavailableError, reason="F381: no stored address answers"
-)
 
-
-@pytest.mark.parametrize("moved_count", [2, pytest.param(3, marks=_NO_KNOWN_ADDRESS)])
+@pytest.mark.parametrize("moved_count", [2, 3])
 async def test_restore_on_the_original_machines_is_accepted(start_network, tmp_path, moved_count):
     network, state = await start_network(3), StateDirectory(tmp_path / "account")
     invite, cluster = network.invite, network.cluster
