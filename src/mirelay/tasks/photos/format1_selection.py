@@ -31,7 +31,7 @@ def load_format1_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
         label = class_labels.get(normalize_class_name(parts[0])) if names else 0
         if label is None or any(part.startswith(".") for part in parts) or not path.is_file():
             continue
-        thumbnail = _create_format1_thumbnail(path, image_size)
+        thumbnail = create_strict_thumbnail(path, image_size, _FORMATS)
         if thumbnail is not None:
             pixels = decode_thumbnail(thumbnail)
             photos.setdefault(compute_photo_hash(pixels), (pixels, set()))[1].add(label)
@@ -40,8 +40,8 @@ def load_format1_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
     return PhotoDataset(hashes, labels, lambda index: photos[hashes[index]][0])
 
 
-def _create_format1_thumbnail(path: Path, image_size: int) -> bytes | None:
-    """That release also skipped files with invalid EXIF data or a large compressed PNG chunk."""
+def create_strict_thumbnail(path: Path, image_size: int, formats: tuple[str, ...]) -> bytes | None:
+    """Earlier releases skipped files with invalid EXIF data or a large compressed PNG chunk."""
     max_chunk_bytes = PngImagePlugin.MAX_TEXT_CHUNK
     PngImagePlugin.MAX_TEXT_CHUNK = _MAX_PNG_CHUNK_BYTES
     try:
@@ -51,7 +51,7 @@ def _create_format1_thumbnail(path: Path, image_size: int) -> bytes | None:
     if not isinstance(thumbnail, bytes):
         return None
     with path.open("rb") as file:
-        if (image_format := detect_format(file.read(SIGNATURE_BYTES))) not in _FORMATS:
+        if (image_format := detect_format(file.read(SIGNATURE_BYTES))) not in formats:
             return None
     with Image.open(path, formats=[str(image_format)]) as image:
         return thumbnail if read_orientation(image) else None

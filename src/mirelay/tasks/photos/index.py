@@ -160,7 +160,9 @@ def _decode_file(
     return record, thumbnail
 
 
-def _create_index(cache: ThumbnailCache, scan: Scan, is_contributed: bool) -> PhotoIndex:
+def _create_index(
+    cache: ThumbnailCache, scan: Scan, is_contributed: bool, tries_conversions: bool = True
+) -> PhotoIndex:
     cache.begin_snapshot()
     records = cache.read_records()
     skipped_paths = list(scan.skipped_paths)
@@ -187,7 +189,7 @@ def _create_index(cache: ThumbnailCache, scan: Scan, is_contributed: bool) -> Ph
         else:
             photos[key] = files[0]
             skipped_paths += [SkippedPath(file.path, SkipReason.DUPLICATE) for file in files[1:]]
-    originals = _find_similar_photos(cache, photos)
+    originals = _find_similar_photos(cache, photos, tries_conversions)
     skipped_paths += [SkippedPath(photos.pop(key).path, SkipReason.SIMILAR) for key in originals]
     keys = {alias: originals.get(key, key) for alias, key in keys.items()}
     return PhotoIndex(
@@ -217,7 +219,7 @@ def _find_ambiguous_photos(
 
 
 def _find_similar_photos(
-    cache: ThumbnailCache, photos: Mapping[_PhotoKey, PhotoFile]
+    cache: ThumbnailCache, photos: Mapping[_PhotoKey, PhotoFile], tries_conversions: bool = True
 ) -> dict[_PhotoKey, _PhotoKey]:
     """Map copies to originals within each class."""
     signatures, originals = cache.read_signatures(), {}
@@ -231,7 +233,9 @@ def _find_similar_photos(
             or compute_signature(decode_thumbnail(cache.read_thumbnail(photo_hash)))
             for photo_hash, _ in keys
         ]
-        for key, index in zip(keys, find_originals(class_signatures), strict=True):
+        for key, index in zip(
+            keys, find_originals(class_signatures, tries_conversions), strict=True
+        ):
             if keys[index] != key:
                 originals[key] = keys[index]
     return originals

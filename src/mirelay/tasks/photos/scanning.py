@@ -37,7 +37,11 @@ class Scan(NamedTuple):
 
 
 def scan_directory(
-    directory: Path, class_names: Sequence[str], *, is_contributed: bool = False
+    directory: Path,
+    class_names: Sequence[str],
+    *,
+    is_contributed: bool = False,
+    uses_earlier_rules: bool = False,
 ) -> Scan:
     """List the files in a fixed order. With `class_names`, only those subdirectories are entered.
 
@@ -45,6 +49,7 @@ def scan_directory(
     user did not select. `directory` is selected explicitly, so it is entered under any name. So are
     the class directories, unless `is_contributed`, because only the operator chose their names.
     A library is refused, because its paths do not show what was deleted.
+    `uses_earlier_rules` reproduces a committed secret dataset, from before two exclusions existed.
     """
     try:
         entries = _list_entries(os.fsencode(directory))
@@ -60,7 +65,12 @@ def scan_directory(
             )
     labels = {normalize_class_name(name): label for label, name in enumerate(class_names)}
     labels = {CLASS_PREFIX + name: label for name, label in labels.items()} | labels
-    scanner = _Scanner(root, has_classes=bool(labels), is_contributed=is_contributed)
+    scanner = _Scanner(
+        root,
+        has_classes=bool(labels),
+        is_contributed=is_contributed,
+        uses_earlier_rules=uses_earlier_rules,
+    )
     for entry in entries:
         label = labels.get(normalize_class_name(os.fsdecode(entry.name))) if labels else 0
         if label is None:
@@ -71,11 +81,14 @@ def scan_directory(
 
 
 class _Scanner:
-    def __init__(self, root: Path, *, has_classes: bool, is_contributed: bool) -> None:
+    def __init__(
+        self, root: Path, *, has_classes: bool, is_contributed: bool, uses_earlier_rules: bool
+    ) -> None:
         self.scan = Scan([], [])
         self._root = root
         self._has_classes = has_classes
         self._is_contributed = is_contributed
+        self._uses_earlier_rules = uses_earlier_rules
         self._load_sidecars = functools.cache(SidecarExclusions)
 
     def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int) -> None:
@@ -99,7 +112,7 @@ class _Scanner:
                 self.scan.skipped_paths.append(SkippedPath(path, reason))
 
     def _find_directory_exclusion(self, directory: Path) -> SkipReason | None:
-        reason = _find_directory_reason(directory)
+        reason = self._find_directory_reason(directory)
         if reason and self._has_classes and directory.parent == self._root:
             return SkipReason.EXCLUDED_CLASS if self._is_contributed else None
         return reason
@@ -121,7 +134,7 @@ class _Scanner:
         class_name = link.relative_to(self._root).parts[0] if is_class_exempt else None
         for directory in reversed(target.parents):
             is_selected = link.is_relative_to(directory) or directory.name == class_name
-            if not is_selected and (reason := _find_directory_reason(directory)):
+            if not is_selected and (reason := self._find_directory_reason(directory)):
                 return reason
         return self._find_file_exclusion(target)
 
@@ -129,13 +142,16 @@ class _Scanner:
         if path.name.startswith("."):
             # Android renames a deleted photo in its own directory.
             return SkipReason.DELETED if path.name.startswith(".trashed-") else SkipReason.HIDDEN
-        if is_marked_hidden(path):
-            return SkipReason.HIDDEN
-        return self._load_sidecars(path.parent).find_exclusion(path)
+        if reason := self._find_hidden_mark(path):
+            return reason
+        return self._load_sidecars(path.parent).find_exclusion(path, self._uses_earlier_rules)
 
+    def _find_directory_reason(self, directory: Path) -> SkipReason | None:
+        return find_exclusion(directory) or self._find_hidden_mark(directory)
 
-def _find_directory_reason(directory: Path) -> SkipReason | None:
-    return find_exclusion(directory) or (SkipReason.HIDDEN if is_marked_hidden(directory) else None)
+    def _find_hidden_mark(self, path: Path) -> SkipReason | None:
+        is_hidden = not self._uses_earlier_rules and is_marked_hidden(path)
+        return SkipReason.HIDDEN if is_hidden else None
 
 
 def _list_entries(directory: bytes) -> list[os.DirEntry[bytes]]:

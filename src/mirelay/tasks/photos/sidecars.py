@@ -38,13 +38,12 @@ class SidecarExclusions:
                     stem, photo_number = _split_number(PurePath(photo_name).stem + number)
                     self._reasons[stem[:_MAX_STEM_LENGTH], photo_number] = reason
 
-    def find_exclusion(self, path: Path) -> SkipReason | None:
+    def find_exclusion(self, path: Path, uses_earlier_rules: bool = False) -> SkipReason | None:
         stem, number = _split_number(path.stem)
-        # The suffix can precede or follow the number.
-        for candidate, candidate_number in (
-            (stem, number),
-            _split_number(_EDIT_SUFFIX.sub("", stem) + number),
-        ):
+        unedited = _EDIT_SUFFIX.sub("", stem), number
+        if not uses_earlier_rules:  # The suffix can also follow the number.
+            unedited = _split_number("".join(unedited))
+        for candidate, candidate_number in ((stem, number), unedited):
             if reason := self._reasons.get((candidate[:_MAX_STEM_LENGTH], candidate_number)):
                 return reason
         return None

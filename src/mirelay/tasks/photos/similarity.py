@@ -22,7 +22,7 @@ def compute_signature(pixels: Pixels) -> bytes:
     return Image.fromarray(pixels).resize((_GRID_SIDE, _GRID_SIDE), Image.Resampling.BOX).tobytes()
 
 
-def find_originals(signatures: Sequence[bytes]) -> list[int]:
+def find_originals(signatures: Sequence[bytes], tries_conversions: bool = True) -> list[int]:
     """Return for each signature the index of the first original that it matches, or its own.
 
     A copy is never an original, so a slowly changing sequence does not collapse into one photo.
@@ -31,6 +31,7 @@ def find_originals(signatures: Sequence[bytes]) -> list[int]:
     # Thumbnails and stored signatures have no color profile, so each likely conversion is tried.
     chunks = np.array_split(cells, 1 + len(cells) // _CHUNK_SIZE)
     variants = np.concatenate([np.stack([item, *list_conversions(item)], 1) for item in chunks])
+    variants = variants if tries_conversions else variants[:, :1]
     # The means of two signatures differ by at most their RMS difference, and so do, in RMS, the
     # means of their horizontal bands. Both bounds exclude candidates cheaply.
     bands = variants.reshape(*variants.shape[:2], _BAND_COUNT, SIGNATURE_BYTES // _BAND_COUNT).mean(

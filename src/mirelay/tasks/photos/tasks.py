@@ -17,6 +17,7 @@ from mirelay.tasks.classification import (
 from mirelay.tasks.photos.augmentation import augment_photos
 from mirelay.tasks.photos.dataset import LabelledPhotoDataset, load_photos, write_pack
 from mirelay.tasks.photos.format1_selection import load_format1_photos
+from mirelay.tasks.photos.format2_selection import load_format2_photos
 from mirelay.tasks.photos.models import MaskedAutoencoder, PhotoClassifier, compute_masked_errors
 from mirelay.tasks.photos.options import PhotoClassOptions, PhotoOptions
 from mirelay.tasks.photos.positions import resample_positions
@@ -102,6 +103,9 @@ class _PhotoTask:
 
     def pack_format1_dataset(self, source: Path, destination: Path) -> None:
         write_pack(load_format1_photos(source, self._options), self._options, destination)
+
+    def pack_format2_dataset(self, source: Path, destination: Path) -> None:
+        write_pack(load_format2_photos(source, self._options), self._options, destination)
 
     def adapt_checkpoint_tensor(self, name: str, tensor: Tensor) -> Tensor:
         side = self._preset.image_size // self._preset.patch_size
