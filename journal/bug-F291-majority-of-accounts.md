@@ -15,7 +15,9 @@ honest turns that earn 3 to 6 credits have a median of 0.9 to 30, so the cap wou
 **Why the ledger cannot fix it.** It sees only accounts and scores. When 32 contributors leave and one continues while the model converges, the scores can equal those of the test, and the scale must follow them:
 honest scores fall by a factor of 50 in 100 versions. A rule that waits for more accounts would hold that contributor at the minimum, and a cheater would add accounts.
 
-**Unverified leads.** Negligible versions also displace honest ones from the stack of 48 and from the 256 of the copy detector, at no cost.
+**The validator's half.** A prototype left refused and unpaid turns out of the audit's sample. On a random walk, one of two accounts then got 0 of 64 reuses paid instead of 48.
+But when the cosines of all honest turns rose, as they do after poison, 1 of 64 was paid instead of 35. Both cases are the same sequence of cosines, and accounts are free, so it was not kept.
+Negligible versions also [displace the history](bug-F403-displaced-history.md).
 
 **Tests.** `tests/ledger/test_pay_history.py::test_sole_account_of_256_versions_does_not_lower_the_scale` and
 `tests/validator/test_following.py::test_refusals_of_one_account_do_not_get_reused_examples_paid[False]` are expected to fail.
