@@ -13,7 +13,14 @@ def create_settlement(outcome, forfeited):
 
 
 REFUSAL = Suspicion(validator_index=0, finding=Reason("harm"), time_ms=0)
+FREE_REFUSAL = Suspicion(0, Reason("harm", {"is_inconclusive": 1}), time_ms=0)
 FIELDS = {
+    "free": {"state": TurnState.REFUSED, "refusal": FREE_REFUSAL, "rules_version": 3},
+    "late": {
+        "refusal": FREE_REFUSAL,
+        "rules_version": 3,
+        "settlement": create_settlement(Outcome.ABANDONED, 10),
+    },
     "accepted": {"state": TurnState.ACCEPTED, "version": 1},
     "paid": {"version": 1, "settlement": create_settlement(Outcome.PAID, 0)},
     "voided": {"settlement": create_settlement(Outcome.VOIDED, 0)},
@@ -31,6 +38,8 @@ FIELDS = {
         "1:refused 2:refused 3:refused",
         "1:refused 1:charged 2:refused 2:charged 3:refused",
         "1:expired 2:accepted 3:expired 4:accepted 5:expired 6:expired 7:expired",
+        "1:free 2:free 3:free 4:expired 5:free 6:free 6:late 7:refused",
+        " ".join(f"{index}:{'accepted' if index == 12 else 'free'}" for index in range(1, 25)),
     ],
 )
 def test_only_the_last_receipt_stops_the_run(receipts):
@@ -41,5 +50,5 @@ def test_only_the_last_receipt_stops_the_run(receipts):
     print_receipt = ReceiptPrinter(as_json=True)
     for turn in turns:
         print_receipt(turn)
-    with pytest.raises(ClickException, match="3 consecutive turns"):
+    with pytest.raises(ClickException, match=f"{12 if '24:' in receipts else 3} consecutive turns"):
         print_receipt(last_turn)

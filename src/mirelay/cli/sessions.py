@@ -46,6 +46,7 @@ from mirelay.tasks.heap import use_single_arena
 # Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
 # account.
 MAX_CONSECUTIVE_LOSS_COUNT = 3
+MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes the inconclusive ones, which are free.
 _CONFIRMATION_TIMEOUT_S = 1.5
 
 
@@ -200,6 +201,7 @@ class ReceiptPrinter:
         self._as_json = as_json
         self._print_text = print_text
         self._losses: dict[int, bool] = {}  # By turn id. A voided turn has no entry.
+        self._refusals: dict[int, bool] = {}  # By turn id, of the turns with a verdict.
 
     def __call__(self, turn: Turn) -> None:
         self._print_text(
@@ -207,15 +209,23 @@ class ReceiptPrinter:
             if self._as_json
             else format_turn(turn, turn.accepted_ms)
         )
+        is_refused = turn.refusal is not None
         # A refusal's fee is known only after its confirmation.
-        if turn.refusal is not None or (turn.settlement and turn.settlement.forfeited):
+        if (is_refused and not turn.is_inconclusive) or (
+            turn.settlement and turn.settlement.forfeited
+        ):
             self._losses[turn.turn_id] = True
         elif turn.version is not None:
             self._losses[turn.turn_id] = False
-        runs = itertools.groupby(self._losses[turn_id] for turn_id in sorted(self._losses))
-        loss_count = max((sum(run) for _, run in runs), default=0)
-        if loss_count >= MAX_CONSECUTIVE_LOSS_COUNT:
-            raise click.ClickException(
-                f"Stopping after {loss_count} consecutive turns that lost credits or were refused. "
-                "Run `mirelay check DATA` to find the cause."
-            )
+        if is_refused or turn.version is not None:
+            self._refusals[turn.turn_id] = is_refused
+        for flags, max_count in (
+            (self._losses, MAX_CONSECUTIVE_LOSS_COUNT),
+            (self._refusals, MAX_CONSECUTIVE_REFUSAL_COUNT),
+        ):
+            runs = itertools.groupby(flags[turn_id] for turn_id in sorted(flags))
+            if (count := max((sum(run) for _, run in runs), default=0)) >= max_count:
+                raise click.ClickException(
+                    f"Stopping after {count} consecutive turns that lost credits or were refused. "
+                    "Run `mirelay check DATA` to find the cause."
+                )
