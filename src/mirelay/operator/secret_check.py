@@ -76,11 +76,12 @@ def _repack_secret(
     task: Task, source: Path, pack_path: Path, actual: CheckedSecret, expected_hash: str
 ) -> CheckedSecret:
     """An earlier release selected other files of a directory, which may have `expected_hash`."""
-    if source.is_dir() and (write_pack := getattr(task, "pack_format1_dataset", None)):
-        with suppress(ValueError):  # That selection is empty.
-            write_pack(source, pack_path)
-            if (secret := _load_secret(task, pack_path)).secret_data_hash == expected_hash:
-                return secret
+    for name in ("pack_format2_dataset", "pack_format1_dataset"):
+        if source.is_dir() and (write_pack := getattr(task, name, None)):
+            with suppress(ValueError):  # That selection is empty.
+                write_pack(source, pack_path)
+                if (secret := _load_secret(task, pack_path)).secret_data_hash == expected_hash:
+                    return secret
     raise ConfigError(
         f"secret_data {source} has hash {actual.secret_data_hash}, but the ledger commits to "
         f"{expected_hash}. Pass the newest secret-data file of a validator's directory."
