@@ -54,3 +54,8 @@ and `exemption_fails_on_old_replica`).
   be upgraded, stopped or cut off first: it could not decide the activation in any form.
 
 The test is `test_replica_of_an_earlier_release_hides_no_restore`.
+
+It also noted that `--confirm-unpaid` removed the only record of a single replica's rollback under rules 2. `accept-restore` now
+writes `operator/restore-accepted` too, which stays (`test_confirmed_payout_does_not_hide_an_accepted_rollback`).
+
+A second reader accepted the changed tests as equally strict.

@@ -27,3 +27,4 @@ edited reference, which repeats no payment, or an amount that was moved from one
 edited file and an acceptance of the intact one, both without a hash. They now require the refusal, then copy the hash, and
 require the rest as before. Three tests of `tests/operator/test_payouts.py`, and the test of later files, copy the hash
 or give the total too.
+A second reader accepted these changes.

@@ -17,3 +17,7 @@ knows. The first row of each account keeps its `payment_id`, so that system can 
 **Cost.** One read of the output file.
 
 **Test.** `tests/operator/test_edited_payout_files.py::test_output_of_a_lost_batch_refutes_a_false_confirmation`.
+
+**An independent, model-run attempt to break the fix** found two more cases, each with a test in that file. An output that held a later
+lost batch was still overwritten. It is refused now, also if it may be another network's, since its ids cannot be checked without
+the earlier batches. The output of a concurrent export looked like a lost batch, so the file is now read before the ledger.

@@ -1,5 +1,6 @@
 """The file of a batch that a restore has lost was edited where no `payment_id` covers it."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -69,7 +70,7 @@ async def test_output_of_a_lost_batch_refutes_a_false_confirmation(tmp_path):
     driver, payments = await lose_first_batch(tmp_path / "exporter")
     machine, path = MockMachine(driver, tmp_path / "other"), tmp_path / "batch.csv"
     path.write_bytes(encode_payments(1, payments))
-    with pytest.raises(PayoutError, match="holds a batch 1 of this network"):
+    with pytest.raises(PayoutError, match="holds a batch 1 that the ledger lacks"):
         await export_payouts(machine, 1, is_confirmed_unpaid=True, output_path=path)
     assert not driver.state.payout_batches
     path.write_bytes(encode_payments(1, [replace(payments[0], payment_id="other network")]))
@@ -114,3 +115,28 @@ async def test_later_files_are_checked_before_a_lost_batch_is_recorded(
     export = await export_payouts(machine, 4, is_confirmed_unpaid=True, paid_total=51)
     (payment,) = export.payments
     assert payment.amount == 9
+
+
+async def test_output_of_a_later_lost_batch_is_not_overwritten(tmp_path):
+    driver, payments = await lose_first_batch(tmp_path / "exporter")
+    machine, path = MockMachine(driver, tmp_path / "other"), tmp_path / "batch.csv"
+    path.write_bytes(encode_payments(2, payments))
+    with pytest.raises(PayoutError, match="holds a batch 2 that the ledger lacks"):
+        await export_payouts(machine, 1, is_confirmed_unpaid=True, output_path=path)
+    assert not driver.state.payout_batches
+
+
+@pytest.mark.parametrize("delay_count", range(8))
+async def test_output_of_a_concurrent_export_is_no_lost_batch(tmp_path, delay_count):
+    driver, path = LedgerDriver.create_funded(), tmp_path / "batch.csv"
+    withdraw_credits(driver, 100)
+
+    async def write_batch(name, count):
+        for _ in range(count):
+            await asyncio.sleep(0)
+        export = await export_payouts(MockMachine(driver, tmp_path / name), 1, output_path=path)
+        path.write_bytes(encode_payments(1, export.payments))
+        return export.is_new
+
+    results = await asyncio.gather(write_batch("first", 0), write_batch("second", delay_count))
+    assert sum(results) == 1

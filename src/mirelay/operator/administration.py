@@ -23,6 +23,7 @@ from mirelay.operator.layout import (
     INVITE_FILE,
     OPERATOR_DIRECTORY,
     PAYOUT_HOLD_FILE,
+    RESTORE_MARKER_FILE,
     SIGNING_KEY_FILE,
     TASK_FILE,
     OperatorConfig,
@@ -202,6 +203,7 @@ class Operator:
                 await client.submit_request(self.key, AcceptRestore())
                 hold_path.unlink(missing_ok=True)
             else:
+                write_file_atomically(self.directory / RESTORE_MARKER_FILE, b"")
                 write_file_atomically(hold_path, b"")
 
     def issue_voucher(

@@ -22,6 +22,7 @@ DATA_DIRECTORY = "data"
 INVITE_FILE = "invite.txt"
 OPERATOR_DIRECTORY = "operator"
 PAYOUT_HOLD_FILE = "payouts-held"  # Empty. It records a restore that rules 2 cannot.
+RESTORE_MARKER_FILE = "restore-accepted"  # The same, but a confirmed payout does not remove it.
 SECRET_DATA_NAME = "secret-data"
 SIGNING_KEY_FILE = "signing-key.json"
 TASK_FILE = "task.py"

@@ -6,8 +6,10 @@ needed only after the ledger has been restored from a backup that lacks it.
 """
 
 import codecs
+import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -31,6 +33,7 @@ from mirelay.protocol.types import T
 from mirelay.storage.files import create_directory, write_file_atomically
 
 _ARCHIVE_DIRECTORY = "payouts"
+_FIRST_ROW_PATTERN = re.compile(rb"\n\d+,(\d{1,16}),")  # Its format version and batch number.
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -116,8 +119,10 @@ async def export_payouts(
     `output_path` is only read: a file that the caller would overwrite can prove a lost batch.
     """
     origin = PayoutOrigin.CONFIRMED if is_confirmed_unpaid else PayoutOrigin.NEW
+    # Before the ledger is read, which then has the batch that a concurrent export wrote there.
+    output = _load_output(output_path)
     async with operator.connect() as client:
-        exporter = _Exporter(operator, client, paid_total, output_path)
+        exporter = _Exporter(operator, client, paid_total, output_path, output)
         try:
             return await exporter.export_batch(number, origin)
         except RequestError as error:
@@ -134,7 +139,9 @@ class _Exporter:
         client: NetworkClient,
         paid_total: int | None,
         output_path: Path | None,
+        output: tuple[int, list[Payment]],
     ) -> None:
+        self._output = output
         self._paid_total = paid_total
         self._output_path = output_path
         self._operator = operator
@@ -142,7 +149,13 @@ class _Exporter:
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
 
     async def export_batch(self, number: int, origin: PayoutOrigin) -> PayoutExport:
+        output_number, output_payments = self._output
         batches = await _read_pages(self._client.get_payout_batches)
+        if (
+            len(batches) < output_number != number
+            and self._load_payments(output_number) != output_payments
+        ):
+            raise self._create_output_error(output_number)
         withdrawals = await _read_pages(self._client.get_withdrawals)
         book = PayoutBook(self._client.network_id, withdrawals)
         lost_batches: dict[int, list[Payment]] = {}
@@ -159,7 +172,8 @@ class _Exporter:
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
             elif payments := book.list_due_payments(len(withdrawals)):
-                self._require_no_earlier_output(book, current)
+                if output_number == current and book.is_next_batch(output_payments):
+                    raise self._create_output_error(current)
                 await self._record_batch(current, len(withdrawals), payments, origin)
                 is_new = True
             else:
@@ -264,19 +278,12 @@ class _Exporter:
             "shows for the batches named here. Remove the file of a batch that was never paid."
         )
 
-    def _require_no_earlier_output(self, book: PayoutBook, number: int) -> None:
-        if (path := self._output_path) is None or not path.is_file():
-            return
-        try:
-            payments = decode_payments(number, path.read_bytes(), path)
-        except PayoutError:
-            return
-        if book.is_next_batch(payments):
-            raise PayoutError(
-                f"{path} holds a batch {number} of this network that the ledger has lost. If your "
-                f"payment system has had it, copy it to {self._get_path(number)}. Otherwise "
-                "remove it."
-            )
+    def _create_output_error(self, number: int) -> PayoutError:
+        return PayoutError(
+            f"{self._output_path} holds a batch {number} that the ledger lacks. If your payment "
+            f"system has had it from this network, copy it to {self._get_path(number)}. Otherwise "
+            "remove it."
+        )
 
     def _require_no_later_file(self, number: int) -> None:
         for path in self._archive_directory.glob("payouts-*.csv"):
@@ -322,6 +329,16 @@ class _Exporter:
 
     def _get_path(self, number: int) -> Path:
         return self._archive_directory / get_file_name(number)
+
+
+def _load_output(path: Path | None) -> tuple[int, list[Payment]]:
+    """Return the number and payments of the batch at `path`. 0 stands for none."""
+    if path is not None and path.is_file():
+        data = path.read_bytes()
+        if match := _FIRST_ROW_PATTERN.search(data):
+            with suppress(PayoutError):
+                return int(match[1]), decode_payments(int(match[1]), data, path)
+    return 0, []
 
 
 async def _read_pages(read_page: Callable[[int], Awaitable[list[T]]]) -> list[T]:

@@ -173,8 +173,8 @@ class _Replacement:
     def create_plan(self, address: ReplicaSpecification | None) -> _Plan:
         key, current = SigningKey.generate(), self._current
         generation = self._max_generation + 1
-        hold_path = self._operator.directory / names.PAYOUT_HOLD_FILE
-        if self._status.cold_start_index or hold_path.exists():
+        marker_path = self._operator.directory / names.RESTORE_MARKER_FILE
+        if self._status.cold_start_index or marker_path.exists():
             # A lost entry may have issued a generation of which no reachable machine knows.
             generation = max(generation, int(time.time()))
         member = replace(current, generation=generation, public_key=key.public_key)
