@@ -6,12 +6,14 @@
 
 **Cause.** The guard sees only torch's operators.
 
-**Fix.** Torch obtains the array for NumPy with `detach`, and DLPack requires it. Under the guard, that returns a view of a copy of the parameter. If the copy
-differs after the batch, the model is refused.
+**Fix.** Torch obtains the array for NumPy with `detach`, and DLPack requires it. Under the guard, that first moves the parameter to a copy. The write then acts
+as in plain PyTorch, and the version is unchanged. Writes by torch are refused as before.
+
+**Failed first.** Refusing the model if the copy had changed. An independent, model-run attempt to break the fix showed that a clamp then passed `network init`, and stopped the chain when it first took effect.
 
 **Rejected.** A hash before and after: the version is already damaged by then. Overriding `numpy` in a `TorchFunctionMode`: such a mode changes the code path of `nn.TransformerEncoder`.
 
-**Cost.** One copy per evaluation, and one comparison per batch, of each parameter that the model detaches. Four built-in tasks were checked, and copy none.
+**Cost.** One copy per evaluation of each parameter that the model detaches. Four built-in tasks were checked, and copy none.
 A write through a raw pointer is still not seen.
 
-**Test.** Five more cases of `test_write_during_evaluation_is_refused_before_it_alters_the_weights`.
+**Test.** `test_write_through_an_array_acts_as_in_pytorch_and_spares_the_weights` in `tests/tasks/test_plain_pytorch.py`.

@@ -154,6 +154,9 @@ WRITES = {
     "out": lambda weight: torch.neg(weight, out=weight.data),
     "list": lambda weight: torch._foreach_mul_([weight.data], 2),
     "max_norm": lambda weight: nn.functional.embedding(torch.arange(4), weight, max_norm=0.1),
+    "unchanged_value": lambda weight: weight.data.clamp_(-100, 100),
+}
+ARRAY_WRITES = {
     "numpy": lambda weight: weight.numpy().fill(0),
     "numpy-row": lambda weight: weight[1].detach().numpy().fill(0),
     "asarray": lambda weight: np.asarray(weight.data).fill(0),
@@ -214,6 +217,22 @@ def test_write_during_evaluation_is_refused_before_it_alters_the_weights(name):
     with pytest.raises(TaskError, match=r"parameter 'layer\.weight'"):
         runner.compute_losses(weights, SequenceDataset(), INDICES)
     assert weights.compute_hash() == expected_hash
+
+
+@pytest.mark.parametrize("name", ARRAY_WRITES)
+def test_write_through_an_array_acts_as_in_pytorch_and_spares_the_weights(name):
+    def write_weight(layer, inputs):
+        ARRAY_WRITES[name](layer.weight)
+        return layer(inputs)
+
+    task = RegressionTask(lambda: Model(create_linear(), write_weight))
+    weights = (runner := ModelRunner(task)).create_initial_weights(0)
+    expected_hash, batch = weights.compute_hash(), SequenceDataset().load_batch(INDICES)
+    with torch.no_grad():
+        expected = task.compute_losses(create_plain_model(task, weights), batch, torch.Generator())
+    losses = runner.compute_batch_losses(weights, [batch, batch], seed=0)
+    assert weights.compute_hash() == expected_hash
+    np.testing.assert_allclose(losses, expected.repeat(2), rtol=1e-5)
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ class ParameterWriteGuard(TorchDispatchMode):
     """Compares storages, so it also covers writes through `data`, `detach`, views and `out`.
 
     Torch does not see a write through NumPy or DLPack. Both obtain their array with `detach`, so
-    that returns a copy of a parameter, which is compared with the original on exit.
+    that first moves the parameter to a copy of its storage.
     """
 
     def __init__(self, model: nn.Module) -> None:
@@ -24,17 +24,11 @@ class ParameterWriteGuard(TorchDispatchMode):
             for name, parameter in model.named_parameters()
             if parameter.numel()
         }
-        self._storage_copies: dict[int, tuple[UntypedStorage, UntypedStorage]] = {}
-
-    def __exit__(self, *exception_info: Any) -> None:
-        super().__exit__(*exception_info)  # type: ignore[no-untyped-call]
-        for address, storages in self._storage_copies.items():
-            original, copy = (
-                torch.empty(0, dtype=torch.uint8, device=item.device).set_(item)
-                for item in storages
-            )
-            if exception_info[0] is None and not original.equal(copy):
-                raise _create_error(self._names_by_address[address], "an array of its memory")
+        self._shared_parameters = {
+            address: model.get_parameter(name) for address, name in self._names_by_address.items()
+        }
+        # The original stays referenced, so that no other tensor gets its address.
+        self._storages: dict[int, tuple[UntypedStorage, UntypedStorage]] = {}
 
     @classmethod
     def _should_skip_dynamo(cls) -> bool:
@@ -54,26 +48,28 @@ class ParameterWriteGuard(TorchDispatchMode):
             self._move_to_copy(result)
         return result
 
+    def _move_to_copy(self, tensor: Tensor) -> None:
+        """If `tensor` is a view of a parameter, make both use a copy of the storage."""
+        address = (storage := tensor.untyped_storage()).data_ptr()
+        if (parameter := self._shared_parameters.pop(address, None)) is not None:
+            copy = storage.clone()  # type: ignore[no-untyped-call]
+            self._storages[address] = storage, copy
+            self._names_by_address[copy.data_ptr()] = self._names_by_address[address]
+            parameter.data = _set_storage(parameter.data, copy)
+        if address in self._storages:
+            _set_storage(tensor, self._storages[address][1])
+
     def _check_write(self, tensor: Tensor, operator: object) -> None:
         if name := self._names_by_address.get(tensor.untyped_storage().data_ptr()):
-            raise _create_error(name, operator)
-
-    def _move_to_copy(self, tensor: Tensor) -> None:
-        """If `tensor` is a view of a parameter, make it the same view of that parameter's copy."""
-        storage = tensor.untyped_storage()
-        if (address := storage.data_ptr()) in self._names_by_address:
-            if address not in self._storage_copies:
-                self._storage_copies[address] = storage, storage.clone()  # type: ignore[no-untyped-call]
-            copy = self._storage_copies[address][1]
-            tensor.set_(copy, tensor.storage_offset(), tensor.shape, tensor.stride())
+            raise TaskError(
+                f"the model would have changed its parameter {name!r} with {operator} during "
+                "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
+                "model.training is true"
+            )
 
 
-def _create_error(name: str, cause: object) -> TaskError:
-    return TaskError(
-        f"the model would have changed its parameter {name!r} with {cause} during "
-        "evaluation, as nn.Embedding does with max_norm; write to parameters only while "
-        "model.training is true"
-    )
+def _set_storage(tensor: Tensor, storage: UntypedStorage) -> Tensor:
+    return tensor.set_(storage, tensor.storage_offset(), tensor.shape, tensor.stride())
 
 
 @functools.cache
