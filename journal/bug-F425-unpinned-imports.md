@@ -8,7 +8,7 @@ The distilgpt2 example used whatever vocabulary the hub had under that name.
 **Cause.** The genesis record had the hash of one file.
 
 **Fix.** It also has `import_hashes`, one for each top-level package that is the task's own or lies outside the operator's `site-packages`. Each covers the modules
-that `import` statements reach, which are found without running them. Other machines check exactly those packages, wherever they installed them. The example names a commit of the tokenizer.
+that `import` statements and a package's `__all__` reach, which are found without running them. Other machines check exactly those packages, wherever they installed them. The example names a commit of the tokenizer.
 
 **Rejected.** Pinning all libraries: torch's builds differ between machines. Folding the imports into `source_hash`: each machine would have to guess which packages the operator counted.
 

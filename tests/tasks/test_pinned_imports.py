@@ -25,7 +25,9 @@ FILES = {
         "from mirelay.tasks.synthetic.images import create_task\n"
     ),
     "own_package/models/linear.py": "from .. import sizes\nWIDTH = 1\n",
-    "own_package/sizes.py": "def load_size():\n    import own_helper\n",
+    "own_package/sizes.py": "def load_size():\n    import own_helper\nfrom .layers import *\n",
+    "own_package/layers/__init__.py": "__all__ = ['activation']\n",
+    "own_package/layers/activation.py": "",
     "own_package/unused.py": "",
     "own_helper.py": "",
 }

@@ -74,6 +74,12 @@ def _list_imports(content: bytes, package: str) -> Iterator[str]:
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.Assign | ast.AugAssign | ast.AnnAssign) and package:
+            # `import *` loads the submodules that a package's `__all__` names.
+            children = list(ast.walk(node))
+            if any(isinstance(item, ast.Name) and item.id == "__all__" for item in children):
+                values = (item.value for item in children if isinstance(item, ast.Constant))
+                yield from (f"{package}.{item!s}" for item in values if str(item).isidentifier())
         elif isinstance(node, ast.ImportFrom) and node.level <= len(package and package.split(".")):
             name = importlib.util.resolve_name("." * node.level + (node.module or ""), package)
             yield from (f"{name}.{alias.name}" for alias in node.names)
