@@ -68,9 +68,14 @@ async def run_validator(config: ValidatorConfig, observer: Observer | None = Non
         ThreadPoolExecutor(1, "gate") as gate_executor,
         ThreadPoolExecutor(1, "review") as review_executor,
     ):
-        if has_learned_urls(config):
-            async with create_validator_client(config) as client:
-                await _wait_for_genesis(client)
+        is_reachable = not has_learned_urls(config)
+        while not is_reachable:  # A restore can have lost the moves of all replicas.
+            async with (
+                create_validator_client(config) as client,
+                _suppress_transient_error("Connecting to the learned URLs"),
+            ):
+                await client.get_genesis()
+                is_reachable = True
             async with _suppress_transient_error("Storing the replicas' URLs"):
                 await store_restored_urls(config)
         async with create_validator_client(config, observer) as client:
