@@ -21,7 +21,7 @@ successors run.
 A validator with learned URLs now makes the same probe at its start, which can delay it by the timeout of a silent address. The same test covers it.
 
 **Second fix.** If no stored address answered, nothing supplied the ledger's URLs. A client with a directory now records in `earlier-urls.json` the URLs that each replaced replica had, including that of the genesis entry,
-and a validator has those of its configuration. They are tried before the ledger's. Only an address that a client never knew needs the new invite.
+and a validator has those of its configuration. They are tried before the ledger's, by a validator also while it waits for its first response. Only an address that a client never knew needs the new invite.
 
 Two leads had related causes.
 

@@ -23,6 +23,7 @@
 
 **After the fix,** with the lease of 8 s, no turn paid or was voided in 12 recorded onsets (8 at 10 kB/s, 4 at 20), or in 8 more at 10 kB/s with unmodified programs and pauses
 that outlast the forwarding. The chain made 10 to 20 versions during each 9 s, instead of 1 to 5. All 13 processes shared four cores of a busy machine.
+`run-server-faults` then passed at its first run, on the same four cores, with 309 turns.
 
 **Rejected.** An excuse for slow polls, which a staller can imitate. A shorter hold at the leader would not move any traffic.
 
