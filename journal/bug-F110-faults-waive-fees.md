@@ -13,12 +13,14 @@
 Excusing only members who poll the new leader was rejected. It charges those who were cut off with the old leader, or who stopped during the outage.
 Each attempt trades a missing fee for a wrong one, and an outage must cost an honest contributor nothing.
 
-**Why no rule can fix them.** Each case has an honest history with the same inputs at every replica and validator:
+**Why no rule can fix them in general.** Each case has an honest history with the same inputs at every replica and validator:
 
 | Case | The honest history |
 |---|---|
 | Leader change | Her link fails for less than a lease, which is allowed. When it returns, the leader is dead. Her requests are lost, and she stops during the outage. |
 | Upload | The leader pauses for the same time during the same upload. Her chunks in flight are lost, and her slow link cannot repeat them before the deadline. |
 | Gate timeout | She submits the same weights. A gate reads more examples for a result near its limit, which honest turns also have. A validator's report could blame the submission, but not its author. |
+
+That leaves one case without a proof: a submission that is far more expensive to check than any honest one could be told apart. None is known, and no rule for it was tried.
 
 **Tests.** The three tests of `scheduling/test_fee_attribution.py` that name F110 are expected to fail.

@@ -19,6 +19,8 @@ Polls just before a follower's return refunded three earlier stalls (F449, `late
 
 **Cost.** A request and an event of rules version 3. A closed turn's `forfeited` can fall to 0 later, and `contribute` still counts that turn as a loss.
 While a replica is cut off from its peers but not from clients, a staller who polls it is refunded too, if that replica rejoins without a restart.
+By reading, so is a turn without a submission that ends within a lease before the replica's return, or within two leases after any election in which its account polled a follower.
+Narrower limits would deny honest refunds.
 
 **Still open.** The record is in memory, so the fee stands if the follower restarts first. If it never returns, no fix is possible: the rest of the network has the inputs of a dead follower and a dropout.
 

@@ -41,7 +41,7 @@ They never reached 12 counted refusals, and paid for ever. The limit of three pe
 same waiver for the same 11 fees. Consecutive refusals now count up to 6 per account, so two accounts suffice, at that price. One acceptance still ends the waiver.
 `test_three_accounts_that_are_always_refused_stop_paying` and `test_waiver_has_the_same_price_for_any_number_of_accounts` fail without the change.
 
-`test_cheaters_keep_paying` had three accounts alone with the same history, and the opposite assertion. It now has one account alone. Two new tests require
+`test_cheaters_keep_paying` had three accounts alone with the same history, and the opposite assertion. It now has one account alone, which is a weaker test: three cheaters alone no longer pay for ever. Two new tests require
 that three cheaters pay every fee while any turn passes, and that a stranger's refusals give one cheater no waiver.
 
 **Cost.** Two cheaters that are alone in a network get free refusals after 11 fees, now without the limit of 512 turns.

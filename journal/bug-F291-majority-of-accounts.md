@@ -12,8 +12,9 @@ By the arithmetic of the quota, 8 accounts with most turns can move that limit i
 A cap on each reward in proportion to that curvature was replayed on recorded chains of 8 tasks, with seeds 81 and 82. Curvature does not track effort. Relative to the calibrated one,
 honest turns that earn 3 to 6 credits have a median of 0.9 to 30, so the cap would not bind a weak turn. Those that earn over 10 have minima of 0.01, 0.05 and 0.44 on three tasks, so it would cut honest pay.
 
-**Why the ledger cannot fix it.** It sees only accounts and scores. When 32 contributors leave and one continues while the model converges, the scores can equal those of the test, and the scale must follow them:
+**Why the ledger cannot fix it alone.** It sees only accounts and scores. When 32 contributors leave and one continues while the model converges, the scores can equal those of the test, and the scale must follow them:
 honest scores fall by a factor of 50 in 100 versions. A rule that waits for more accounts would hold that contributor at the minimum, and a cheater would add accounts.
+The bug as a whole is not shown to be unfixable. Not tried: a reference score from a turn that a validator trains on the current head, which needs training data on validators.
 
 **The validator's half.** A prototype left refused and unpaid turns out of the audit's sample. On a random walk, one of two accounts then got 0 of 64 reuses paid instead of 48.
 But when the cosines of all honest turns rose, as they do after poison, 1 of 64 was paid instead of 35. Both cases are the same sequence of cosines, and accounts are free, so it was not kept.

@@ -48,6 +48,7 @@ def test_refund_restores_both_balances_once(driver, sponsored_amount):
     statement = create_statement(driver.state, UNREGISTERED.public_key)
     assert (statement.forfeited_deposits, statement.challenge_awards) == (0, 0)
     assert "The fee was returned" in statement.recent_receipts[0].reason
+    assert statement.recent_receipts[0].summary.endswith("and it cost you nothing.")
     verify_ledger(lines := driver.export_lines())
     view = LedgerView([json.loads(line) for line in lines])
     assert list(check_settlement_transfers(view, None)) == []

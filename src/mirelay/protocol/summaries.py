@@ -20,7 +20,8 @@ def summarize_turn(turn: Turn) -> tuple[str, str]:
             return _OPEN_TURN_SUMMARIES[turn.state]
         cause, _ = _explain_refusal(turn.refusal.finding)
         return f"{cause}, and a second test will decide on your deposit.", _NO_ACTION
-    cost = f"you paid a fee of {settlement.forfeited}"
+    fee = settlement.forfeited
+    cost = f"you paid a fee of {fee}" if fee else "it cost you nothing"
     if settlement.outcome.is_forfeiture:
         cost = f"you lost your deposit of {settlement.forfeited}"
     if settlement.outcome is Outcome.VOIDED:
