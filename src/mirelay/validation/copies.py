@@ -24,6 +24,8 @@ _ROLLBACK_LIMIT_SHARE = 0.6
 # The limit is a linear function of the recent submissions' median (journal/reused-data.md).
 _MIN_HISTORY_LENGTH, MAX_HISTORY_LENGTH = 6, 32
 _LIMIT_OFFSET, _LIMIT_FACTOR = 0.03, 2.5
+# Of the limit on absolute cosines. The turns of one narrow collection resemble each other.
+_MIN_REUSE_LIMIT_SHARE = 0.6
 # After an accepted harmful turn, all honest deltas repair the same damage and resemble each other.
 # So consecutive refusals for a similarity to the newest versions raise the limit at once.
 _MAX_CONSECUTIVE_REFUSAL_COUNT, _NEWEST_VERSION_COUNT = 3, 5
@@ -53,10 +55,11 @@ class CopyDetector:
         self._norm_factor = math.sqrt(parameter_count / count)
         self._samples: dict[str, FloatArray] = {}
         self._recent_cosines: deque[Cosines] = deque(maxlen=MAX_HISTORY_LENGTH)
+        self._unweighted_cosines = self._recent_cosines.copy()  # Each refusal occurs only once.
         self._consecutive_refusal_count = 0
         # Of recent submissions, with a quota per account. Only a validator knows the accounts.
         self.balanced_cosines: Sequence[Cosines] = ()
-        self.tests_reuse = True  # Before rules version 3, that refusal would cost a fee.
+        self.tests_reuse = True  # False before rules version 3, where a refusal costs a fee.
 
     def sample_weights(self, weights: Weights) -> FloatArray:
         return weights.parameters[self._coordinates]
@@ -66,6 +69,7 @@ class CopyDetector:
         result = copy.copy(self)
         result._samples, result._consecutive_refusal_count = samples, 0
         result._recent_cosines, result.balanced_cosines = deque(maxlen=MAX_HISTORY_LENGTH), ()
+        result._unweighted_cosines = result._recent_cosines.copy()
         return result
 
     def record_version(self, weights_hash: str, weights: Weights) -> None:
@@ -79,14 +83,15 @@ class CopyDetector:
     def record_acceptance(self, cosines: Cosines) -> None:
         self._consecutive_refusal_count = 0
         self._recent_cosines.append(cosines)
+        self._unweighted_cosines.append(cosines)
 
     def record_refusal(self, cosine: float, has_recent_source: bool) -> None:
         """Record a refused copy. The limit rises if most turns or consecutive ones exceed it."""
         self._consecutive_refusal_count += has_recent_source
         is_burst = self._consecutive_refusal_count >= _MAX_CONSECUTIVE_REFUSAL_COUNT
         cosines = create_refusal_cosines(cosine, has_recent_source)
-        count = MAX_HISTORY_LENGTH // 2 if is_burst else 1
-        self._recent_cosines.extend([cosines, *[cosines._replace(positive=None)] * (count - 1)])
+        self._recent_cosines.extend([cosines] * (MAX_HISTORY_LENGTH // 2 if is_burst else 1))
+        self._unweighted_cosines.append(cosines)
 
     def compute_max_cosine(
         self, child: Weights, parent: Weights, version_count: int = VERSION_COUNT
@@ -116,7 +121,7 @@ class CopyDetector:
             return True
         norm = self._estimate_norm(delta)
         limit = _derive_reuse_limit(calibration, [self.balanced_cosines], norm)
-        return self._compute_reuse_cosine(delta) > limit
+        return self.tests_reuse and self._compute_reuse_cosine(delta) > limit
 
     def find_copy(
         self, calibration: Calibration, parent: Weights, child: Weights, limit_share: float = 1.0
@@ -141,6 +146,7 @@ class CopyDetector:
                     has_recent_source=newest_cosine == max_cosine,
                     is_near_limit=cosine < min(NEAR_LIMIT_FACTOR * share * limit, MAX_COSINE_LIMIT),
                 )
+        histories = self._unweighted_cosines, self.balanced_cosines
         limit = _derive_reuse_limit(calibration, histories, norm)
         if self.tests_reuse and (cosine := self._compute_reuse_cosine(delta)) > limit_share * limit:
             return Finding(ReasonCode.COPIED_DELTA, cosine, limit, is_inconclusive=True)
@@ -172,15 +178,15 @@ def _derive_limit(calibration: Calibration, history: Sequence[Cosines], delta_no
 def _derive_reuse_limit(
     calibration: Calibration, histories: Iterable[Sequence[Cosines]], delta_norm: float
 ) -> float:
-    """Return the highest limit of `histories`, except those that a burst has filled."""
-    samples = (
-        [item.positive for item in items if item.positive is not None] for items in histories
-    )
-    limits = (
-        _scale_median(calibration, cosines, delta_norm)
-        for cosines in samples
-        if len(cosines) >= _MIN_HISTORY_LENGTH
-    )
+    """Return the highest limit of `histories`, except those with too few known cosines."""
+    limits = []
+    for history in histories:
+        known = [item for item in history if item.positive is not None]
+        if len(known) >= _MIN_HISTORY_LENGTH:
+            limits += [
+                _scale_median(calibration, [item.positive or 0.0 for item in known], delta_norm),
+                _MIN_REUSE_LIMIT_SHARE * _derive_limit(calibration, known, delta_norm),
+            ]
     return max(limits, default=calibration.max_cosine)
 
 
