@@ -87,16 +87,38 @@ def list_expiry_times_s(get_indexes, duration_s):
         follower_index, commit_index, last_index = get_indexes(time_s)
         timer.record_progress(0, last_index, 0, 1000 * time_s)
         timer.record_progress(1, follower_index, 0, 1000 * time_s)
+        timer.record_delivery(follower_index, last_index, 1000 * time_s)
         if timer.check_expiry(commit_index, last_index, 1000 * time_s):
             times_s.append(time_s)
             timer.record_election(1000 * time_s)
     return times_s
 
 
-@pytest.mark.parametrize(("delay_s", "expected_count"), [(8, 0), (18, 1), (35, 2)])
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(3, 0), (5, 1), (8, 2), (18, 3)])
 def test_backlog_deposes_the_leader_until_the_timeout_covers_it(delay_s, expected_count):
     times_s = list_expiry_times_s(lambda time_s: (time_s, time_s, time_s + delay_s), 7200)
     assert len(times_s) == expected_count
+
+
+@pytest.mark.parametrize(("period_s", "is_expiry_expected"), [(7, True), (30, False)])
+def test_short_delays_depose_the_leader_only_in_a_series(period_s, is_expiry_expected):
+    def get_indexes(time_s):
+        last_index = time_s // period_s + 1
+        index = last_index - (time_s % period_s < 6)
+        return index, index, last_index
+
+    assert bool(list_expiry_times_s(get_indexes, 600)) == is_expiry_expected
+
+
+def test_disks_that_delay_every_commit_by_seconds_do_not_depose_the_leader():
+    cluster, leader_id, _ = start_cluster()
+    term = cluster.get_node(leader_id).term
+    for machine in cluster.machines:
+        machine.write_delay_ms = 4000
+    for _ in range(60):
+        cluster.propose_payload(leader_id, b"entry")
+        cluster.run_for(1000)
+    assert cluster.get_node(leader_id).is_leader and cluster.get_node(leader_id).term == term
 
 
 def test_follower_that_catches_up_does_not_depose_the_leader():

@@ -6,8 +6,9 @@ from typing import NamedTuple
 COMMIT_TIMEOUT_MS = 10_000
 # A follower that fetches less than this in one timeout makes no progress.
 MIN_FETCHED_BYTES = 256 * 1024
-# In timeouts. After so long without a late entry, the timeout returns to `COMMIT_TIMEOUT_MS`.
+# In timeouts. After so long without an expiry or a delay, the timeout is reset.
 _BACKOFF_LIFETIME = 30
+_DELAYS_PER_TIMEOUT = 3  # An entry is delayed if its delivery takes this fraction of the timeout.
 # In timeouts. An entry may wait longer only for blobs that are fetched at the following rate.
 _SLOW_FETCH_TIMEOUT_FACTOR = 12
 _MIN_SUSTAINED_BYTES_PER_MS = 125
@@ -35,13 +36,16 @@ class CommitTimer:
         self._expiry_ms = 0
         self._start_ms: int | None = None  # Since when the log has had uncommitted entries.
         self._samples: dict[int, _Sample] = {}  # Each replica's last progress.
-        self._appends: deque[_Append] = deque()  # The uncommitted ones.
+        self._appends: deque[_Append] = deque()  # Those that no majority has received.
+        self._delay_start_ms: int | None = None  # Of the newest series of delayed entries.
+        self._delay_end_ms = 0
         self._fetched_bytes = 0
         self._fetch_ms = 0  # When the last sample with fetched bytes was recorded.
 
     def record_election(self, now_ms: int) -> None:
         self._start_ms, self._samples = now_ms, {}
         self._appends.clear()
+        self._delay_start_ms = None
 
     def record_progress(
         self, replica_id: int, acknowledged_index: int, fetched_bytes: int, now_ms: int
@@ -57,44 +61,61 @@ class CommitTimer:
                 self._fetched_bytes += fetched_bytes - sample.fetched_bytes
                 self._fetch_ms = now_ms
 
+    def record_delivery(self, received_index: int, last_index: int, now_ms: int) -> None:
+        """Record that a majority has received the entries through `received_index`."""
+        appends = self._appends
+        if not appends or appends[-1].last_index < last_index:
+            appends.append(_Append(last_index, now_ms, self._fetched_bytes))
+        while appends and appends[0].last_index <= received_index:
+            appends.popleft()
+        if appends and now_ms - appends[0].time_ms > COMMIT_TIMEOUT_MS // _DELAYS_PER_TIMEOUT:
+            self._expiry_ms = now_ms  # The backoff is still needed.
+
     def check_expiry(self, commit_index: int, last_index: int, now_ms: int) -> bool:
         """Return whether no majority has advanced during the timeout, or has done so too slowly."""
-        while self._appends and self._appends[0].last_index <= commit_index:
-            self._appends.popleft()
         if commit_index == last_index:
             self._start_ms = None
             return False
-        if not self._appends or self._appends[-1].last_index < last_index:
-            self._appends.append(_Append(last_index, now_ms, self._fetched_bytes))
         if self._start_ms is None:
             self._start_ms = now_ms
-        if now_ms - self._appends[0].time_ms > COMMIT_TIMEOUT_MS:
-            self._expiry_ms = now_ms  # The backoff is still needed.
         if now_ms - self._expiry_ms > _BACKOFF_LIFETIME * self._timeout_ms:
             self._timeout_ms = COMMIT_TIMEOUT_MS
-        oldest_ms = now_ms - self._timeout_ms - self.allowance_ms
-        if self._start_ms > oldest_ms:
-            return False
-        indexes = [
-            sample.acknowledged_index
-            for sample in self._samples.values()
-            if sample.acknowledged_index >= last_index or sample.time_ms > oldest_ms
-        ]
-        minority_size = self._replica_count // 2
-        # Another leader could not spare a follower the committed entries that it lacks.
-        is_catching_up = sum(index >= commit_index for index in indexes) <= minority_size
-        if len(indexes) > minority_size and (is_catching_up or not self._is_overdue(now_ms)):
+        if not self._check_delays(commit_index, now_ms) and not self._is_stalled(
+            last_index, now_ms
+        ):
             return False
         self._timeout_ms, self._expiry_ms = 2 * self._timeout_ms, now_ms
         return True
 
-    def _is_overdue(self, now_ms: int) -> bool:
-        """Whether the first uncommitted entry has waited as long as behind a narrow uplink."""
-        append = self._appends[0]
-        if now_ms - max(append.time_ms, self._fetch_ms) > self._timeout_ms + self.allowance_ms:
-            return True
-        wait_ms = now_ms - append.time_ms - self.allowance_ms
-        return (
-            wait_ms > _SLOW_FETCH_TIMEOUT_FACTOR * self._timeout_ms
-            and self._fetched_bytes - append.fetched_bytes < wait_ms * _MIN_SUSTAINED_BYTES_PER_MS
+    def _is_stalled(self, last_index: int, now_ms: int) -> bool:
+        oldest_ms = now_ms - self._timeout_ms - self.allowance_ms
+        if self._start_ms is None or self._start_ms > oldest_ms:
+            return False
+        advancing_count = sum(
+            sample.acknowledged_index >= last_index or sample.time_ms > oldest_ms
+            for sample in self._samples.values()
         )
+        return advancing_count <= self._replica_count // 2
+
+    def _check_delays(self, commit_index: int, now_ms: int) -> bool:
+        """Return whether entries reach the followers as late as behind a narrow uplink."""
+        # Another leader could not spare a follower the committed entries that it lacks.
+        current_count = sum(
+            sample.acknowledged_index >= commit_index
+            and now_ms - sample.time_ms < self._timeout_ms + self.allowance_ms
+            for sample in self._samples.values()
+        )
+        if not self._appends or current_count <= self._replica_count // 2:
+            return False
+        append = self._appends[0]
+        wait_ms = now_ms - append.time_ms - self.allowance_ms
+        if self._fetch_ms >= append.time_ms:
+            fetched_bytes = self._fetched_bytes - append.fetched_bytes
+            is_slow = fetched_bytes < wait_ms * _MIN_SUSTAINED_BYTES_PER_MS
+            return is_slow and wait_ms > _SLOW_FETCH_TIMEOUT_FACTOR * self._timeout_ms
+        if wait_ms <= self._timeout_ms // _DELAYS_PER_TIMEOUT:
+            return False
+        if self._delay_start_ms is None or append.time_ms - self._delay_end_ms > self._timeout_ms:
+            self._delay_start_ms = append.time_ms
+        self._delay_end_ms = now_ms
+        return now_ms - self._delay_start_ms > self._timeout_ms + self.allowance_ms

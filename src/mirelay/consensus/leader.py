@@ -52,6 +52,12 @@ class Leader:
         self.first_index = state.log.last_index
         self._progress = {peer_id: self._create_progress() for peer_id in state.peer_ids}
 
+    @property
+    def received_index(self) -> int:
+        """The last index that a majority has received, even if its disks are still writing."""
+        indexes = [self._state.log.last_index, *(p.matched_index for p in self._progress.values())]
+        return sorted(indexes)[len(indexes) // 2]
+
     def append_entry(self, payload: bytes | Rejoin) -> int:
         entry = Entry(self._state.log.last_index + 1, self._state.term, payload)
         self._state.store_entries([entry])

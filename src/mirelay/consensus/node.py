@@ -548,6 +548,7 @@ class RaftNode:
             timer.record_progress(
                 reply.source, reply.acknowledged_index, reply.fetched_bytes, state.now_ms
             )
+        timer.record_delivery(self._leader.received_index, state.log.last_index, state.now_ms)
         if timer.check_expiry(state.commit_index, state.log.last_index, state.now_ms):
             self.relinquish_leadership()
 
