@@ -94,7 +94,7 @@ def list_expiry_times_s(get_indexes, duration_s):
     return times_s
 
 
-@pytest.mark.parametrize(("delay_s", "expected_count"), [(3, 0), (5, 1), (8, 2), (18, 3)])
+@pytest.mark.parametrize(("delay_s", "expected_count"), [(2, 0), (4, 1), (8, 2), (18, 4)])
 def test_backlog_deposes_the_leader_until_the_timeout_covers_it(delay_s, expected_count):
     times_s = list_expiry_times_s(lambda time_s: (time_s, time_s, time_s + delay_s), 7200)
     assert len(times_s) == expected_count

@@ -8,7 +8,7 @@ COMMIT_TIMEOUT_MS = 10_000
 MIN_FETCHED_BYTES = 256 * 1024
 # In timeouts. After so long without an expiry or a delay, the timeout is reset.
 _BACKOFF_LIFETIME = 30
-_DELAYS_PER_TIMEOUT = 3  # An entry is delayed if its delivery takes this fraction of the timeout.
+_DELAYS_PER_TIMEOUT = 5  # An entry is delayed if its delivery takes this fraction of the timeout.
 # In timeouts. An entry may wait longer only for blobs that are fetched at the following rate.
 _SLOW_FETCH_TIMEOUT_FACTOR = 12
 _MIN_SUSTAINED_BYTES_PER_MS = 125
