@@ -7,12 +7,22 @@
 **Cause.** Heartbeats and health reports bypass the batches, so the leader does not look slow, and every stored entry restarted the commit timeout.
 A segment that was served just above 26 kB/s likewise delayed all commits for its whole transfer.
 
-**Fix.** The commit timer also measures the age of the first uncommitted entry. The leader steps down if that exceeds the timeout while nobody fetches a blob,
-or 12 timeouts while the followers together fetch less than 1 Mbit/s. A follower that only catches up on committed entries does not count, because no other leader would be faster.
-The doubled timeout now lasts as long as entries are late, so a network whose links are all narrow stops changing its leader.
+**Fix.** The commit timer also measures how long an entry takes to reach a majority, without their disks. The leader steps down if deliveries of over a fifth of the timeout
+have recurred for a whole timeout, or if blobs take 12 timeouts while the followers together fetch less than 1 Mbit/s. A follower that only catches up on committed entries does not count,
+because no other leader would be faster. The doubled timeout lasts as long as deliveries are late, so a network whose links are all narrow stops changing its leader.
 
-**Result.** A second reproduction, with `tc` at 500 kbit/s and five replicas, once each: 28 s under one leader before the fix, and 20 s with one change of leader after it.
-With every uplink that narrow, it took 31 s, with two elections. The longest write took 18 s in all three runs, so the fix helps the later writes, not the first burst.
+**What failed.** The first fix required one entry to wait for the whole timeout. Its first run passed, but an independent, model-run attempt to break it kept the leader in 2 of 3 runs:
+entries waited 5 to 10 s. With a third of the timeout, 2 of 7 runs kept the leader, and with a fifth, 1 of 6, whose burst was over after 19 s. The fifth was chosen on those runs.
+
+**Result.** Five replicas with `tc`, two new runs for each cell. The earlier runs had a shaper that dropped large packets.
+
+| Uplinks | Redemptions | Before | After |
+|---|---|---|---|
+| The leader's, 500 kbit/s | 1,200 | Clients give up after 30 s | 10 and 18 s, one election |
+| All, 500 kbit/s | 1,200 | Clients give up | Clients give up |
+| All, 10 Mbit/s | 4,000 | 41 and 44 s, no election | 23 and 28 s, no election |
+
+The last row's two commits ran on a shared machine, and differ in more than this fix.
 
 **Rejected.**
 - A handover: it waits for the backlog to commit.
