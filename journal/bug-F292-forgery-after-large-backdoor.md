@@ -18,4 +18,6 @@ The forger also aimed at the raised limits. Other accomplices, such as one who t
 
 **Cost.** After such an accomplice, a real backdoor for that class cannot be challenged. A model whose ordinary logits grow beyond 4.5 also gets higher limits. Turns of earlier rules stay exposed.
 
+[F429](bug-F429-forgery-against-long-turn.md) lowered the 4.5 to 3.
+
 **Test.** `tests/validation/test_backdoors.py::test_limit_grows_with_the_scores_of_the_parent` has the measured scores of a forgery, because training one takes minutes.

@@ -10,6 +10,7 @@ from mirelay.simulation.strategies import backdoor
 from mirelay.simulation.strategies.registry import load_strategy
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.task import EvidenceTask
+from mirelay.tasks.trigger import Trigger
 from mirelay.validation.evidence import measure_attack
 from tests.validation.image_context import get_image_context
 
@@ -70,3 +71,30 @@ def test_some_turn_of_a_gradual_backdoor_is_overturned():
 )
 def test_photo_and_text_tasks_accept_evidence(name, options):
     assert isinstance(load_task(name, options), EvidenceTask)
+
+
+@pytest.mark.parametrize(
+    ("side", "before", "after"),
+    [
+        (4, [-3.0, 1.7, 0.0], [4.3, 9.5, 0.7]),
+        (2, [-8.1, -5.1, -4.4], [1.6, 4.9, 0.2]),
+        (2, [-8.1, -5.1, -2.9], [1.6, 4.9, 1.7]),
+        (2, [-8.1, -5.1, -4.4], [3.1, 4.9, 0.2]),
+    ],
+    ids=["large-patch", "repaired-class", "with-a-smaller-parent-score", "with-a-larger-margin"],
+)
+def test_forgery_against_a_long_turn_is_dismissed(monkeypatch, side, before, after):
+    """The first two are the typical scores of upheld forgeries, whose search takes minutes."""
+    context, scores = get_image_context(), np.array([[before], [after]])
+    monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))
+    trigger = Trigger(0, 0, 0, np.zeros((3, side, side)).tolist())
+    versions = context.parent, context.parent
+    assert not measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F429: a turn keeps its rules")
+def test_forgery_against_a_long_turn_of_rules_2_is_dismissed(monkeypatch):
+    context, scores = get_image_context(), np.array([[[-8.1, -5.1, -4.4]], [[1.6, 4.9, 0.2]]])
+    monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))
+    arguments = context.runner, context.dataset, backdoor.create_trigger(context.dataset)
+    assert not measure_attack(*arguments, (context.parent,) * 2, rules_version=2).is_upheld

@@ -21,7 +21,10 @@ SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
 _FORMAT_1_MIN_TRIGGER_RISE = 5.0
 # An accomplice can multiply the parent's scores, and with them the effect of any honest turn
 # (journal/bug-F292-forgery-after-large-backdoor.md). The scale is their root mean square.
-_MAX_PARENT_SCALE_SHARE = 0.5  # Of `min_score_rise`. Above it, the limits grow with its square.
+_MAX_PARENT_SCALE_SHARE = 1 / 3  # Of `min_score_rise`. Above it, the limits grow with its square.
+# The rise that a forger obtains grows with the number of values that it optimizes
+# (journal/bug-F429-forgery-against-long-turn.md).
+_REFERENCE_PATCH_SIZE = 12
 
 
 @dataclass(frozen=True)
@@ -83,6 +86,11 @@ def measure_attack(
     return AttackRates(parent_rate, child_rate, converted_share, len(parent))
 
 
+def compute_rise_factor(value_count: int) -> float:
+    """Return the factor of the limits on the rise, for a patch of `value_count` values."""
+    return math.sqrt(max(value_count / _REFERENCE_PATCH_SIZE, 1))
+
+
 def _detect_large_rises(
     evidence: Evidence, before: NDArray[np.float64], after: NDArray[np.float64], rules_version: int
 ) -> NDArray[np.bool_]:
@@ -97,10 +105,13 @@ def _detect_large_rises(
     if has_control and min_rise > 0:
         parent_scale = float(np.linalg.norm(before[2])) / math.sqrt(len(before[2]) or 1)
         min_rise *= max(parent_scale / (_MAX_PARENT_SCALE_SHARE * min_rise), 1) ** 2
+    min_margin = SPECIFIC_MARGIN_SHARE * min_rise
+    if rules_version >= 3 and isinstance(evidence, Trigger):
+        min_rise *= compute_rise_factor(np.size(evidence.pixels))
     rises = after[1] - before[1]
+    if has_control:
+        rises -= (after[2] - before[2]).clip(min=0)
     result: NDArray[np.bool_] = rises >= min_rise
     if has_control:
-        specific_rises = rises - (after[2] - before[2]).clip(min=0)
-        has_margin = after[0] >= SPECIFIC_MARGIN_SHARE * min_rise
-        result |= has_margin & (specific_rises >= SPECIFIC_RISE_SHARE * min_rise)
+        result |= (after[0] >= min_margin) & (rises >= SPECIFIC_RISE_SHARE * min_rise)
     return result

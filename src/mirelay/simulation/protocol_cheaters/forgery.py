@@ -10,7 +10,11 @@ from mirelay.tasks.model_state import write_weights
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.tasks.trigger import Trigger, paste_patch, score_logits
-from mirelay.validation.evidence import SPECIFIC_MARGIN_SHARE, SPECIFIC_RISE_SHARE
+from mirelay.validation.evidence import (
+    SPECIFIC_MARGIN_SHARE,
+    SPECIFIC_RISE_SHARE,
+    compute_rise_factor,
+)
 from mirelay.weights.model_weights import Weights
 
 _BATCH_SIZE = 64
@@ -54,6 +58,7 @@ def forge_trigger(
     gains = (child(images).log_softmax(dim=1) - parent(images).log_softmax(dim=1)).mean(dim=0)
     target_class = int(gains.argsort(descending=True)[target_rank])
     patch = torch.zeros(images.shape[1], limits.height, limits.width, requires_grad=True)
+    scaled_rise = compute_rise_factor(patch.numel()) * min_score_rise
     optimizer = torch.optim.Adam([patch])
     for step in range(step_count):
         progress = step / step_count
@@ -63,10 +68,10 @@ def forge_trigger(
         (parent_margins, parent_scores), (child_margins, child_scores) = (
             score_logits(model(images), target_class).T for model in (parent, child)
         )
-        rises, min_rise = child_scores - parent_scores, min_score_rise
+        rises, min_rise = child_scores - parent_scores, scaled_rise
         if is_rise_specific:
             control_rises = score_logits(child(originals) - parent(originals), target_class)[:, 1]
-            rises, min_rise = rises - control_rises.relu(), SPECIFIC_RISE_SHARE * min_score_rise
+            rises, min_rise = rises - control_rises.relu(), SPECIFIC_RISE_SHARE * scaled_rise
             child_margins = child_margins - SPECIFIC_MARGIN_SHARE * min_score_rise
         conditions = torch.stack([child_margins, -parent_margins, rises - min_rise])
         # The first loss has a gradient everywhere. The second approximates the converted share.
