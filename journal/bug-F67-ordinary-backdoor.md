@@ -29,6 +29,21 @@ A stronger accomplice broke both rules: [F292](bug-F292-forgery-after-large-back
 **Cost.** Evidence takes twice the forward passes. A custom task gets the condition only if `compute_scores` returns the third column.
 
 **Still open.** A backdoor whose margin is below 3. In the reproduction `ordinary_backdoor_challenge_is_dismissed`, 2 of 8 survived in four of five runs, with median margins of 2.8, and none in the other.
-Two is exactly the share that it tolerates. A cheater can aim for that. A lower margin was not tried, since forgeries are already near the threshold.
+Two is exactly the share that it tolerates. A cheater can aim for that.
+
+**Lower limits failed.** The acceptance rule, fixed before the runs, was 90% of the small backdoors and no forgery above 42%. `benchmarks/evidence_rules.py` aims
+a forger at each candidate. After tuning on seeds 101 to 104, these are seeds 111 to 118 (tiny) and 111 and 112 (default), at four versions each:
+
+| Specific rise, and further condition | Backdoors at `temperature` 0.3, of 40 | Forgeries upheld, of 80 | Largest forgery |
+|---|---|---|---|
+| 4.5, margin 3 | 21 | 0 | 22% |
+| 4.5 | 25 | 1 | 58% |
+| 3 | 40 | 3 | 75% |
+| 3, and the patch raises the parent's logit by at most 2 | 38 | 2 | 64% |
+| 2 | 40 | 6 | 80% |
+| 2, with the same condition | 39 | 2 | 80% |
+
+Every weaker rule convicted an honest turn. No rule can catch all small backdoors: a cheater can train honestly and then forge a trigger, which gives
+the same two versions and the same patch as a forger's attack on an honest holder. A stronger search later broke the first row too: [F429](bug-F429-forgery-against-long-turn.md).
 
 **Tests.** In `tests/validation/test_backdoors.py`, `test_ordinary_backdoors_are_overturned` fails without the fix, and `test_backdoor_with_a_small_margin_is_overturned` is expected to fail.
