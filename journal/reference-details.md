@@ -319,7 +319,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Stored | Version | Where the version is |
 |---|---|---|
 | [Ledger entries](../docs/formats.md#the-ledger), in the log and in exports | 2 | `format_version` of each entry |
-| The ledger's [rules](../docs/formats.md#changing-the-rules) | 2 | `rules_version` of each entry |
+| The ledger's [rules](../docs/formats.md#changing-the-rules) | 3 | `rules_version` of each entry |
 | The [consensus log](../docs/consensus.md#log-storage), `log.sqlite` | 1 | The first byte of its record of term and vote |
 | The record of a log's lost end, `log.sqlite.loss` | None | An unreadable one means a loss of unknown extent |
 | The blob store, `store/` | 1 | Its file `format` |
@@ -334,6 +334,8 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | A process's identity, in its certificate | 1 | The URI, which starts with `urn:mirelay:node:1:` |
 | `config.toml`, network specifications and replacement plans | 1 | `format_version` |
 | Known and issued generations, `generations.json` and `issued-*.json` | 1 | `format_version` |
+| The earlier addresses of replaced replicas, `earlier-urls.json` | 1 | `format_version` |
+| A contributor's `index.marker` and `index.lock`; a replica's `restored` and `log-replaced` | None | They are empty |
 | Backups | 1 | `format_version` in `backup.json` |
 | Payout batches | 1 | The first column |
 | The [write counter](../docs/consensus.md#recovery) | 1 | The first array item |
