@@ -29,3 +29,6 @@ Two leads had related causes.
 - A revoked server could name other addresses. Each probe now [asks the other replicas first](bug-F20-revoked-server-certificate.md#newcomers), and needs that replica's own certificate.
 
 It costs one more round of probes for each earlier address.
+
+**Regression, fixed.** An independent, model-run attempt to break the second fix found that directories of 6b06b76, which lack that file, no longer tried the ledger's URLs. The file now also names the replicas
+that are known to be unreplaced, and only those keep an address that does not answer. The test's case `is_older_release` fails without that.

@@ -17,8 +17,10 @@ from tests.support.commands import run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 
 
-@pytest.mark.parametrize("moved_count", [2, 3])
-async def test_restore_on_the_original_machines_is_accepted(start_network, tmp_path, moved_count):
+@pytest.mark.parametrize(("moved_count", "is_older_release"), [(2, False), (3, False), (2, True)])
+async def test_restore_on_the_original_machines_is_accepted(
+    start_network, tmp_path, moved_count, is_older_release
+):
     network, state = await start_network(3), StateDirectory(tmp_path / "account")
     invite, cluster = network.invite, network.cluster
     config_paths = [cluster.layout.get_config_path(Role.REPLICA, index) for index in range(3)]
@@ -40,6 +42,9 @@ async def test_restore_on_the_original_machines_is_accepted(start_network, tmp_p
             path.write_text(text)
         network.invite = cluster.invite = invite
         await restore_network(network)
+        if is_older_release:
+            for directory in (state.path, network.operator.directory):
+                (directory / "earlier-urls.json").unlink()
 
         assert await network.operator.accept_restore() is not None
         assert await accept_restore(state) is not None

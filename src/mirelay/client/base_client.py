@@ -86,6 +86,7 @@ class BaseClient:
         self.link = Link()
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
+        self._has_checkpoint_file = checkpoint_file is not None
         # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
         self._can_compare_servers = (
             not is_internal and self.replica_count > 1 and invite.urls[0].startswith("https:")
@@ -231,7 +232,12 @@ class BaseClient:
             await self.learn_revocations()  # They may include the server of `description`.
             description = await self._execute(call)
         first_members = cast(Genesis, self._genesis).members
-        self._membership.record_earlier_urls(description.members, first_members, self.urls)
+        self._membership.record_earlier_urls(
+            description.members,
+            first_members,
+            self.urls,
+            has_checkpoint_file=self._has_checkpoint_file,
+        )
         self._membership.adopt_members(description.members, self._transport.urls)
         self.mirrors.update_urls(description)
         return description

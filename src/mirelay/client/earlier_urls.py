@@ -11,7 +11,8 @@ from mirelay.storage.files import lock_files, write_file_atomically
 
 
 class _Content(Message, frozen=True):
-    urls: dict[int, list[str]]  # By replica id, in the order in which they were recorded.
+    # By replica id, in the order of recording. Empty: never replaced. Absent: unknown.
+    urls: dict[int, list[str]]
     format_version: Literal[1] = 1
 
 

@@ -65,17 +65,26 @@ class Membership:
                 _logger.warning("Cannot store the generations of replaced replicas: %s", error)
 
     def record_earlier_urls(
-        self, members: Sequence[Member], first_members: Sequence[Member], urls: Sequence[str]
+        self,
+        members: Sequence[Member],
+        first_members: Sequence[Member],
+        urls: Sequence[str],
+        *,
+        has_checkpoint_file: bool,
     ) -> None:
-        """Call this before `adopt_members` overwrites `urls`."""
+        """Call this before `adopt_members` overwrites `urls`.
+
+        Without `has_checkpoint_file`, `members` may lack a replacement that `urls` stem from.
+        """
         if self._generation_file is None:
             return
         first_urls = {item.index: item.url for item in first_members if item.role is Role.REPLICA}
-        earlier_urls = {
-            item.index: [url for url in (urls[item.index], first_urls.get(item.index)) if url]
-            for item in members
-            if item.role is Role.REPLICA and item.generation > 0 and item.index < len(urls)
-        }
+        earlier_urls: dict[int, list[str]] = {}
+        for index, generation in get_replica_generations(members).items():
+            if generation > 0 and index < len(urls):
+                earlier_urls[index] = [url for url in (urls[index], first_urls.get(index)) if url]
+            elif has_checkpoint_file:
+                earlier_urls[index] = []
         try:
             self._generation_file.earlier_urls.add_urls(earlier_urls)
         except OSError as error:

@@ -38,15 +38,15 @@ async def find_restored_urls(
     """Return `invite.urls`, with another URL for each replica that answers only there.
 
     A stored URL can come from a replacement that the restore lost. The candidates are a replica's
-    `earlier_urls`, and then the ledger's URL. A replica that `earlier_urls` lacks was never
-    replaced, and keeps its URL, which may name a proxy that is down. `internal_context` has the
-    client certificate if `invite.urls` are the internal ports.
+    `earlier_urls`, and then the ledger's URL. A replica with an empty list is known to have never
+    been replaced, and keeps its URL, which may name a proxy that is down. `internal_context` has
+    the client certificate if `invite.urls` are the internal ports.
     """
     urls, is_internal = list(invite.urls), internal_context is not None
     create_client = partial(NetworkClient, ssl_context=internal_context, is_internal=is_internal)
-    if earlier_urls is None:
-        earlier_urls = dict.fromkeys(range(len(urls)), ())
-    missing_ids = await _find_unreachable_ids(invite, create_client) & earlier_urls.keys()
+    earlier_urls = earlier_urls or {}
+    missing_ids = await _find_unreachable_ids(invite, create_client)
+    missing_ids -= {index for index, items in earlier_urls.items() if not items}
 
     def create_invite(changes: Mapping[int, str]) -> Invite:
         changed_urls = tuple(changes.get(index, url) for index, url in enumerate(urls))
