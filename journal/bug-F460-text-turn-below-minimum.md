@@ -10,6 +10,8 @@
 So that a slow machine does not pay for that, 1.5 times those steps count as start-up: in the reported latency, in `check`, and in the test that keeps a slow device from locking a deposit.
 
 **Cost.** Ctrl-C costs the fee of a withdrawal for longer: 32 steps instead of 8 with the defaults of `next-byte`. A machine that cannot run them in an interval plus the slack gets no turn.
-The calibration's `max_step_count` still caps the steps.
 
-**Tests.** The first three of `contributor/test_shortest_turn.py`.
+**An independent, model-run attempt to break the fix** used a batch size of 2 and turns of 2 s, so that the calibration's `max_step_count` capped the required steps. They now outrank it, and the
+self-check guards the calibrated limits. On a network whose turns are too short for the minimum, contributors therefore take no turn, and say why. `network init` does not refuse such a network.
+
+**Tests.** The first four of `contributor/test_shortest_turn.py`.

@@ -61,6 +61,18 @@ async def test_export_to_a_pipe_without_a_reader_can_be_cancelled(network, tmp_p
         timer.cancel()
 
 
+async def test_export_to_a_stalled_reader_can_be_cancelled(network, tmp_path):
+    os.mkfifo(pipe := tmp_path / "pipe")
+    descriptor = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+    timer = threading.Timer(20, os.close, [descriptor])
+    timer.start()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(export_model(network.client, pipe, 0), 3)
+    assert timer.is_alive()
+    timer.cancel()
+    os.close(descriptor)
+
+
 async def test_model_directory_that_would_contain_the_output_is_refused(tmp_path):
     arguments = ("-m", "mirelay", "model", "export", "--model-directory", tmp_path)
     exit_code, _, stderr = await run_python(tmp_path, *arguments, "-o", tmp_path / "model")

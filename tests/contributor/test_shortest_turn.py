@@ -61,6 +61,15 @@ async def test_startup_includes_the_steps_for_the_minimum_of_the_task(network, t
     assert budget.startup_ms > (budget.required_step_count - 1) * budget.step_ms > 0
 
 
+async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, trainer):
+    terms = await fetch_terms(network.client)
+    trainer.warm_up(terms)
+    step_count = trainer.calibration.max_step_count + 1
+    trainer.runner.task.min_example_count = step_count * trainer.recipe.batch_size
+    budget = trainer.warm_up(terms)
+    assert budget.required_step_count == budget.max_step_count == step_count
+
+
 async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypatch):
     delay_s, get_time = 0, time.monotonic
 

@@ -6,17 +6,24 @@ import threading
 from contextlib import redirect_stderr, redirect_stdout
 
 import click
+import pytest
 from rich.console import Console
 
 from mirelay.cli.terminal import convert_output_errors
 
 BLOCKED_PROGRAM = """
-import asyncio, signal
+import asyncio, os, signal, sys, threading, time
 from mirelay.cli import common, terminal
 terminal._STOP_OUTPUT_TIMEOUT_S = 0.1
+def repeat_signal():
+    while True:
+        time.sleep(1)
+        os.kill(os.getpid(), signal.SIGTERM)
 async def print_until_stopped():
     with terminal.convert_output_errors():
         print("x" * 10**7)
+        if sys.argv[1] == "finished":
+            return threading.Thread(target=repeat_signal, daemon=True).start()
         signal.raise_signal(signal.SIGTERM)
         await asyncio.Event().wait()
 common.run_command(print_until_stopped())
@@ -43,7 +50,8 @@ def test_blocked_output_delays_no_caller_and_keeps_its_order():
     assert stream.buffer.getvalue().split() == [b"receipt", b"activity", b"warning"]
 
 
-def test_stop_signal_ends_a_process_whose_output_is_blocked():
-    command = [sys.executable, "-c", BLOCKED_PROGRAM]
+@pytest.mark.parametrize("state", ["running", "finished"])
+def test_stop_signal_ends_a_process_whose_output_is_blocked(state):
+    command = [sys.executable, "-c", BLOCKED_PROGRAM, state]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.wait(30) == -signal.SIGTERM

@@ -8,7 +8,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor, wait
-from contextlib import contextmanager, redirect_stderr, redirect_stdout
+from contextlib import ExitStack, contextmanager, redirect_stderr, redirect_stdout
 from typing import Any, TextIO, cast
 
 from mirelay.cli.signals import HANGUP_SIGNAL
@@ -64,14 +64,24 @@ def convert_output_errors() -> Iterator[None]:
         redirect_stdout(cast(TextIO, _QueuedStream(sys.stdout, writer))),
         redirect_stderr(cast(TextIO, _QueuedStream(sys.stderr, writer))),
     ):
+        timeout_s = None
         try:
             yield
         except asyncio.CancelledError:
-            # The interpreter cannot exit while a thread is blocked in a write.
-            if wait([writer.submit(lambda: None)], _STOP_OUTPUT_TIMEOUT_S).not_done:
-                signal.signal(signal.SIGTERM, signal.SIG_DFL)
-                signal.raise_signal(signal.SIGTERM)
+            timeout_s = _STOP_OUTPUT_TIMEOUT_S
             raise
+        finally:
+            _wait_for_output(writer, timeout_s)
+
+
+def _wait_for_output(writer: Executor, timeout_s: float | None) -> None:
+    """This blocks the event loop and its signal handlers, so the default ones apply meanwhile."""
+    with ExitStack() as stack:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            stack.callback(signal.signal, number, signal.signal(number, signal.SIG_DFL))
+        # The interpreter cannot exit while a thread is blocked in a write.
+        if wait([writer.submit(lambda: None)], timeout_s).not_done:
+            signal.raise_signal(signal.SIGTERM)
 
 
 def restrict_suspension(can_suspend: Callable[[], bool]) -> None:

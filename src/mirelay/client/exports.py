@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import errno
+import io
 import os
 import shutil
 import tempfile
+import threading
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -52,7 +54,28 @@ async def _open_export(path: Path) -> AsyncIterator[BinaryIO]:
                 if error.errno != errno.ENXIO:
                     raise
             await asyncio.sleep(_READER_CHECK_INTERVAL_S)
-        yield stack.enter_context(open_output(path))
+        file = stack.enter_context(open_output(path))
+        try:
+            yield file
+            await asyncio.to_thread(file.flush)
+        except asyncio.CancelledError:
+            _drain_pipe(path)
+            raise
+
+
+def _drain_pipe(path: Path) -> None:
+    """Release the thread that writes to a pipe whose reader has stalled."""
+
+    def discard_bytes(descriptor: int) -> None:
+        with open(descriptor, "rb") as pipe:
+            while pipe.read(io.DEFAULT_BUFFER_SIZE):
+                pass
+
+    with contextlib.suppress(OSError):
+        if path.is_fifo():
+            descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+            os.set_blocking(descriptor, True)
+            threading.Thread(target=discard_bytes, args=(descriptor,), daemon=True).start()
 
 
 async def export_ledger(client: NetworkClient, path: Path) -> Head:

@@ -147,6 +147,8 @@ class Trainer:
         step_count = min(
             self.calibration.max_step_count, self.recipe.count_max_steps(len(self.indices))
         )
+        # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
+        step_count = max(step_count, required_step_count := self._count_required_steps())
         self.session = start_recipe_session(
             self.runner,
             self.recipe,
@@ -159,7 +161,7 @@ class Trainer:
             pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
             max_step_count=step_count,
-            required_step_count=min(self._count_required_steps(), step_count),
+            required_step_count=required_step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
         )
 
