@@ -21,11 +21,14 @@ Requiring three accounts: a cheater has them, and a network with one contributor
 **Cost.** During a burst, honest turns above the audit's limit are accepted without pay, until they are half of its sample. That loss was not measured.
 Each audit repeats the test for copies, and a validator's first gate computes 160 cosines instead of 32.
 
-**Still open.** Plain reuse is paid: `three_refusals_disable_copy_limit` earns 222 in 12 turns, and 183 in its control. `tests/validation/test_incentives.py::test_plain_reuse_of_examples_earns_nothing`
-is expected to fail. In a replay of 16 chains, a limit of twice the median took the pay of 9 honest turns. One of 0.06 plus the median plus six interquartile ranges took none, and
-is the next thing to try, although a cheater's own turns widen that range.
+**Second fix.** Honest turns partly revert their ancestors, and those negative cosines set the limit. On the tiny classifier their absolute median is 0.11, but the signed one 0.03, where reuse has 0.25 or more.
+Under rules version 3, the gate has a second limit, on the signed cosine with deltas before the last four. Such a refusal is free, and a burst does not raise that limit. In a replay it refused 3 of about 1,800 honest turns.
+[F405](bug-F405-narrow-collection-taken-for-reuse.md) added its lower bound. In three runs each on real processes, `three_refusals_disable_copy_limit` then had 1, 0 and 0 of 12 reuses accepted, and its control none.
 
-Three refusals still admit reused examples, unpaid. Next to try: limit the relief to the versions since the burst began.
+**Still open.** Where the model hardly memorizes, the cosines of reuse are those of honest turns. It earns 29 to 39 a turn on `many-classes`, `masked-photos` and `recurrent` (docs/strategies.md), where this fix changed 38, 29 and 44 to 39, 29 and 33.
+`tests/validation/test_incentives.py::test_plain_reuse_of_examples_earns_nothing` is expected to fail. A factor of 1.7 instead of 2.5 found only 3 of its 12 reuses, and 23 honest turns instead of 3.
+Partial correlations did not separate them either. Sixteen refusals still raise the gate's limit, though not the audit's.
 
 **Tests.** In `tests/validator/test_following.py`, `test_refusals_of_one_account_do_not_get_reused_examples_paid`, `test_four_accounts_with_most_turns_do_not_get_reused_examples_paid` and
-`test_account_with_most_turns_does_not_lower_the_limit` fail without the fix. `test_refusals_of_one_account_do_not_admit_reused_examples` is expected to fail.
+`test_account_with_most_turns_does_not_lower_the_limit` fail without the fix. `test_refusals_of_one_account_do_not_admit_reused_examples` and
+`test_reuse_below_the_limit_on_absolute_cosines_is_refused_without_a_fee` fail without the second.

@@ -26,24 +26,46 @@ loss rises and the slope is one standard error below zero. Such a refusal counts
 
 **Cost.** No honest turn forfeited on any of the nine tasks. Replayed on 480 ordinary turns, the test refuses 7, which had earned 2 credits together. With nearly
 single-class collections (Dirichlet 0.01) it refused 36 of 384, and 12 of 32 on fine-tuning. In the ten such chains that ran under both rules, 13 turns paid a fee before, and 12 after.
-Text in six other languages paid the same fee for `harm` under both. Three consecutive refusals end `contribute`, free ones too. A free refusal publishes a slope.
+Text in six other languages paid the same fee for `harm` under both. A free refusal publishes a slope.
 
-**Still open: wrong labels.** Their slope at the parent is positive, and most of their harm is within that of honest turns. Candidates for a free refusal, replayed on 12 accepted
-turns with wrong labels and 1,398 honest ones of seeds 71 to 73, two fifths of them narrow:
+**Second fix: wrong labels.** Their slope at the parent is positive, and most of their harm is within that of honest turns. `find_export_harm` adds three free refusals, which docs/validation.md lists.
+A validator evaluates the 8 ancestors that it lacks, so the verdict does not depend on its start. The candidates ran in whole chains, on seeds 81 to 85 and six chains of the tests' classifier.
+Cells are the percent change in the final loss, with wrong labels or with honest turns only. z is in standard errors.
 
-| The loss rises by 3 standard errors, and | Poison refused | Honest turns refused | Their share of all pay |
-|---|---|---|---|
-| Nothing else | 12 | 14% | 4.4% |
-| The slope is below 0.2 of the curvature | 12 | 9% | 0.6% |
-| The slope at the mean of 8 versions is below one standard error | 12 | 7% | 0.7% |
+| Refuse if | Poison: many-classes, narrow, tests' classifier | Honest: recurrent, tests' classifier |
+|---|---|---|
+| Neither | +15, +56, +49 | 0, 0 |
+| Harm z > 3 and slope at the mean z < 1, the earlier candidate | -1, +29, +48 | +1, +10 |
+| Slope at the mean z < -2 | +5, +41, +15 | +1, +1 |
+| The same, at the mean of the weights | +13, +41, +20 | 0, +1 |
+| That slope is below 0.1 or 0.2 of the curvature | +1, +18, +20; +5, +1, +30 | +4, +5; +12, +18 |
+| **Row 3, or harm z > 7 and above twice the slope** | -1, +11, +17 | +3, +2 |
 
-**The last row is the next thing to build.** In offline chains it cut `flipped-labels` from +50% to 0 on `many-classes` (seed 73, used to choose it), and from +26% to 0 on
-`resnet` (new seed 74). With the first test, it refused 12 of 160 honest turns of new seeds for free, and the honest chains' loss changed by at most 0.7%. Wrong labels scaled by 0.3 left +0.4 to +2.7%.
-It is not in the gate, because a validator that has just started, or does not audit, lacks the outputs of 7 ancestors, and the time to compute them was not measured.
+Replays on stored outputs understate the cost, because a refusal keeps the head, and the next turn fails there too. With the mean of the weights, one accepted poison got 22 honest turns refused.
+So the tests skip a parent after three free refusals. A first report on seeds 91 to 93 had nine consecutive refusals at version 0 of `recurrent`, and +10% loss. Its children were exempted, and the report repeated on new seeds.
+
+**Result,** on seeds 94 to 96, without / with this fix, against the honest chain without it:
+
+| `flipped-labels` on | Final loss, percent |
+|---|---|
+| many-classes | +50 / +7; +79 / +5; narrow **+34 / +49** |
+| recurrent | **+35 / +27**; +38 / 0 |
+| resnet | +8 / 0; +10 / +1; narrow +41 / 0 |
+| classification, fine-tuning (both held out), mlp | 0 / 0 |
+| The tests' classifier, scaled by 0.3, mean of six chains | **+50 / +17** |
+
+**It misses the target of 2%, and stays open.** The original test passes by the luck of its seed: three other seeds have +16 to +22%. An independent, model-run attempt passed refused poison by submitting it four times in a row.
+Counting only other accounts' refusals would not help, because accounts are free, and would let the tests stop a network with one contributor.
+
+**Gradient ascent, as in the promise check.** Late in a chain of the tiny classifier, some small ascents have a slope near zero. The third test found 12 of the 14 accepted ones that it was chosen on, but on three new chains
+only cut them from 18 to 12 of 295. They earned at most 4. The promise check can therefore still fail. Without its bound on harm, that test cost the tests' classifier about 20% of its loss.
+
+**Cost of the second fix,** together with the test for reuse of [F64](bug-F64-limit-on-copies.md). Free refusals of 560 ordinary honest turns rose from 7 to 40, and of 360 narrow ones from 40 to 71; some of those had paid a fee before.
+The honest chains' loss changed by -5 to +5%, and by +4.5% on the tests' classifier. Every accepted turn is evaluated on the gate's largest sample, and a validator's first gate evaluates up to 9 versions. Validation took 17% more CPU offline. Large models were not measured.
 
 **Regression, fixed.** The first form also waived the fee for lateness. An independent, model-run attempt to break it stalled three turns until their deadline for free. Only the minimum
 fee is waived, and a late turn counts as a failure. So an honest turn that is both inconclusive and later than half of the slack pays for that, although it would once have been accepted.
 The same attempt noted that a network with only such refusals reported no stall. Twelve consecutive ones of three accounts report `gate_refusals`.
 
 **Tests.** In `tests/validation/test_incentives.py`, `test_poison_does_not_raise_the_loss_of_the_export[negate_training]` has +20% without the fix and 0% with it. Its case
-`train_on_wrong_labels` is expected to fail, with +32%. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.
+`train_on_wrong_labels` has +32% and -2%. `test_wrong_labels_do_not_raise_the_loss_of_any_chain` is expected to fail. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.
