@@ -63,5 +63,5 @@ A newcomer, a command with `--invite`, and a client that had been offline truste
 - Cost: one status request and one handshake at each replica for each client object, and up to 2 s if a majority is silent. The commands that confirm their reads already had those handshakes.
 - Tests: `tests/end_to_end/test_revoked_servers.py`. Its first test was the expected failure.
 
-**No client can fix the rest.** If only the revoked server is reachable, its answers are exactly those that it gave as an honest minority before the replacement. Refusing them would end all reads and turns on a minority, which
+**No client can fix the rest.** If only the revoked server answers within those 2 s, or any other timeout, its answers are exactly those that it gave as an honest minority before the replacement. Refusing them would end all reads and turns on a minority, which
 the promises allow. Generations in the invite would help only those who got a new invite. The commands that need a majority fail. `test_isolated_newcomer_refuses_a_revoked_certificate` is the expected failure.

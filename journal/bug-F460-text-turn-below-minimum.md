@@ -12,6 +12,6 @@ So that a slow machine does not pay for that, 1.5 times those steps count as sta
 **Cost.** Ctrl-C costs the fee of a withdrawal for longer: 32 steps instead of 8 with the defaults of `next-byte`. A machine that cannot run them in an interval plus the slack gets no turn.
 
 **An independent, model-run attempt to break the fix** used a batch size of 2 and turns of 2 s, so that the calibration's `max_step_count` capped the required steps. They now outrank it, and the
-self-check guards the calibrated limits. On a network whose turns are too short for the minimum, contributors therefore take no turn, and say why. `network init` does not refuse such a network.
+self-check guards the calibrated limits. On a network whose turns are too short for the minimum, contributors therefore take no turn, and say why. `network init` [refuses such a network](bug-F473-unreachable-minimum-turn.md).
 
 **Tests.** The first four of `contributor/test_shortest_turn.py`.

@@ -11,3 +11,5 @@
 **Cost.** Native code that writes to descriptor 1 is not redirected.
 
 **Test.** `contributor/test_task_output.py`.
+
+**A later lead** named `network init --json`. The `network` commands that can run a task now redirect `sys.stdout` too, under `--json`. The same file tests it.

@@ -5,6 +5,8 @@ import json
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
+from tests.contributor.test_commands import run_python
+from tests.operator.regression_network import write_regression_specification
 
 
 async def test_printing_task_leaves_only_receipts_on_standard_output(network, monkeypatch, capsys):
@@ -23,3 +25,16 @@ async def test_printing_task_leaves_only_receipts_on_standard_output(network, mo
     output, errors = capsys.readouterr()
     assert {json.loads(line)["turn_id"] for line in output.splitlines()} == {1}
     assert "A task's message." in errors
+
+
+async def test_printing_task_leaves_only_the_result_of_init_on_standard_output(tmp_path):
+    write_regression_specification(tmp_path, 'print("A message.")')
+    (tmp_path / "network.toml").write_text(
+        'name = "test"\ntask = "regression"\ntask_file = "task.py"\nturn_seconds = 600\n'
+        'training_data = "training.npy"\nsecret_data = "secret.npy"\n'
+        "replicas = [{port = 1, internal_port = 2}]\n"
+    )
+    arguments = ("-m", "mirelay", "network", "init", "network.toml", "--dry-run", "--json")
+    exit_code, output, errors = await run_python(tmp_path, *arguments)
+    assert exit_code == 0, errors
+    assert "estimate" in json.loads(output) and "A message." in errors

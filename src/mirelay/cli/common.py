@@ -2,10 +2,11 @@
 
 import asyncio
 import logging
+import sys
 import time
 from collections.abc import Coroutine, Iterator, Mapping
-from contextlib import contextmanager
-from typing import Any, TypeVar
+from contextlib import contextmanager, redirect_stdout
+from typing import Any, TextIO, TypeVar
 
 import click
 import msgspec
@@ -33,6 +34,26 @@ _DUPLICATE_SIGNAL_S = 1.0
 _logger = logging.getLogger(__name__)
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+_OUTPUT_KEY = "mirelay.output"
+
+
+def _reserve_output(context: click.Context, parameter: click.Parameter, as_json: bool) -> bool:
+    if as_json:
+        context.meta[_OUTPUT_KEY] = context.with_resource(_redirect_to_stderr())
+    return as_json
+
+
+@contextmanager
+def _redirect_to_stderr() -> Iterator[TextIO]:
+    output = sys.stdout
+    with redirect_stdout(sys.stderr):
+        yield output
+
+
+# For commands that run a task's code, which may print. Only `print_result` reaches stdout.
+exclusive_json_option = click.option(
+    "--json", "as_json", is_flag=True, callback=_reserve_output, help="Print JSON."
+)
 
 
 def configure_logging(*, is_verbose: bool = False) -> None:
@@ -105,7 +126,9 @@ def print_result(result: object, as_json: bool, text: str | None = None) -> None
     """Print `result` as JSON or, without `as_json`, print `text` or one line per field."""
     fields = msgspec.to_builtins(result, enc_hook=str)
     if as_json:
-        click.echo(msgspec.json.format(msgspec.json.encode(fields)))
+        context = click.get_current_context(silent=True)
+        output = context.meta.get(_OUTPUT_KEY) if context else None
+        click.echo(msgspec.json.format(msgspec.json.encode(fields)), output)
     else:
         click.echo("\n".join(_format_fields(fields)) if text is None else text)
 

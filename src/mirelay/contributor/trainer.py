@@ -2,7 +2,6 @@
 
 import dataclasses
 import logging
-import math
 import time
 from collections.abc import Sequence
 from pathlib import Path
@@ -16,7 +15,13 @@ from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.spilling import trim_heap
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError, create_encoded_turn
-from mirelay.contributor.work import InsufficientDataError, TurnTerms, get_min_example_count
+from mirelay.contributor.work import (
+    REQUIRED_STEP_MARGIN,
+    InsufficientDataError,
+    TurnTerms,
+    count_required_steps,
+    get_min_example_count,
+)
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.backend_selection import (
     list_devices,
@@ -31,7 +36,7 @@ from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.session import TrainingSession
-from mirelay.tasks.task import Dataset, ExampleIds, Indices, MinimumTurnTask
+from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
@@ -41,7 +46,6 @@ from mirelay.weights.segment import get_turn_byte_budget
 
 # A turn scans the data before its session, and may first wait for the periodic scan of its call.
 _STARTUP_SCAN_COUNT = 2
-_STEP_MARGIN = 1.5  # A turn that misses its `required_step_count` is withdrawn for a fee.
 
 _logger = logging.getLogger(__name__)
 
@@ -128,7 +132,9 @@ class Trainer:
         step_end_time = time.monotonic()
         self.encode_result(0, self.finish_session(), byte_share=1.0)
         scan_s = _STARTUP_SCAN_COUNT * (session_start_time - scan_start_time)
-        steps_s = _STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
+        steps_s = (
+            REQUIRED_STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
+        )
         budget = dataclasses.replace(
             budget,
             startup_ms=1000 * (scan_s + start_time - session_start_time + steps_s),
@@ -148,7 +154,8 @@ class Trainer:
             self.calibration.max_step_count, self.recipe.count_max_steps(len(self.indices))
         )
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
-        step_count = max(step_count, required_step_count := self._count_required_steps())
+        required_step_count = count_required_steps(self.runner.task, self.recipe.batch_size)
+        step_count = max(step_count, required_step_count)
         self.session = start_recipe_session(
             self.runner,
             self.recipe,
@@ -164,11 +171,6 @@ class Trainer:
             required_step_count=required_step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
         )
-
-    def _count_required_steps(self) -> int:
-        task = self.runner.task
-        example_count = task.min_example_count if isinstance(task, MinimumTurnTask) else 1
-        return max(math.ceil(example_count / self.recipe.batch_size), 1)
 
     def run_step(self) -> None:
         run_recipe_step(self.session, self.recipe, self.base.version)

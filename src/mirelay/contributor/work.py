@@ -1,5 +1,6 @@
 """The inputs of a turn's computation. Importing this module does not import torch."""
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from mirelay.protocol.records import Turn
 from mirelay.tasks.task import MinimumTurnTask, Task
 
 MIN_EXAMPLE_COUNT = 100
+REQUIRED_STEP_MARGIN = 1.5  # A turn that misses its required steps is withdrawn for a fee.
 
 
 class InsufficientDataError(ValueError):
@@ -32,6 +34,12 @@ def get_min_example_count(task: Task) -> int:
     return max(
         MIN_EXAMPLE_COUNT, task.min_example_count if isinstance(task, MinimumTurnTask) else 0
     )
+
+
+def count_required_steps(task: Task, batch_size: int) -> int:
+    """Return the steps in which a turn reads the minimum that `task` sets for privacy."""
+    example_count = task.min_example_count if isinstance(task, MinimumTurnTask) else 1
+    return max(math.ceil(example_count / batch_size), 1)
 
 
 async def fetch_terms(client: NetworkClient, turn: Turn | None = None) -> TurnTerms:

@@ -6,6 +6,7 @@ from collections import Counter
 
 import numpy as np
 
+from mirelay.contributor.work import REQUIRED_STEP_MARGIN, count_required_steps
 from mirelay.operator.initial_model import InitialModel
 from mirelay.operator.offline_chain import OfflineChain
 from mirelay.protocol.network import Parameters
@@ -46,6 +47,9 @@ def run_trial_turns(
         bits_per_parameter=parameters.bits_per_parameter,
         random_generator=generator,
     ).measure_step_count(model.weights, parameters.turn_duration_ms / 1000)
+    _check_required_steps(
+        count_required_steps(runner.task, recipe.batch_size), timed_step_count, parameters
+    )
     step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
     chain = OfflineChain(runner, model, parameters, secret_data, seed=0, initial_version=version)
     sampler, reasons = CollectionSampler(training_data, generator), Counter[str]()
@@ -76,3 +80,17 @@ def run_trial_turns(
     if reasons.total() > turn_count / 4:
         raise CalibrationError(message)
     return (message,)
+
+
+def _check_required_steps(step_count: int, timed_step_count: int, parameters: Parameters) -> None:
+    """A contributor takes no turn unless these steps fit the deadline of an empty pipeline."""
+    step_ms = parameters.turn_duration_ms / timed_step_count
+    required_ms = REQUIRED_STEP_MARGIN * step_count * step_ms
+    if step_count > 1 and required_ms > (
+        deadline_ms := parameters.interval_ms + parameters.slack_ms
+    ):
+        raise CalibrationError(
+            f"the task's min_example_count needs {step_count} steps, for which a machine like this "
+            f"one reserves {required_ms:.0f} ms, but a turn may have only {deadline_ms} ms; raise "
+            "turn_seconds or turn_timeout_ms, or use a smaller model"
+        )

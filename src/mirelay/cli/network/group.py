@@ -10,7 +10,7 @@ from pathlib import Path
 import click
 from msgspec.structs import asdict
 
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.cli.network import control, credits, members, recipes
 from mirelay.cli.network.options import create_progress_reporter, directory_option
 from mirelay.cli.network.text import (
@@ -40,7 +40,7 @@ def network() -> None:
 @click.argument("specification", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option("--dry-run", "is_dry_run", is_flag=True, help="Only check and estimate.")
 @directory_option
-@json_option
+@exclusive_json_option
 def create_network(specification: Path, is_dry_run: bool, directory: Path, as_json: bool) -> None:
     """Calibrate and create the network that the TOML file SPECIFICATION describes."""
     # Imported here, because the other commands need neither NumPy nor the ledger.
@@ -101,7 +101,7 @@ def create_network(specification: Path, is_dry_run: bool, directory: Path, as_js
     show_default=True,
     help="The mean number of examples that a contributor has.",
 )
-@json_option
+@exclusive_json_option
 def print_rehearsal(
     specification: Path, turn_count: int, collection_size: int, as_json: bool
 ) -> None:
@@ -132,7 +132,7 @@ def _open_specification(path: Path) -> Iterator[tuple[NetworkSpecification, Dail
 
 @network.command("invite")
 @directory_option
-@json_option
+@exclusive_json_option
 def print_invite(directory: Path, as_json: bool) -> None:
     """Print the invite. It is public and grants nothing."""
     invite = encode_invite(Operator.load(directory).invite)
@@ -141,7 +141,7 @@ def print_invite(directory: Path, as_json: bool) -> None:
 
 @network.command("status")
 @directory_option
-@json_option
+@exclusive_json_option
 def print_status(directory: Path, as_json: bool) -> None:
     """Explain a stalled chain, and show the replicas, the validators and the books.
 

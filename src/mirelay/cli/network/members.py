@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.cli.network.options import (
     Output,
     create_operator_command,
@@ -54,7 +54,7 @@ def renew_node_certificate(operator: Operator, certificate: Path, days: int | No
 @click.command("rotate-secret")
 @click.argument("secret_data", type=click.Path(exists=True, path_type=Path))
 @directory_option
-@json_option
+@exclusive_json_option
 def rotate_secret(secret_data: Path, directory: Path, as_json: bool) -> None:
     """Switch the validators to the new secret dataset SECRET_DATA, without a restart."""
     # Imported here, because it loads torch.

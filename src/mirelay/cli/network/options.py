@@ -9,7 +9,7 @@ import click
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.types import MAX_INTEGER
@@ -44,7 +44,7 @@ def create_operator_command(name: str) -> Callable[[_Callback], click.Command]:
             result, lines = output if isinstance(output, tuple) else run_command(output)
             print_result(result, as_json, "\n".join(lines))
 
-        return json_option(directory_option(click.command(name)(run_callback)))
+        return exclusive_json_option(directory_option(click.command(name)(run_callback)))
 
     return create_command
 
