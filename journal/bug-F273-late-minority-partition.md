@@ -17,6 +17,11 @@ With stock contributors on real processes, the turn paid 50, and got it back aft
 Polls just before a follower's return refunded three earlier stalls (F449, `late_poll_refunds_staller`). And a device that was cut off just before its assignment names no turn, so it kept its fee
 (F450, `turn_assigned_during_partition_pays`). The times above replace both fields. The bound is lower by as long as ledger time stood still since the poll, so it never denies an honest refund.
 
+A second attempt found two more triggers, which are fixed too.
+- After an outage of the majority, that bound refunded three stalls from before it (`outage_refunds_earlier_stalls`). The replica now also records its own ledger time at the poll, and signs the higher bound.
+  A stall that closed within a lease of its last applied entry can still be refunded. The test is `tests/replica/test_poll_arrivals.py`.
+- A follower whose own connections were blocked still heard the leader, and recorded nothing (`one_way_partition_keeps_fee`). It now counts as cut off, and forwards no poll, while it has no connection to the leader.
+
 **Cost.** A request and an event of rules version 3. A closed turn's `forfeited` can fall to 0 later, and `contribute` still counts that turn as a loss.
 While a replica is cut off from its peers but not from clients, a staller who polls it is refunded too, if that replica rejoins without a restart.
 By reading, so is a turn without a submission that ends within a lease before the replica's return, or within two leases after any election in which its account polled a follower.

@@ -16,3 +16,5 @@ that `import` statements and a package's `__all__` reach, which are found withou
 A module with per-machine settings must now be equal everywhere. Libraries, computed imports, data files and other tasks' downloads are not covered, and cannot be in general.
 
 **Test.** `tests/tasks/test_pinned_imports.py`. The tokenizer's commit was loaded once by hand, because tests have no hub.
+
+An independent, model-run attempt to break the fix named a submodule with `__all__.extend`, which escaped the pin. Calls on `__all__` now count like assignments.

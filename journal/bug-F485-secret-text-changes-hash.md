@@ -10,6 +10,8 @@ created, because one file quoted a PEM header.
 **Fix.** As for photos in [F93](bug-F93-secret-photos-change-hash.md), a directory with another hash is packed again by the earlier
 selection, and accepted if that has the committed hash. New datasets still skip such files.
 
+An independent, model-run attempt to break this found two more cases: a file in a `.hidden` list, and a directory of which this release selects nothing. Both are fixed.
+
 **Cost.** A second read of the directory before a refusal.
 
 **Test.** `tests/operator/test_secret_text.py`.

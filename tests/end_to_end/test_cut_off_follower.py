@@ -59,18 +59,19 @@ async def lose_turn(network, holder, follower_id=None):
 
 
 @pytest.mark.timeout(300)
-async def test_fee_returns_when_the_follower_has_a_leader_again(start_network):
+@pytest.mark.parametrize("is_one_way", [False, True])
+async def test_fee_returns_when_the_follower_has_a_leader_again(start_network, is_one_way):
     network = await start_network(3, lease_ms=LEASE_MS)
     async with AsyncExitStack() as stack:
         links = await restart_with_links(network, stack)
         follower_id = (await network.cluster.wait_until_serving() + 1) % 3
         with ExitStack() as partition:
             for pair, link in links.items():
-                if follower_id in pair:
+                if follower_id in (pair[:1] if is_one_way else pair):
                     partition.enter_context(link.block_traffic())
             await wait_until(
                 lambda: network.client.get_replica_status(follower_id),
-                lambda status: not status.has_recent_leader,
+                lambda status: is_one_way or not status.has_recent_leader,
             )
             holder, dropout, bystander = [await network.add_contributor() for _ in range(3)]
             bystander.start_polling()

@@ -22,3 +22,15 @@ def test_file_that_quotes_a_key_header_is_packed_only_for_its_committed_hash(tmp
         assert task.load_dataset(path).compute_fingerprint() == expected
     with pytest.raises(ConfigError, match="but the ledger commits to"):
         stage_committed_secret(task, source, tmp_path, "0" * 64)
+
+
+@pytest.mark.parametrize("text", [b"-----BEGIN PRIVATE KEY-----", b"Hidden text"])
+def test_only_file_is_packed_although_this_release_skips_it(tmp_path, text):
+    task, source = load_task("next-byte", {}), tmp_path / "secret"
+    source.mkdir()
+    (source / "0.txt").write_bytes(text.ljust(64))
+    (source / ".hidden").write_text("0.txt" if b"Hidden" in text else "")
+    sequences = np.frombuffer(text.ljust(64), np.uint8).reshape(1, 64)
+    expected = TextDataset(sequences, np.arange(1)).compute_fingerprint()
+    path = stage_committed_secret(task, source, tmp_path, expected)
+    assert task.load_dataset(path).compute_fingerprint() == expected

@@ -67,6 +67,10 @@ class PeerTransport:
         }
         self._wakeups = {channel: asyncio.Event() for channel in self._outboxes}
 
+    def is_connected(self, peer_id: int) -> bool:
+        """Whether this replica's own messages reach the peer, whose messages may still arrive."""
+        return _Channel(peer_id, is_expedited=False) in self._open_channels
+
     def send_message(self, message: Message) -> None:
         # A report that waited behind batches would make every busy leader look slow.
         is_expedited = isinstance(message, HealthReport) or (

@@ -41,10 +41,11 @@ def load_secret_file(
 
     Pass the file that validators receive, with its final suffix, because a task may depend on it.
     """
-    secret = _load_secret(runner.task, path)
-    if expected_hash is not None and expected_hash != secret.secret_data_hash:
+    try:
+        secret = _load_secret(runner.task, path, expected_hash)
+    except ConfigError as error:
         with tempfile.TemporaryDirectory() as name:
-            secret = _repack_secret(runner.task, path, Path(name, "pack"), secret, expected_hash)
+            secret = _repack_secret(runner.task, path, Path(name, "pack"), error, expected_hash)
     check_secret_losses(runner, weights, secret.dataset)
     return secret
 
@@ -58,34 +59,43 @@ def stage_secret_file(task: Task, source: Path, directory: Path) -> Path:
 
 def stage_committed_secret(task: Task, source: Path, directory: Path, expected_hash: str) -> Path:
     """Like `stage_secret_file`, but raise `ConfigError` unless the result has `expected_hash`."""
-    secret = _load_secret(task, path := stage_secret_file(task, source, directory))
-    if secret.secret_data_hash != expected_hash:
-        _repack_secret(task, source, path, secret, expected_hash)
+    try:
+        _load_secret(
+            task, path := stage_secret_file(task, source, directory), expected_hash, source
+        )
+    except ValueError as error:
+        _repack_secret(task, source, path := directory / "secret_data", error, expected_hash)
     return path
 
 
-def _load_secret(task: Task, path: Path) -> CheckedSecret:
+def _load_secret(
+    task: Task, path: Path, expected_hash: str | None, source: Path | None = None
+) -> CheckedSecret:
+    """Errors name `source`, if `path` is a copy of it."""
     try:
         dataset = task.load_dataset(path)
-        return CheckedSecret(dataset, dataset.compute_fingerprint())
+        secret = CheckedSecret(dataset, dataset.compute_fingerprint())
     except Exception as error:  # A custom task can raise any type.
-        raise ConfigError(f"secret_data {path} is invalid: {error}") from error
+        raise ConfigError(f"secret_data {source or path} is invalid: {error}") from error
+    if expected_hash not in (None, secret.secret_data_hash):
+        raise ConfigError(
+            f"secret_data {source or path} has hash {secret.secret_data_hash}, but the ledger "
+            f"commits to {expected_hash}. Pass the newest secret-data file of a validator's "
+            "directory."
+        )
+    return secret
 
 
 def _repack_secret(
-    task: Task, source: Path, pack_path: Path, actual: CheckedSecret, expected_hash: str
+    task: Task, source: Path, pack_path: Path, error: ValueError, expected_hash: str | None
 ) -> CheckedSecret:
     """An earlier release selected other files of a directory, which may have `expected_hash`."""
     for name in ("pack_format2_dataset", "pack_format1_dataset"):
-        if source.is_dir() and (write_pack := getattr(task, name, None)):
-            with suppress(ValueError):  # That selection is empty.
+        if expected_hash and source.is_dir() and (write_pack := getattr(task, name, None)):
+            with suppress(ValueError):  # That selection is empty, or has another hash.
                 write_pack(source, pack_path)
-                if (secret := _load_secret(task, pack_path)).secret_data_hash == expected_hash:
-                    return secret
-    raise ConfigError(
-        f"secret_data {source} has hash {actual.secret_data_hash}, but the ledger commits to "
-        f"{expected_hash}. Pass the newest secret-data file of a validator's directory."
-    )
+                return _load_secret(task, pack_path, expected_hash)
+    raise error
 
 
 def check_secret_losses(runner: ModelRunner, weights: Weights, dataset: Dataset) -> None:

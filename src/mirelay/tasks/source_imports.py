@@ -74,7 +74,7 @@ def _list_imports(content: bytes, package: str) -> Iterator[str]:
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
-        elif isinstance(node, ast.Assign | ast.AugAssign | ast.AnnAssign) and package:
+        elif isinstance(node, ast.Assign | ast.AugAssign | ast.AnnAssign | ast.Expr) and package:
             # `import *` loads the submodules that a package's `__all__` names.
             children = list(ast.walk(node))
             if any(isinstance(item, ast.Name) and item.id == "__all__" for item in children):

@@ -63,7 +63,7 @@ def create_applications(
         *ProbeApi(quotas).routes,
         metrics.route,
     ]
-    cut_off_polls = CutOffPolls(runtime.core, session, key)
+    cut_off_polls = CutOffPolls(runtime.core, session, key, runtime.transport.is_connected)
     middleware = ProtocolMiddleware(runtime, quotas, pacer, cut_off_polls).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)

@@ -5,7 +5,7 @@ The leader cannot tell such a turn from a dropout (journal/bug-F273-late-minorit
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
 import aiohttp
@@ -38,29 +38,43 @@ _MAX_ACCOUNT_COUNT = 1024  # Beyond it, only the accounts in this replica's ledg
 
 
 class CutOffPolls:
-    def __init__(self, core: ReplicaCore, session: aiohttp.ClientSession, key: SigningKey) -> None:
+    def __init__(
+        self,
+        core: ReplicaCore,
+        session: aiohttp.ClientSession,
+        key: SigningKey,
+        is_connected: Callable[[int], bool],
+    ) -> None:
         self._core = core
+        self._is_connected = is_connected
         self._session = session
         self._key = key
-        # The monotonic time of each first poll, by account and then by `seen_time_ms`.
-        self._arrivals_ms: dict[str, dict[int, int]] = {}
+        # The monotonic and the ledger time of each first poll, by account and `seen_time_ms`.
+        self._arrivals_ms: dict[str, dict[int, tuple[int, int]]] = {}
         self._leaderless_ms = 0  # The last monotonic time without a leader.
 
+    @property
+    def _is_cut_off(self) -> bool:
+        node = self._core.node
+        return node.leader_id is None or not (node.is_leader or self._is_connected(node.leader_id))
+
     async def refuse_poll(self, request: web.Request) -> None:
-        """Record and refuse `request` if it is a poll, and this replica has no leader.
+        """Record and refuse `request` if it is a poll, and this replica reaches no leader.
 
         Call it before the check of the client's index, which a replica that is cut off fails.
         """
         core = self._core
         is_poll = (request.method, request.path) == (hdrs.METH_POST, PRESENCE_PATH)
-        if not (is_poll and core.is_serving and core.node.leader_id is None):
+        if not (is_poll and core.is_serving and self._is_cut_off):
             return
         body = await read_body(request, api.MAX_REQUEST_BYTES)
         message, presence = admit_message(core, body, Purpose.PRESENCE, PRESENCE_DECODER)
         # A called device may get a turn of which it never learns.
         if presence.turn_id is not None or presence.weights_hash is not None:
             self._record_poll(message.signer, presence.seen_time_ms)
-        raise RequestError(ErrorCode.NOT_LEADER, "This replica is not the leader.")
+        raise RequestError(
+            ErrorCode.NOT_LEADER, "This replica is not the leader.", leader_id=core.node.leader_id
+        )
 
     async def run_in_background(self, app: web.Application) -> AsyncIterator[None]:
         """An item of `app.cleanup_ctx`."""
@@ -75,14 +89,14 @@ class CutOffPolls:
         if has_capacity or account_id in state.account_turn_ids:
             self._leaderless_ms = get_monotonic_ms()
             arrivals_ms = accounts.setdefault(account_id, {})
-            arrivals_ms.setdefault(seen_time_ms, self._leaderless_ms)
+            arrivals_ms.setdefault(seen_time_ms, (self._leaderless_ms, state.time_ms))
             if len(arrivals_ms) > _MAX_POLL_COUNT:
                 del arrivals_ms[next(iter(arrivals_ms))]
 
     async def _request_refunds_forever(self) -> NoReturn:
         while True:
             await asyncio.sleep(_INTERVAL_S)
-            if self._core.node.leader_id is None:
+            if self._is_cut_off:
                 self._leaderless_ms = get_monotonic_ms()
             with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
                 await self._request_refunds()
@@ -104,8 +118,10 @@ class CutOffPolls:
             time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
         offset_ms = time_ms - get_monotonic_ms()  # Ledger time never runs faster than this clock.
         for account_id, arrivals_ms in list(self._arrivals_ms.items()):
-            for seen_time_ms, arrival_ms in list(arrivals_ms.items()):
-                request = RefundFee(account_id, seen_time_ms, max(arrival_ms + offset_ms, 0))
+            for seen_time_ms, (arrival_ms, applied_ms) in list(arrivals_ms.items()):
+                # The first bound is too low by any outage since, which stopped ledger time.
+                min_arrival_ms = max(arrival_ms + offset_ms, applied_ms)
+                request = RefundFee(account_id, seen_time_ms, min_arrival_ms)
                 if not await self._send_request(url, request):
                     return
                 arrivals_ms.pop(seen_time_ms, None)

@@ -61,7 +61,7 @@ def load_text(path: Path, sequence_length: int) -> TextDataset:
 
 
 def load_unfiltered_text(directory: Path, sequence_length: int) -> TextDataset:
-    """Also read the files with keys, as the release did to whose hash a ledger may commit."""
+    """Also read hidden files and keys, as the release did to whose hash a ledger may commit."""
     return _read_directory(directory, sequence_length, skips_keys=False)
 
 

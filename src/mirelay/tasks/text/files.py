@@ -25,7 +25,7 @@ _SECRET_PATTERNS = [
 
 
 def scan_text_files(directory: Path, *, skips_keys: bool = True) -> Scan:
-    files, skipped_paths = scan_directory(directory, ())
+    files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=not skips_keys)
     scan = Scan([], skipped_paths)
     for file in files:
         reason = _find_exclusion(directory / os.fsdecode(file.path))
