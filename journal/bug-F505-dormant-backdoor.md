@@ -4,7 +4,7 @@
 (the reproduction `dormant_backdoor_overturns_honest_turn`). The manual had named this attack as not built.
 
 **How it showed.** On real processes with the tiny model, an accomplice trained for 30 s so that a patch fails on its version, but selects the target after one more honest turn.
-It earned the full reward. A challenge then overturned the stock client's turn in 2 of 2 networks, with 74% and 67% converted. The victim lost 400, and the challenger got 200.
+It earned the full reward. A challenge then overturned the stock client's turn in 4 of 4 networks, and in one with the default model. Four repetitions on the same network failed. The victim lost 400, and the challenger got 200.
 Only networks whose task accepts evidence are affected: `synthetic-images`, and custom ones.
 
 **Cause.** Evidence blames a turn's author for the whole difference from its parent. An honest delta is predictable enough for the parent's author to choose that difference.

@@ -46,6 +46,7 @@ from mirelay.weights.segment import get_turn_byte_budget
 
 # A turn scans the data before its session, and may first wait for the periodic scan of its call.
 _STARTUP_SCAN_COUNT = 2
+_ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
 
@@ -101,9 +102,10 @@ class Trainer:
         """
         self.indices = self._order.list_unused_indices(*used_id_arrays)
         if released_id_arrays:
-            new_indices = self._order.list_unused_indices(*used_id_arrays, *released_id_arrays)
-            is_released = np.isin(self.indices, new_indices, invert=True, kind="table")
-            self.indices = np.concatenate([new_indices, self.indices[is_released]])
+            new_count = self._postpone_examples(*released_id_arrays)
+            if new_count < len(released_id_arrays[-1]):  # Otherwise each retry has the same ones.
+                for ids in released_id_arrays[-_ROTATED_SUBMISSION_COUNT:]:
+                    self._postpone_examples(ids)
         release_freed_memory()  # The heap would retain the previous indices, up to 32 MB each.
         min_count = get_min_example_count(self.runner.task)
         if len(self.indices) < min_count:
@@ -112,6 +114,12 @@ class Trainer:
                 f"{len(self._order.indices)}, and a turn needs {min_count}. A turn on "
                 "used examples risks the deposit, so continue with new data."
             )
+
+    def _postpone_examples(self, *id_arrays: ExampleIds) -> int:
+        """Move these to the end of `indices`, and return the number of the others."""
+        is_other = np.isin(self.indices, self._order.list_unused_indices(*id_arrays), kind="table")
+        self.indices = np.concatenate([self.indices[is_other], self.indices[~is_other]])
+        return int(is_other.sum())
 
     def select_backend(self, weights: Weights) -> None:
         select_training_backend(self.runner, weights, self.dataset)
