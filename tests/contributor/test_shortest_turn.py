@@ -70,6 +70,15 @@ async def test_minimum_of_the_task_outranks_the_calibrated_steps(network, traine
     assert budget.required_step_count == budget.max_step_count == step_count
 
 
+async def test_minimum_far_above_the_calibrated_steps_is_refused_before_a_turn(network, trainer):
+    terms = await fetch_terms(network.client)
+    trainer.warm_up(terms)
+    step_count = 4 * trainer.calibration.max_step_count
+    trainer.runner.task.min_example_count = step_count * trainer.recipe.batch_size
+    with pytest.raises(ValueError, match="higher step_count"):
+        trainer.warm_up(terms)
+
+
 async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypatch):
     delay_s, get_time = 0, time.monotonic
 

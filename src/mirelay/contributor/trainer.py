@@ -21,6 +21,7 @@ from mirelay.contributor.work import (
     TurnTerms,
     count_required_steps,
     get_min_example_count,
+    require_calibrated_steps,
 )
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.backend_selection import (
@@ -164,6 +165,7 @@ class Trainer:
         # Privacy comes first. The self-check shrinks a delta that exceeds the calibrated limits.
         required_step_count = count_required_steps(self.runner.task, self.recipe.batch_size)
         step_count = max(step_count, required_step_count)
+        require_calibrated_steps(required_step_count, self.calibration.max_step_count)
         self.session = start_recipe_session(
             self.runner,
             self.recipe,

@@ -6,7 +6,11 @@ from collections import Counter
 
 import numpy as np
 
-from mirelay.contributor.work import REQUIRED_STEP_MARGIN, count_required_steps
+from mirelay.contributor.work import (
+    REQUIRED_STEP_MARGIN,
+    count_required_steps,
+    require_calibrated_steps,
+)
 from mirelay.operator.initial_model import InitialModel
 from mirelay.operator.offline_chain import OfflineChain
 from mirelay.protocol.network import Parameters
@@ -14,7 +18,7 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset
 from mirelay.validation.calibration import CalibrationError, decode_calibration, encode_calibration
 from mirelay.validation.calibrator import TYPICAL_CONCENTRATION, compute_collection_size
-from mirelay.validation.warmup import CollectionSampler, WarmupTrainer
+from mirelay.validation.warmup import CollectionSampler, WarmupTrainer, count_timed_steps
 
 _STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)  # Of a full turn, in one round.
 _MAX_FAILURES_PER_ROUND = len(_STEP_SHARES) // 4
@@ -39,17 +43,19 @@ def run_trial_turns(
     calibration, recipe = decode_calibration(encode_calibration(model.calibration)), model.recipe
     model, generator = dataclasses.replace(model, calibration=calibration), np.random.default_rng(1)
     # A contributor trains for the whole turn, even if the calibration's `step_count` is lower.
-    timed_step_count = WarmupTrainer(
+    turn_seconds = parameters.turn_duration_ms / 1000
+    step_seconds = WarmupTrainer(
         runner,
         recipe,
         training_data,
         version=version,
         bits_per_parameter=parameters.bits_per_parameter,
         random_generator=generator,
-    ).measure_step_count(model.weights, parameters.turn_duration_ms / 1000)
-    _check_required_steps(
-        count_required_steps(runner.task, recipe.batch_size), timed_step_count, parameters
-    )
+    ).measure_step_seconds(model.weights, turn_seconds)
+    required_step_count = count_required_steps(runner.task, recipe.batch_size)
+    _check_required_steps(required_step_count, 1000 * step_seconds, parameters)
+    require_calibrated_steps(required_step_count, calibration.max_step_count)
+    timed_step_count = count_timed_steps(turn_seconds, step_seconds)
     step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
     chain = OfflineChain(runner, model, parameters, secret_data, seed=0, initial_version=version)
     sampler, reasons = CollectionSampler(training_data, generator), Counter[str]()
@@ -82,9 +88,8 @@ def run_trial_turns(
     return (message,)
 
 
-def _check_required_steps(step_count: int, timed_step_count: int, parameters: Parameters) -> None:
+def _check_required_steps(step_count: int, step_ms: float, parameters: Parameters) -> None:
     """A contributor takes no turn unless these steps fit the deadline of an empty pipeline."""
-    step_ms = parameters.turn_duration_ms / timed_step_count
     required_ms = REQUIRED_STEP_MARGIN * step_count * step_ms
     if step_count > 1 and required_ms > (
         deadline_ms := parameters.interval_ms + parameters.slack_ms

@@ -20,6 +20,10 @@ _TIMED_TURN_SHARE = 0.25
 _MIN_GROUP_SHARE = 1e-12  # Other groups fill a collection whose own groups are exhausted.
 
 
+def count_timed_steps(turn_seconds: float, step_seconds: float) -> int:
+    return math.ceil(min(turn_seconds / step_seconds, _MAX_STEP_COUNT))
+
+
 class CollectionSampler:
     """Reuses an example only when fewer than a quarter of them would remain unused."""
 
@@ -76,6 +80,9 @@ class WarmupTrainer:
 
     def measure_step_count(self, weights: Weights, turn_seconds: float) -> int:
         """Return the number of steps that this machine runs in `turn_seconds`."""
+        return count_timed_steps(turn_seconds, self.measure_step_seconds(weights, turn_seconds))
+
+    def measure_step_seconds(self, weights: Weights, turn_seconds: float) -> float:
         indices = np.arange(min(len(self._dataset), _MAX_POOL_SIZE))
         arguments = self._runner, self._recipe, weights, self._dataset, indices
         durations: list[float] = []
@@ -85,7 +92,7 @@ class WarmupTrainer:
                 start_time = time.perf_counter()
                 run_recipe_step(session, self._recipe, self._version)
                 durations.append(time.perf_counter() - start_time)
-        return math.ceil(min(turn_seconds * len(durations) / sum(durations), _MAX_STEP_COUNT))
+        return sum(durations) / len(durations)
 
     def train_turn(self, versions: Sequence[Weights], indices: Indices, step_count: int) -> Weights:
         """Return the decoded child of the last of `versions`, which share the steps equally."""
