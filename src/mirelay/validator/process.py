@@ -41,6 +41,7 @@ from mirelay.validator.following import ChainFollower
 from mirelay.validator.health import ValidatorHealth, check_disk
 from mirelay.validator.history import HistoryReader
 from mirelay.validator.jobs import JobRunner
+from mirelay.validator.secret_data import has_rotated_data
 from mirelay.validator.segments import SegmentPrefetcher
 from mirelay.validator.usage import UsageRecorder
 from mirelay.validator.versions import RecentWeights, VersionReader
@@ -99,6 +100,7 @@ class _Validator:
         workers: tuple[Worker, Worker],
     ) -> None:
         self._directory = config.data_directory
+        self._secret_path = config.secret_data
         self._key = key
         self._client = client
         self._gate_worker, self._review_worker = workers
@@ -154,7 +156,9 @@ class _Validator:
                 except (ConfigError, TaskError) as error:
                     await client.report_problem(str(error))
                     # Without a rotation, no dataset is on its way: the configuration is wrong.
-                    if secret_data_hash == (await client.get_genesis()).task.secret_data_hash:
+                    # A restore can have lost a rotation, which the operator then repeats.
+                    genesis_hash = (await client.get_genesis()).task.secret_data_hash
+                    if secret_data_hash == genesis_hash and not has_rotated_data(self._secret_path):
                         raise
                     if logged_message != (logged_message := str(error)):
                         _logger.error("Taking no jobs: %s", error)

@@ -12,6 +12,12 @@ def get_rotated_path(configured_path: Path, secret_data_hash: str) -> Path:
     return configured_path.with_stem(f"{configured_path.stem}-{secret_data_hash[:16]}")
 
 
+def has_rotated_data(configured_path: Path) -> bool:
+    return any(
+        configured_path.parent.glob(f"{glob.escape(configured_path.stem)}-{'[0-9a-f]' * 16}*")
+    )
+
+
 def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -> Dataset:
     """Return the dataset with that hash, or raise `ConfigError` with the path that it needs."""
     rotated_path = get_rotated_path(configured_path, secret_data_hash)
@@ -29,5 +35,5 @@ def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -
         problem = f"has hash {fingerprint}"
     raise ConfigError(
         f"secret_data {path} {problem}, but the ledger commits to {secret_data_hash}. "
-        f"Copy that dataset to {rotated_path}."
+        f"Copy that dataset to {rotated_path}. If a restore has lost a rotation, repeat it instead."
     )
