@@ -10,6 +10,7 @@ from aiohttp.test_utils import TestServer
 from mirelay.client import mirrors
 from mirelay.protocol.api import RecoveryState
 from tests.end_to_end import test_base_checkpoints as base
+from tests.support.faults import flip_bit
 
 network = base.network
 
@@ -49,3 +50,34 @@ async def test_base_checkpoint_arrives_over_a_link_that_interrupts_every_downloa
     await network.replicas.replace_disk(2)
     await base.wait_for_state(network, 2, RecoveryState.CURRENT)
     assert base.get_base_path(network, network.get_data_directory(2)).exists()
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+@pytest.mark.parametrize("is_prefix_corrupt", [False, True])
+async def test_outage_keeps_a_partly_downloaded_base_checkpoint(
+    network, tmp_path, monkeypatch, is_prefix_corrupt
+):
+    await base.archive_and_lose_versions(network, tmp_path / "store", monkeypatch)
+    append_from_url, failed_urls, offsets, half_bytes = mirrors.append_from_url, [], [], 0
+
+    async def append_with_outage(session, url, path, max_bytes, **keywords):
+        nonlocal half_bytes
+        if not half_bytes:
+            half_bytes = max_bytes // 2
+            await append_from_url(session, url, path, half_bytes, **keywords)
+            if is_prefix_corrupt:
+                flip_bit(path)
+        if len(failed_urls) < 7:  # Both peers and the archive fail twice after the interruption.
+            failed_urls.append(url)
+            raise mirrors.MirrorError(f"{url} failed: no route to host")
+        offsets.append(path.stat().st_size if path.exists() else 0)
+        assert url == failed_urls[0]  # It must not be blamed for bytes of an earlier download.
+        await append_from_url(session, url, path, max_bytes, **keywords)
+
+    monkeypatch.setattr(mirrors, "append_from_url", append_with_outage)
+    await network.replicas.replace_disk(2)
+    await base.wait_for_state(network, 2, RecoveryState.CURRENT)
+    directory = network.get_data_directory(2)
+    assert offsets == ([half_bytes, 0] if is_prefix_corrupt else [half_bytes])
+    assert base.get_base_path(network, directory).exists()
+    assert not list(directory.snapshot_directory.glob(".*"))

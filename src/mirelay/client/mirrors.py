@@ -103,6 +103,8 @@ def _check_status(url: str, status: int) -> None:
     # S3 answers 403 for an absent key to a reader who may not list the bucket.
     if status in (HTTPStatus.NOT_FOUND, HTTPStatus.FORBIDDEN):
         raise MirrorMissError(f"{url} is absent or not public (status {status})")
+    if status == HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE:
+        raise MirrorMissError(f"{url} is truncated (status {status})")
     if status not in (HTTPStatus.OK, HTTPStatus.PARTIAL_CONTENT):
         raise MirrorError(f"{url} answered with status {status}")
 

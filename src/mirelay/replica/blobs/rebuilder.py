@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-import tempfile
+import secrets
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -13,7 +13,7 @@ from typing import cast
 import aiohttp
 
 from mirelay.client import mirrors
-from mirelay.client.transfers import read_verified_blob
+from mirelay.client.transfers import count_stored_bytes, read_verified_blob
 from mirelay.ledger.lineage import get_base_version, is_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Archive, Version
@@ -63,6 +63,8 @@ class VersionRebuilder:
         self._process = process
         self._lock = asyncio.Lock()  # One replay at a time, so that none evicts another's base.
         self._verification_lock = asyncio.Lock()  # Stored weights never wait for a replay.
+        # Interrupted downloads of checkpoints that this replica keeps, by version number.
+        self._partial_paths: dict[int, Path] = {}
 
     def find_path(self, version: Version) -> Path | None:
         """Return the path of stored weights, without verifying them."""
@@ -236,6 +238,10 @@ class VersionRebuilder:
         call = partial(replay_turns, base_path, turns, path, version.weights_hash)
         await self._process.run_call(call, state.genesis.weights.size_bytes)
         await asyncio.to_thread(cache.record_snapshot, version.weights_hash)
+        for number in list(self._partial_paths):
+            item = state.versions[number]
+            if not is_kept_checkpoint(state, item) or self.checkpoints.get_path(item.weights_hash):
+                await _delete_file(self._partial_paths.pop(number, None))
         return path
 
     @asynccontextmanager
@@ -247,13 +253,31 @@ class VersionRebuilder:
         base_url: str,
         timeout_s: float = _DOWNLOAD_TIMEOUT_S,
     ) -> AsyncIterator[Path]:
+        """After a `MirrorError`, the next download of a kept checkpoint resumes, from any URL."""
         url = f"{base_url}/{mirrors.get_weights_key(version)}"
         size_bytes = state.genesis.weights.size_bytes
-        async with self._download_file(session, url, size_bytes, timeout_s) as path:
-            async with self._verification_lock:
-                if not await self._verify_weights(path, version.weights_hash):
+        partial_path = self._partial_paths.pop(version.version, None)
+        path = partial_path or self._create_download_path()
+        try:
+            for is_resumed in (True, False) if partial_path else (False,):
+                await _complete_file(session, url, path, size_bytes, timeout_s)
+                async with self._verification_lock:
+                    if await self._verify_weights(path, version.weights_hash):
+                        break
+                await _delete_file(path)
+                if not is_resumed:  # Otherwise another source may have sent the wrong bytes.
                     raise mirrors.MirrorMissError(f"{url} is corrupt: it has other weights")
+        except BaseException as error:
+            is_resumable = isinstance(error, mirrors.MirrorError) and count_stored_bytes(path)
+            if is_resumable and is_kept_checkpoint(state, version):
+                self._partial_paths.setdefault(version.version, path)
+            if self._partial_paths.get(version.version) != path:
+                await _delete_file(path)
+            raise
+        try:
             yield path
+        finally:
+            await _delete_file(path)
 
     @asynccontextmanager
     async def _download_archived_blob(
@@ -264,41 +288,42 @@ class VersionRebuilder:
             raise mirrors.MirrorMissError(f"This replica knows no archive that has {key}.")
         url = f"{state.archive.url}/{key}"
         max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
-        async with (
-            mirrors.create_mirror_session() as session,
-            self._download_file(session, url, max_bytes) as path,
-        ):
+        path = self._create_download_path()
+        try:
+            async with mirrors.create_mirror_session() as session:
+                await _complete_file(session, url, path, max_bytes, _DOWNLOAD_TIMEOUT_S)
             try:
                 await asyncio.to_thread(read_verified_blob, blob_hash, path)
             except ValueError as error:
                 raise mirrors.MirrorError(f"{url} is corrupt: {error}") from error
             yield path
+        finally:
+            await _delete_file(path)
 
-    @asynccontextmanager
-    async def _download_file(
-        self,
-        session: aiohttp.ClientSession,
-        url: str,
-        max_bytes: int,
-        timeout_s: float = _DOWNLOAD_TIMEOUT_S,
-    ) -> AsyncIterator[Path]:
-        await asyncio.to_thread(recreate_directory, self._snapshots.directory)
-        with tempfile.NamedTemporaryFile(
-            suffix=TEMPORARY_SUFFIX, prefix=".", dir=self._snapshots.directory
-        ) as file:
-            path = Path(file.name)
-            while True:  # An interrupted download is resumed for as long as it makes progress.
-                offset = os.fstat(file.fileno()).st_size
-                try:
-                    await mirrors.append_from_url(
-                        session, url, path, max_bytes, timeout_s=timeout_s
-                    )
-                    break
-                except mirrors.MirrorError:
-                    if os.fstat(file.fileno()).st_size <= offset:
-                        raise
-            yield path
-            await asyncio.to_thread(file.close)  # Deleting a large file blocks.
+    def _create_download_path(self) -> Path:
+        """The next start of the replica deletes a file with this name."""
+        return self._snapshots.directory / f".{secrets.token_hex(8)}{TEMPORARY_SUFFIX}"
+
+
+async def _complete_file(
+    session: aiohttp.ClientSession, url: str, path: Path, max_bytes: int, timeout_s: float
+) -> None:
+    """Resume an interrupted download for as long as it makes progress."""
+    await asyncio.to_thread(recreate_directory, path.parent)
+    await asyncio.to_thread(path.touch)
+    while True:
+        offset = count_stored_bytes(path)
+        try:
+            return await mirrors.append_from_url(session, url, path, max_bytes, timeout_s=timeout_s)
+        except mirrors.MirrorError:
+            if count_stored_bytes(path) <= offset:
+                raise
+
+
+async def _delete_file(path: Path | None) -> None:
+    """Deleting a large file blocks."""
+    if path is not None:
+        await asyncio.to_thread(path.unlink, missing_ok=True)
 
 
 def is_kept_checkpoint(state: LedgerState, version: Version) -> bool:

@@ -1,0 +1,16 @@
+# F660: an outage discarded a partly downloaded checkpoint
+
+**Found by** an independent, model-run attempt to break the fix of [F502](bug-F502-long-checkpoint-download.md).
+
+**How it showed.** A replica that lacked its base checkpoint lost half of the download to an outage of its link, and started again from the first byte.
+On a link that fails more often than one download takes, it would never get the base.
+
+**Cause.** The temporary file belonged to one attempt at one source, and an attempt that added no byte deleted it.
+
+**Fix.** The rebuilder keeps the file of each checkpoint that the replica must store, and the next attempt resumes it, from any peer or the archive.
+If the hash of a resumed file is wrong, the same source is asked for the whole file. Otherwise it would count as having no copy, and the replica could become active without its base.
+A source that is shorter than the kept bytes has no copy. The file is deleted once the checkpoint is stored or no longer needed.
+
+**Cost.** A kept file occupies at most the space of its checkpoint. A restart of the replica still discards it. A contributor's downloads already survived both.
+
+**Test.** `test_outage_keeps_a_partly_downloaded_base_checkpoint` in `tests/end_to_end/test_long_downloads.py`.
