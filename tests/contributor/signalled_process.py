@@ -29,7 +29,7 @@ async def print_until_stopped():
         return is_suspendable.is_set()
 
     restrict_suspension(can_suspend)
-    with convert_output_errors():
+    async with convert_output_errors():
         try:
             record_step("started")
             while True:

@@ -2,11 +2,26 @@
 
 import json
 
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
+from tests.contributor.network import run_network
 from tests.contributor.test_commands import run_python
-from tests.operator.regression_network import write_regression_specification
+from tests.operator.regression_network import create_rows, write_regression_specification
+
+CONTRIBUTE_ARGUMENTS = ["contribute", "--once", "--allow-battery"]
+# The C library buffers its line until the exit.
+NATIVE_OUTPUT_SOURCE = """
+import atexit, ctypes, subprocess, sys
+subprocess.run(["echo", "A message."])
+if "--json" in sys.argv:
+    ctypes.CDLL(None).puts(b"A buffered message.")
+    atexit.register(print, "A last message.")
+"""
 
 
 async def test_printing_task_leaves_only_receipts_on_standard_output(network, monkeypatch, capsys):
@@ -27,8 +42,26 @@ async def test_printing_task_leaves_only_receipts_on_standard_output(network, mo
     assert "A task's message." in errors
 
 
-async def test_printing_task_leaves_only_the_result_of_init_on_standard_output(tmp_path):
-    write_regression_specification(tmp_path, 'print("A message.")')
+async def test_child_process_and_native_code_leave_only_json_on_standard_output(tmp_path):
+    def adapt_specification(specification):
+        regression = write_regression_specification(tmp_path, NATIVE_OUTPUT_SOURCE)
+        return replace(regression, replicas=specification.replicas, pool_funding=10_000)
+
+    np.save(tmp_path / "private.npy", create_rows(1024, seed=3))
+    async with run_network(tmp_path, adapt_specification=adapt_specification) as network:
+        state = await network.create_account()
+        options = ("private.npy", "--task", "task.py", "--directory", state.path, "--json")
+        for command, key in ((["check"], "findings"), (CONTRIBUTE_ARGUMENTS, "turn_id")):
+            _, output, errors = await run_python(tmp_path, "-m", "mirelay", *command, *options)
+            assert key in json.loads(output)
+            assert {"A message.", "A buffered message.", "A last message."} <= {*errors.split("\n")}
+
+
+@pytest.mark.parametrize(
+    "source", ['print("A message.")', NATIVE_OUTPUT_SOURCE], ids=["print", "native"]
+)
+async def test_printing_task_leaves_only_the_result_of_init_on_standard_output(tmp_path, source):
+    write_regression_specification(tmp_path, source)
     (tmp_path / "network.toml").write_text(
         'name = "test"\ntask = "regression"\ntask_file = "task.py"\nturn_seconds = 600\n'
         'training_data = "training.npy"\nsecret_data = "secret.npy"\n'

@@ -1,9 +1,11 @@
+import asyncio
 import io
+import os
 import signal
 import subprocess
 import sys
 import threading
-from contextlib import redirect_stderr, redirect_stdout
+from contextlib import redirect_stderr, redirect_stdout, suppress
 
 import click
 import pytest
@@ -15,22 +17,40 @@ BLOCKED_PROGRAM = """
 import asyncio, os, signal, sys, threading, time
 from mirelay.cli import common, terminal
 terminal._STOP_OUTPUT_TIMEOUT_S = 0.1
+state, number = sys.argv[1], signal.Signals[sys.argv[2]]
+signal.signal(signal.SIGHUP, signal.SIG_DFL)
 def repeat_signal():
     while True:
         time.sleep(1)
-        os.kill(os.getpid(), signal.SIGTERM)
+        os.kill(os.getpid(), number)
 async def print_until_stopped():
-    with terminal.convert_output_errors():
+    async with terminal.convert_output_errors():
         print("x" * 10**7)
-        if sys.argv[1] == "finished":
+        if state == "finished":
             return threading.Thread(target=repeat_signal, daemon=True).start()
-        signal.raise_signal(signal.SIGTERM)
-        await asyncio.Event().wait()
+        signal.raise_signal(number)
+        if state == "finishing":
+            return
+        try:
+            await asyncio.Event().wait()
+        finally:
+            if state == "failing":
+                raise OSError("The cleanup failed.")
 common.run_command(print_until_stopped())
+"""
+SIGNALLED_COMMAND = """
+import click, signal
+from mirelay.cli import main, terminal
+terminal._STOP_OUTPUT_TIMEOUT_S, echo = 0.1, click.echo
+def signal_and_echo(*arguments, **keywords):
+    signal.raise_signal(signal.SIGTERM)
+    echo(*arguments, **keywords)
+click.echo = signal_and_echo
+main.main()
 """
 
 
-def test_blocked_output_delays_no_caller_and_keeps_its_order():
+async def test_blocked_output_delays_no_caller_and_keeps_its_order():
     can_write, caller = threading.Event(), threading.current_thread()
 
     class BlockedTerminal(io.BytesIO):
@@ -40,18 +60,48 @@ def test_blocked_output_delays_no_caller_and_keeps_its_order():
             return super().write(data)
 
     stream = io.TextIOWrapper(BlockedTerminal(), "utf-8")
-    with redirect_stdout(stream), redirect_stderr(stream), convert_output_errors():
-        try:
-            click.echo("receipt")
-            click.echo("activity", err=True)
-            Console(stderr=True).print("warning")
-        finally:
-            can_write.set()
+    with redirect_stdout(stream), redirect_stderr(stream):
+        async with convert_output_errors():
+            try:
+                click.echo("receipt")
+                click.echo("activity", err=True)
+                Console(stderr=True).print("warning")
+            finally:
+                can_write.set()
     assert stream.buffer.getvalue().split() == [b"receipt", b"activity", b"warning"]
 
 
-@pytest.mark.parametrize("state", ["running", "finished"])
-def test_stop_signal_ends_a_process_whose_output_is_blocked(state):
-    command = [sys.executable, "-c", BLOCKED_PROGRAM, state]
+@pytest.mark.parametrize(
+    ("state", "signal_name"),
+    [
+        *((state, "SIGTERM") for state in ("running", "failing", "finishing", "finished")),
+        ("finished", "SIGHUP"),
+        ("finished", "SIGQUIT"),
+    ],
+)
+def test_stop_signal_ends_a_process_whose_output_is_blocked(state, signal_name):
+    command = [sys.executable, "-c", BLOCKED_PROGRAM, state, signal_name]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.wait(30) == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("command", ["check", "contribute"])
+async def test_stop_signal_ends_a_command_whose_first_message_is_blocked(network, command):
+    state, data_path = await network.create_account(), network.create_options().data_path
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(write_descriptor, b"x")
+    os.set_blocking(write_descriptor, True)
+    arguments = (command, data_path, "--directory", state.path)
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", SIGNALLED_COMMAND, *arguments, stderr=write_descriptor
+    )
+    try:
+        assert await asyncio.wait_for(process.wait(), 60) == -signal.SIGTERM
+    finally:
+        os.close(read_descriptor)
+        os.close(write_descriptor)
+        with suppress(ProcessLookupError):
+            process.kill()

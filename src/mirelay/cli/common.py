@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import sys
 import time
 from collections.abc import Coroutine, Iterator, Mapping
@@ -46,8 +47,20 @@ def _reserve_output(context: click.Context, parameter: click.Parameter, as_json:
 @contextmanager
 def _redirect_to_stderr() -> Iterator[TextIO]:
     output = sys.stdout
+    if output is sys.__stdout__ and output and sys.stderr:  # Not closed or captured.
+        # Child processes and native code write to the descriptor. It is never restored, because
+        # their buffers are flushed as late as the exit.
+        descriptor = os.dup(output.fileno())
+        os.dup2(sys.stderr.fileno(), output.fileno())
+        output = open(descriptor, "w", encoding=output.encoding, closefd=False)  # noqa: SIM115
     with redirect_stdout(sys.stderr):
         yield output
+
+
+def get_reserved_output() -> TextIO | None:
+    """Return the original standard output, if `exclusive_json_option` has redirected it."""
+    context = click.get_current_context(silent=True)
+    return context.meta.get(_OUTPUT_KEY) if context else None
 
 
 # For commands that run a task's code, which may print. Only `print_result` reaches stdout.
@@ -126,9 +139,7 @@ def print_result(result: object, as_json: bool, text: str | None = None) -> None
     """Print `result` as JSON or, without `as_json`, print `text` or one line per field."""
     fields = msgspec.to_builtins(result, enc_hook=str)
     if as_json:
-        context = click.get_current_context(silent=True)
-        output = context.meta.get(_OUTPUT_KEY) if context else None
-        click.echo(msgspec.json.format(msgspec.json.encode(fields)), output)
+        click.echo(msgspec.json.format(msgspec.json.encode(fields)), get_reserved_output())
     else:
         click.echo("\n".join(_format_fields(fields)) if text is None else text)
 

@@ -13,7 +13,7 @@ from mirelay.cli.client_options import (
     directory_option,
     invite_option,
 )
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.client.exports import ModelExport, export_model
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.evaluations import describe_evaluation
@@ -50,7 +50,7 @@ def model() -> None:
 )
 @invite_option
 @directory_option
-@json_option
+@exclusive_json_option
 def export_weights(
     output: Path,
     version: int | None,

@@ -101,9 +101,9 @@ class ActivityDisplay(logging.Handler):
             click.echo(text, self._output)
 
     @contextmanager
-    def reserve_output(self) -> Iterator[None]:
-        """Keep standard output for `print_output`, since a task's code may print anything."""
-        self._output = sys.stdout
+    def reserve_output(self, output: TextIO) -> Iterator[None]:
+        """Keep `output` for `print_output`, since a task's code may print anything."""
+        self._output = output
         with redirect_stdout(sys.stderr):
             yield
 

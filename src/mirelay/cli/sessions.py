@@ -82,7 +82,10 @@ class Session:
             return await self._verify_limits(client)
 
     async def verify_contribution(self, max_deposit: int | None) -> TaskSpecification:
-        async with self._create_client(allows_unconfirmed_start=True) as client:
+        async with (
+            convert_output_errors(),
+            self._create_client(allows_unconfirmed_start=True) as client,
+        ):
             # One attempt: a lease may be running, and one replica suffices for a turn.
             with contextlib.suppress(OutdatedViewError, TimeoutError):
                 await asyncio.wait_for(
@@ -124,10 +127,10 @@ class Session:
             require_unused_examples(task, self._device.directory, self._data, self._task)
 
     async def run_check(self) -> ReadinessReport:
-        async with self._create_client() as client:
+        async with convert_output_errors() as output, self._create_client() as client:
             options = await self._create_options(client)
             check = ReadinessCheck(client, self._device, options, self._limits)
-            with self._display.reserve_output(), self._display.capture_logs():
+            with self._display.reserve_output(output), self._display.capture_logs():
                 display = self._display.run(CheckActivity(check).get_activity)
                 return await run_until_first_exit(display, check.run())
 
@@ -138,7 +141,8 @@ class Session:
         # A pending turn cannot wait for a majority. This prints no head version.
         client = self._create_client(math.inf, allows_unconfirmed_start=self._has_pending_turn)
         async with contextlib.AsyncExitStack() as stack:
-            stack.enter_context(convert_output_errors())  # It can end the process, so it ends last.
+            # It can end the process, so it ends last.
+            output = await stack.enter_async_context(convert_output_errors())
             await stack.enter_async_context(client)
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
@@ -146,7 +150,7 @@ class Session:
             activity = ContributorActivity(contributor)
             restrict_suspension(lambda: not contributor.core.needs_heartbeats)
             try:
-                with display.reserve_output(), display.capture_logs():
+                with display.reserve_output(output), display.capture_logs():
                     work = run_until_first_exit(
                         *([] if allow_battery else [watch_battery(contributor.set_availability)]),
                         inhibit_sleep(lambda: contributor.core.needs_heartbeats),

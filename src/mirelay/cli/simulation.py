@@ -11,7 +11,7 @@ import click
 import msgspec
 from rich.console import Console
 
-from mirelay.cli.common import json_option, print_result, run_command
+from mirelay.cli.common import exclusive_json_option, print_result, run_command
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import MAX_PIPELINE_DEPTH
 from mirelay.protocol.types import MAX_INTEGER
@@ -58,7 +58,7 @@ _report_option = click.option(
 )
 @click.option("--seed", default=_DEFAULTS.seed, help="Selects the data and the schedule.")
 @_report_option
-@json_option
+@exclusive_json_option
 def demo(
     directory: Path | None,
     cheater_fraction: float,
@@ -135,7 +135,7 @@ def demo(
     type=_EXISTING_DIRECTORY,
     help="Run nothing, add the machines' results to a finished run, and report on it.",
 )
-@json_option
+@exclusive_json_option
 def simulate(
     scenario_path: Path | None,
     directory: Path | None,

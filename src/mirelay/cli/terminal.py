@@ -6,11 +6,12 @@ import os
 import signal
 import sys
 import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import Executor, ThreadPoolExecutor, wait
-from contextlib import ExitStack, contextmanager, redirect_stderr, redirect_stdout
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import asynccontextmanager, redirect_stderr, redirect_stdout
 from typing import Any, TextIO, cast
 
+from mirelay.cli.common import get_reserved_output
 from mirelay.cli.signals import HANGUP_SIGNAL
 
 _MAX_QUEUED_WRITE_COUNT = 10_000  # Per stream. Further output is dropped while it blocks.
@@ -52,36 +53,38 @@ class _QueuedStream:
             signal.raise_signal(HANGUP_SIGNAL)
 
 
-@contextmanager
-def convert_output_errors() -> Iterator[None]:
+@asynccontextmanager
+async def convert_output_errors() -> AsyncIterator[TextIO]:
     """Write stdout and stderr in a thread, so that a blocked terminal delays no heartbeat.
 
-    A failed write sends SIGHUP instead of raising, and mutes the stream. After a cancellation,
-    output that stays blocked is dropped, and the process ends.
+    It yields the stream for results. A failed write sends SIGHUP instead of raising, and mutes the
+    stream. After a cancellation, output that stays blocked is dropped, and the process ends.
     """
-    with (
-        ThreadPoolExecutor(1, "output") as writer,
-        redirect_stdout(cast(TextIO, _QueuedStream(sys.stdout, writer))),
-        redirect_stderr(cast(TextIO, _QueuedStream(sys.stderr, writer))),
-    ):
-        timeout_s = None
+    with ThreadPoolExecutor(1, "output") as writer:
+        results, output, errors = (
+            cast(TextIO, _QueuedStream(stream, writer))
+            for stream in (get_reserved_output() or sys.stdout, sys.stdout, sys.stderr)
+        )
+        with redirect_stdout(output), redirect_stderr(errors):
+            try:
+                yield results
+            finally:
+                await _wait_for_output(writer)
+
+
+async def _wait_for_output(writer: Executor) -> None:
+    last_write = writer.submit(lambda: None)
+    futures = [asyncio.wrap_future(last_write)]
+    try:
+        if not cast(asyncio.Task[Any], asyncio.current_task()).cancelling():
+            await asyncio.wait(futures)
+    finally:
         try:
-            yield
-        except asyncio.CancelledError:
-            timeout_s = _STOP_OUTPUT_TIMEOUT_S
-            raise
+            await asyncio.wait(futures, timeout=_STOP_OUTPUT_TIMEOUT_S)
         finally:
-            _wait_for_output(writer, timeout_s)
-
-
-def _wait_for_output(writer: Executor, timeout_s: float | None) -> None:
-    """This blocks the event loop and its signal handlers, so the default ones apply meanwhile."""
-    with ExitStack() as stack:
-        for number in (signal.SIGINT, signal.SIGTERM):
-            stack.callback(signal.signal, number, signal.signal(number, signal.SIG_DFL))
-        # The interpreter cannot exit while a thread is blocked in a write.
-        if wait([writer.submit(lambda: None)], timeout_s).not_done:
-            signal.raise_signal(signal.SIGTERM)
+            if not last_write.done():  # The interpreter cannot exit while a thread is blocked.
+                signal.signal(signal.SIGTERM, signal.SIG_DFL)
+                signal.raise_signal(signal.SIGTERM)
 
 
 def restrict_suspension(can_suspend: Callable[[], bool]) -> None:

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 import click
 
 from mirelay.cli.client_options import directory_option
-from mirelay.cli.common import json_option
+from mirelay.cli.common import exclusive_json_option
 from mirelay.cli.device_option import device_option
 from mirelay.tasks.thread_environment import create_thread_environment
 
@@ -58,7 +58,7 @@ def add_work_options(command: _Command) -> _Command:
             help="Trust and run your copy of the network's task, if it has the pinned hash.",
         ),
         directory_option,
-        json_option,
+        exclusive_json_option,
     ]
     for decorator in reversed(decorators):
         command = decorator(command)

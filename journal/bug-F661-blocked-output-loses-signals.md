@@ -1,0 +1,20 @@
+# F661: blocked output still made `check` and `contribute` ignore some stop signals
+
+**Found by** a developer, from a lead of an independent, model-run attempt to break the fix of [F471](bug-F471-blocked-output-ignores-stop.md).
+
+**How it showed.** With a full pipe as its output, a process kept running after:
+- SIGHUP or SIGQUIT, once `contribute --once` had finished;
+- SIGTERM just before it finished, or when its cleanup then failed;
+- SIGTERM during `check`, or during the first messages of `contribute`.
+
+The lead itself, SIGTERM some time after the end, already ended the process.
+
+**Cause.** The final wait for the output blocked the event loop, and restored the default handlers of only two signals. A signal that the loop had not yet handled was lost.
+`check` and the start of `contribute` wrote from the event loop.
+
+**Fix.** The wait is asynchronous, so every stop signal cancels it. It has its limit of 10 s after any cancellation. `check` and the start of `contribute` use the output thread too.
+
+**Cost.** A finished process with blocked output ends 10 s after the signal instead of at once, unless a second one arrives.
+Commands that hold no turn and print one result, such as `withdraw`, still write from the event loop. If that write blocks, only SIGKILL ends them.
+
+**Tests.** The two `test_stop_signal_ends_*` in `tests/contributor/test_terminal.py`. Six of their eight cases fail without the fix.
