@@ -9,6 +9,8 @@ from zipfile import BadZipFile
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
+from torch import Tensor
+from torch.utils._pytree import tree_leaves
 
 from mirelay.operator.node_files import PRIVATE_FILE_MODE
 from mirelay.operator.text_overlap import (
@@ -178,8 +180,10 @@ def _identify_examples(dataset: Dataset) -> ExampleIds:
     digests = []
     for indices in np.random.default_rng(0).choice(len(dataset), (count, 1), replace=False):
         hasher = blake3()
-        for _, tensor in sorted(dataset.load_batch(indices).items()):
-            values = tensor.double() if tensor.is_floating_point() else tensor
-            hasher.update(values.numpy(force=True).tobytes())
+        for leaf in tree_leaves([item for _, item in sorted(dataset.load_batch(indices).items())]):
+            if isinstance(leaf, Tensor):
+                leaf = (leaf.double() if leaf.is_floating_point() else leaf).numpy(force=True)
+            if (array := np.asarray(leaf)).dtype != object:  # Its bytes would be an address.
+                hasher.update(array.tobytes())
         digests.append(hasher.digest(8))
     return np.frombuffer(b"".join(digests), "<u8")
