@@ -13,6 +13,7 @@ FORMAT_VERSION = 1
 _COLUMNS = ("format_version", "batch", "payment_id", "account_id", "amount", "payout_reference")
 # Spreadsheets detect UTF-8 only by its byte order mark.
 _ENCODING = "utf-8-sig"
+_DELIMITERS = ",;\t"  # A spreadsheet saves with that of its locale.
 
 
 class PayoutError(ValueError):
@@ -50,17 +51,25 @@ def _escape_text(text: str) -> str:
 
 
 def decode_payments(number: int, data: bytes, path: Path) -> list[Payment]:
+    """Accept the file as a spreadsheet saves it. The caller verifies the payments themselves."""
     try:
-        _, *rows = csv.reader(io.StringIO(data.decode(_ENCODING)))
+        text = data.decode(_ENCODING)
+        delimiter = max(_DELIMITERS, key=text.partition("\n")[0].count)
+        reader = csv.DictReader(io.StringIO(text, newline=""), delimiter=delimiter)
+        if missing_columns := [name for name in _COLUMNS if name not in (reader.fieldnames or ())]:
+            raise ValueError(f"its first row lacks the columns {', '.join(missing_columns)}")
+        rows = [[row[name] for name in _COLUMNS] for row in reader if any(row.values())]
+        if any(None in row for row in rows):
+            raise ValueError("a row has fewer columns than the first one")
         payments = [
-            Payment(payment_id, account_id, int(amount), unquote(reference[1:]))
+            Payment(payment_id, account_id, int(amount), unquote(reference.removeprefix("'")))
             for _, _, payment_id, account_id, amount, reference in rows
         ]
     except (ValueError, csv.Error) as error:
         raise PayoutError(f"{path} is not a payout file: {error}") from error
-    if encode_payments(number, payments) != data:
+    if any(row[:2] != [str(FORMAT_VERSION), str(number)] for row in rows):
         raise PayoutError(f"{path} is not batch {number} as it was exported.")
-    return payments
+    return sorted(payments, key=lambda payment: payment.account_id)
 
 
 def get_file_name(number: int) -> str:

@@ -9,7 +9,6 @@ import codecs
 import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -33,7 +32,8 @@ from mirelay.protocol.types import T
 from mirelay.storage.files import create_directory, write_file_atomically
 
 _ARCHIVE_DIRECTORY = "payouts"
-_FIRST_ROW_PATTERN = re.compile(rb"\n\d+,(\d{1,16}),")  # Its format version and batch number.
+# A batch number, if that column still precedes it, and a `payment_id`.
+_PAYMENT_PATTERN = re.compile(rb"(\d{0,16})\W{0,3}(pay-[0-9a-f]{32})")
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -120,9 +120,9 @@ async def export_payouts(
     """
     origin = PayoutOrigin.CONFIRMED if is_confirmed_unpaid else PayoutOrigin.NEW
     # Before the ledger is read, which then has the batch that a concurrent export wrote there.
-    output = _load_output(output_path)
+    output_ids = _load_payment_ids(output_path) if output_path else {}
     async with operator.connect() as client:
-        exporter = _Exporter(operator, client, paid_total, output_path, output)
+        exporter = _Exporter(operator, client, paid_total, output_path, output_ids)
         try:
             return await exporter.export_batch(number, origin)
         except RequestError as error:
@@ -139,9 +139,9 @@ class _Exporter:
         client: NetworkClient,
         paid_total: int | None,
         output_path: Path | None,
-        output: tuple[int, list[Payment]],
+        output_ids: dict[str, int],
     ) -> None:
-        self._output = output
+        self._output_ids = output_ids
         self._paid_total = paid_total
         self._output_path = output_path
         self._operator = operator
@@ -149,14 +149,9 @@ class _Exporter:
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
 
     async def export_batch(self, number: int, origin: PayoutOrigin) -> PayoutExport:
-        output_number, output_payments = self._output
         batches = await _read_pages(self._client.get_payout_batches)
-        if (
-            len(batches) < output_number != number
-            and self._load_payments(output_number) != output_payments
-        ):
-            raise self._create_output_error(output_number)
         withdrawals = await _read_pages(self._client.get_withdrawals)
+        self._require_known_output(PayoutBook(self._client.network_id, withdrawals), batches)
         book = PayoutBook(self._client.network_id, withdrawals)
         lost_batches: dict[int, list[Payment]] = {}
         for current in range(1, number + 1):
@@ -172,8 +167,6 @@ class _Exporter:
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
             elif payments := book.list_due_payments(len(withdrawals)):
-                if output_number == current and book.is_next_batch(output_payments):
-                    raise self._create_output_error(current)
                 await self._record_batch(current, len(withdrawals), payments, origin)
                 is_new = True
             else:
@@ -278,12 +271,23 @@ class _Exporter:
             "shows for the batches named here. Remove the file of a batch that was never paid."
         )
 
-    def _create_output_error(self, number: int) -> PayoutError:
-        return PayoutError(
-            f"{self._output_path} holds a batch {number} that the ledger lacks. If your payment "
-            f"system has had it from this network, copy it to {self._get_path(number)}. Otherwise "
-            "remove it."
-        )
+    def _require_known_output(self, book: PayoutBook, batches: list[PayoutBatch]) -> None:
+        """The output file may be overwritten only if each of its payments has another record."""
+        unknown_ids = set(self._output_ids)
+        for path in self._archive_directory.glob("payouts-*.csv") if unknown_ids else ():
+            unknown_ids.difference_update(_load_payment_ids(path))
+        for batch in batches:
+            if not unknown_ids:
+                break
+            book.record_payments(payments := self._recover_payments(book, batch))
+            unknown_ids -= {payment.payment_id for payment in payments}
+        if unknown_ids:
+            number = max(len(batches) + 1, min(self._output_ids[item] for item in unknown_ids))
+            raise PayoutError(
+                f"{self._output_path} holds a batch {number} that the ledger lacks. If your "
+                f"payment system has had it from this network, move it to {self._get_path(number)}"
+                ". Otherwise remove it, or choose another output path."
+            )
 
     def _require_no_later_file(self, number: int) -> None:
         for path in self._archive_directory.glob("payouts-*.csv"):
@@ -331,14 +335,10 @@ class _Exporter:
         return self._archive_directory / get_file_name(number)
 
 
-def _load_output(path: Path | None) -> tuple[int, list[Payment]]:
-    """Return the number and payments of the batch at `path`. 0 stands for none."""
-    if path is not None and path.is_file():
-        data = path.read_bytes()
-        if match := _FIRST_ROW_PATTERN.search(data):
-            with suppress(PayoutError):
-                return int(match[1]), decode_payments(int(match[1]), data, path)
-    return 0, []
+def _load_payment_ids(path: Path) -> dict[str, int]:
+    """Return the batch number, or 0, by `payment_id`, even if the file is no longer valid CSV."""
+    data = path.read_bytes().replace(b"\0", b"") if path.is_file() else b""  # NUL is from UTF-16.
+    return {match[2].decode(): int(match[1] or 0) for match in _PAYMENT_PATTERN.finditer(data)}
 
 
 async def _read_pages(read_page: Callable[[int], Awaitable[list[T]]]) -> list[T]:
