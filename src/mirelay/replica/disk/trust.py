@@ -9,8 +9,10 @@ from mirelay.consensus.log import LogLoss, LogWrite
 from mirelay.consensus.log_files import list_damaged_logs
 from mirelay.consensus.log_loss import read_log_loss, record_log_loss, remove_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
+from mirelay.consensus.messages import NO_PROCESS_NONCE, Entry, Rejoin
 from mirelay.consensus.node import RaftNode
 from mirelay.consensus.write_counter import WriteCounter, get_default_counter_path
+from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.disk.commit_index import infer_commit_index
 from mirelay.replica.disk.data_directory import DataDirectory
@@ -78,11 +80,22 @@ def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) 
             "ledger stays stopped until this one is started once with --accept-data-loss.",
             last_index,
         )
+    if loss is not None and last_index == GENESIS_INDEX:
+        _restore_first_rejoin(log)
     is_current = loss is None and counter.is_disk_current(log.load_hard_state())
     if not (is_current or is_overridden):
         counter.clear()
     _logger.info("The log ends at index %d; is_disk_current=%s", last_index, is_current)
     return is_current or is_overridden
+
+
+def _restore_first_rejoin(log: SqliteLogStore) -> None:
+    """Without it, the next election counts as the network's first, which records no cold start.
+
+    No leader has the term of the genesis entry, so every log that survived further is newer.
+    """
+    entry = Entry(GENESIS_INDEX + 1, log.get_term(GENESIS_INDEX), Rejoin(0, NO_PROCESS_NONCE))
+    log.write(LogWrite(log.load_hard_state(), (entry,)))
 
 
 def check_only_copy(directory: DataDirectory, log: SqliteLogStore, counter: WriteCounter) -> None:
