@@ -67,8 +67,12 @@ def decode_payments(number: int, data: bytes, path: Path) -> list[Payment]:
         ]
     except (ValueError, csv.Error) as error:
         raise PayoutError(f"{path} is not a payout file: {error}") from error
-    if any(row[:2] != [str(FORMAT_VERSION), str(number)] for row in rows):
-        raise PayoutError(f"{path} is not batch {number} as it was exported.")
+    for version, batch, *_ in rows:
+        if (version, batch) != (str(FORMAT_VERSION), str(number)):
+            raise PayoutError(
+                f"{path} is not batch {number} as it was exported: a row has "
+                f"format_version={version!r} and batch={batch!r}."
+            )
     return sorted(payments, key=lambda payment: payment.account_id)
 
 
