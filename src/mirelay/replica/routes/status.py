@@ -43,7 +43,7 @@ class StatusApi:
         self._repair = repair
         self._checkpoint_manager = checkpoint_manager
         # By validator index.
-        self._validator_problems: dict[int, str] = {}
+        self._validator_problems: dict[int, dict[str, str]] = {}  # Then by `secret_data_hash`.
         self._validator_expiries_s: dict[int, int] = {}
         self._validator_generations: Counter[int] = Counter()
 
@@ -68,7 +68,9 @@ class StatusApi:
         index = get_caller_identity(request).index
         problem = decode_json(await read_body(request, api.MAX_REQUEST_BYTES), _PROBLEM_DECODER)
         self._core.get_proposer()
-        self._validator_problems[index] = problem.message
+        # A rotation outdates the last report of a validator that has exited. Others repeat theirs.
+        secret_data_hash = self._core.get_ledger().state.secret_data_hash
+        self._validator_problems[index] = {secret_data_hash: problem.message}
         return create_json_response(None)
 
     @web.middleware
@@ -131,7 +133,7 @@ class StatusApi:
                 api.ValidatorStatus(
                     index,
                     index in online_indexes,
-                    self._validator_problems.get(index)
+                    self._validator_problems.get(index, {}).get(state.secret_data_hash)
                     or _describe_failing_jobs(scheduler.jobs.list_failing_job_ids(index)),
                     self._validator_expiries_s.get(index),
                 )
