@@ -12,4 +12,5 @@
 
 **Cost.** Each machine is down during its install.
 
-**Test.** None, because only the procedure changed. The reproduction follows the old one, and would still fail.
+**Test.** `tests/releases/test_upgrade_steps.py` requires the order stop, install, start in each documented upgrade, and fails on the earlier documents. It runs no process.
+The reproduction follows the old procedure, and would still fail. The new one was followed on live networks ([F683](bug-F683-upgrade-omits-operator-machine.md)).
