@@ -9,8 +9,6 @@ from zipfile import BadZipFile
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
-from torch import Tensor
-from torch.utils._pytree import tree_leaves
 
 from mirelay.operator.node_files import PRIVATE_FILE_MODE
 from mirelay.operator.text_overlap import (
@@ -174,6 +172,10 @@ def _bound_collision_probability(ids: ExampleIds) -> float:
 
 def _identify_examples(dataset: Dataset) -> ExampleIds:
     """Return all ids or, for a dataset without them, the content hashes of a sample."""
+    # Imported here, because `network init` checks its specification before it loads torch.
+    from torch import Tensor
+    from torch.utils._pytree import tree_leaves
+
     if isinstance(dataset, IdentifiedDataset):
         return list_example_ids(dataset)
     count = min(len(dataset), _MAX_HASHED_COUNT)
