@@ -1,0 +1,54 @@
+"""A leader whose disk hangs between the upload of a segment and its replication."""
+
+import asyncio
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Role
+from tests.dashboard.conftest import require_program
+from tests.end_to_end.test_replication import kill_replicas
+from tests.support.waiting import TIMEOUT_S
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")
+async def test_followers_commit_beside_a_leader_with_a_hung_disk(start_network, tmp_path):
+    library_path, source_path = tmp_path / "hung_disk.so", Path(__file__).with_name("hung_disk.c")
+    command = [require_program("cc"), "-shared", "-fPIC", "-o", library_path, source_path]
+    await asyncio.to_thread(subprocess.run, command, check=True)
+    network = await start_network(3)
+    cluster = network.cluster
+    kill_replicas(network, range(3))
+    for replica_id in range(3):
+        directory = cluster.layout.get_data_directory(Role.REPLICA, replica_id)
+        environment = {
+            "LD_PRELOAD": str(library_path),
+            # A blocked read of the log or of the upload would cause an earlier election.
+            "READ_DIRECTORY": str(network.get_data_directory(replica_id).blob_directory / "blobs"),
+            "SYNC_DIRECTORY": str(directory),
+            "READ_TRIGGER": str(tmp_path / f"hang-reads-{replica_id}"),
+            "SYNC_TRIGGER": str(tmp_path / f"hang-syncs-{replica_id}"),
+        }
+        # Without `env`, the tests' fork server would start it, and ignore LD_PRELOAD.
+        command = ["env", *cluster.get_command(Role.REPLICA, replica_id)]
+        cluster.start_command(Role.REPLICA, replica_id, command, environment)
+    holder = await network.add_contributor()
+    turn = await holder.start_turn()
+    await holder.encode_delta(turn)  # Downloads the parent.
+    leader_id = await cluster.wait_until_serving()
+
+    (tmp_path / f"hang-reads-{leader_id}").touch()  # No follower can fetch the segment.
+    submission = await holder.upload_turn(turn)
+    (tmp_path / f"hang-syncs-{leader_id}").touch()
+
+    async with asyncio.timeout(TIMEOUT_S):
+        with pytest.raises(RequestError) as refusal:
+            await holder.send_request(submission)
+        assert refusal.value.code is ErrorCode.SEGMENT_MISSING
+        await network.client.submit_request(network.operator.key, commands.FundPool(1))
+        await holder.submit_turn(turn)
+    await network.validator.report_gate(turn.turn_id)
