@@ -91,6 +91,9 @@ class Relay:
             await asyncio.sleep(_WATCHDOG_INTERVAL_S)
             check_processes()
             progress = self.progress
+            if self._injector:
+                has_turns = bool(progress.pending_ids) or not self._is_at_limit()
+                self._injector.are_turns_exhausted = not has_turns
             counts = (
                 progress.accepted_count,
                 len(progress.queued_ids),  # A pool advances even if no turn is accepted.
@@ -99,11 +102,16 @@ class Relay:
             )
             if counts != last_counts or (progress.is_paused and not self._has_paused):
                 last_counts, last_progress_s = counts, time.monotonic()
+        cause = "A majority of the replicas and one validator must be running."
+        if self._injector and self._injector.are_turns_exhausted and self._is_injecting():
+            cause = (
+                f"The last turn waits for the faults, of which {self._injector.fired_count} have "
+                "fired. If the triggers or targets of the others need a turn, raise turn_count."
+            )
         raise RunStalledError(
             f"The run stalled: no turn was accepted or paid for {timeout_s:g} s, with "
             f"{self.progress.accepted_count} of {self._scenario.turn_count} turns accepted and "
-            f"turns {sorted(self.progress.open_ids)} open. A majority of the replicas and one "
-            "validator must be running."
+            f"turns {sorted(self.progress.open_ids)} open. {cause}"
             + (f" {self._injector.describe_active_faults()}" if self._injector else "")
         )
 

@@ -31,6 +31,8 @@ from mirelay.simulation.scenario import Scenario
 
 # A trigger may never occur again, for example after the last turn.
 _MIN_TRIGGER_TIMEOUT_S = 20.0
+# Of a random fault once no turn is left, so that its series soon draws one that needs no turn.
+_IDLE_TRIGGER_TIMEOUT_S = 0.5
 
 
 class FaultInjector:
@@ -44,6 +46,7 @@ class FaultInjector:
     ) -> None:
         self.fired_count = 0
         self.is_finished = False  # Every fault has ended, and every replica has recovered.
+        self.are_turns_exhausted = False  # No turn is pending, and none starts before the end.
         self._scenario = scenario
         self._testbed = testbed
         self._progress = progress
@@ -122,8 +125,10 @@ class FaultInjector:
         await run_concurrently(inject_faults() for _ in range(series.max_active_count))
 
     async def _inject_fault(self, fault: Fault, *, is_model_enforced: bool) -> bool:
+        is_idle = is_model_enforced and self.are_turns_exhausted
+        timeout_s = _IDLE_TRIGGER_TIMEOUT_S if is_idle else self._trigger_timeout_s
         try:
-            async with asyncio.timeout(self._trigger_timeout_s):
+            async with asyncio.timeout(timeout_s):
                 nodes = await self._wait_for_nodes(fault)
         except TimeoutError:
             return False
