@@ -27,7 +27,12 @@ While a replica is cut off from its peers but not from clients, a staller who po
 By reading, so is a turn without a submission that ends within a lease before the replica's return, or within two leases after any election in which its account polled a follower.
 Narrower limits would deny honest refunds.
 
-**Still open.** The record is in memory, so the fee stands if the follower restarts first. If it never returns, no fix is possible: the rest of the network has the inputs of a dead follower and a dropout.
+**Restarts.** The record was in memory, so the fee stood if the follower restarted first, and a restarted follower recorded nothing until it had caught up.
+The record is now a file, written within 0.25 s of a change, and a recovering replica records too. After a restart, only the time of the last applied entry bounds a poll's arrival.
+That can refund an earlier stall of the same partition, which a timely poll would have refunded as well. A staller who polls a recovering replica is now refunded too.
+`test_fee_returns_after_restarts_of_the_follower` fails without the change.
+
+**Still open.** The fee stands if the follower never returns.
 
 **Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. `tests/ledger/test_refunds.py` covers the rule.
 `scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns, and is expected to fail.

@@ -2,6 +2,7 @@
 
 import itertools
 from contextlib import AsyncExitStack, ExitStack
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,9 +12,9 @@ from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.signing import Purpose
+from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.simulation.faults.links import Link
-from tests.end_to_end.test_replication import kill_replicas, start_replicas
+from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
 
@@ -35,22 +36,22 @@ async def restart_with_links(network, stack):
     return links
 
 
-async def poll_follower(network, follower_id, contributor, turn):
+async def poll_follower(network, follower_id, contributor, turn, code=ErrorCode.NOT_LEADER):
     """The poll is that of a device which has not learned of its turn."""
     presence = Presence("device", 0, turn.parent_hash, seen_time_ms=turn.assigned_ms)
     poll = contributor.key.sign(network.invite.network_id, Purpose.PRESENCE, presence)
     data = msgspec.json.encode(poll)
     response = await network.send_raw(follower_id, "POST", "/v1/presence", data=data)
-    assert response.decode_error().code is ErrorCode.NOT_LEADER
+    assert response.decode_error().code is code
 
 
-async def lose_turn(network, holder, follower_id=None):
+async def lose_turn(network, holder, follower_id=None, code=ErrorCode.NOT_LEADER):
     """Return a turn that has paid a fee. With `follower_id`, its last heartbeat goes there."""
     while True:  # A loaded machine can delay the other device, which excuses the turn.
         turn = await holder.start_turn()
         await holder.stop_polling()
         if follower_id is not None:
-            await poll_follower(network, follower_id, holder, turn)
+            await poll_follower(network, follower_id, holder, turn, code)
         turn = await wait_until(
             lambda turn=turn: holder.client.get_turn(turn.turn_id), lambda turn: turn.settlement
         )
@@ -83,4 +84,85 @@ async def test_fee_returns_when_the_follower_has_a_leader_again(start_network, i
         await network.wait_for_turn(turn.turn_id, lambda item: not item.settlement.forfeited)
         await network.audit_ledger()
         assert await holder.get_balance() == INITIAL_BALANCE
+        assert await network.client.get_turn(lost_turn.turn_id) == lost_turn
+
+
+async def cut_off_follower(network, links, partition):
+    """Block every link of a follower until `partition` closes, and return its id."""
+    follower_id = (await network.cluster.wait_until_serving() + 1) % 3
+    await network.synchronize()
+    await network.fetch_raw(follower_id, "/v1/status")
+    for pair, link in links.items():
+        if follower_id in pair:
+            partition.enter_context(link.block_traffic())
+    await wait_until(
+        lambda: network.client.get_replica_status(follower_id), lambda item: item.leader_id is None
+    )
+    return follower_id
+
+
+async def require_refund(network, turn):
+    await network.wait_for_turn(turn.turn_id, lambda item: not item.settlement.forfeited)
+    await network.audit_ledger()
+
+
+@pytest.mark.timeout(300)
+async def test_fee_returns_after_unknown_keys_have_filled_the_record(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        dropout, bystander = [await network.add_contributor() for _ in range(2)]
+        bystander.start_polling()
+        await lose_turn(network, dropout)
+        with ExitStack() as partition:
+            follower_id = await cut_off_follower(network, links, partition)
+            lost_turn = await lose_turn(network, dropout)
+            for _ in range(1024):
+                unknown = SimpleNamespace(key=SigningKey.generate())
+                await poll_follower(network, follower_id, unknown, lost_turn)
+            turn = await lose_turn(network, await network.add_contributor(), follower_id)
+        await require_refund(network, turn)
+        assert await network.client.get_turn(lost_turn.turn_id) == lost_turn
+
+
+@pytest.mark.timeout(300)
+async def test_fee_returns_after_restarts_of_the_follower(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        first, second, bystander = [await network.add_contributor() for _ in range(3)]
+        bystander.start_polling()
+        with ExitStack() as partition:
+            follower_id = await cut_off_follower(network, links, partition)
+            await lose_turn(network, first)  # So that more than a lease passes.
+            turns = [await lose_turn(network, first, follower_id)]
+            kill_replicas(network, [follower_id])
+            start_replicas(network, [follower_id])
+            await wait_for_response(network, follower_id, "/v1/replica")
+            await wait_until(
+                lambda: network.client.get_replica_status(follower_id),
+                lambda status: status.applied_index,
+            )
+            turns.append(
+                await lose_turn(network, second, follower_id, ErrorCode.REPLICA_RECOVERING)
+            )
+            kill_replicas(network, [follower_id])
+        start_replicas(network, [follower_id])
+        for turn in turns:
+            await require_refund(network, turn)
+
+
+@pytest.mark.timeout(300)
+async def test_turn_that_closed_just_before_the_partition_keeps_its_fee(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        holder, dropout, bystander = [await network.add_contributor() for _ in range(3)]
+        bystander.start_polling()
+        lost_turn = await lose_turn(network, dropout)
+        with ExitStack() as partition:
+            follower_id = await cut_off_follower(network, links, partition)
+            await poll_follower(network, follower_id, dropout, lost_turn)
+            turn = await lose_turn(network, holder, follower_id)  # Its refund is requested last.
+        await require_refund(network, turn)
         assert await network.client.get_turn(lost_turn.turn_id) == lost_turn

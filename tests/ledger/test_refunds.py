@@ -32,7 +32,7 @@ def expire_turn(driver, key=HOLDER):
     driver.send(SUCCESSOR, commands.JoinQueue())
     driver.apply(commands.ExpireTurn(turn_id, ()), elapsed_ms=END_MS - START_MS)
     assert driver.get_settlement(turn_id) == ("abandoned", 0, DEPOSIT - 100, 100)
-    return commands.RefundFee(key.public_key, START_MS, START_MS)
+    return commands.RefundFee(key.public_key, START_MS, START_MS, turn_id)
 
 
 @pytest.mark.parametrize("sponsored_amount", [30, DEPOSIT])
@@ -72,6 +72,7 @@ def test_rules_2_refund_nothing():
         ({"seen_time_ms": END_MS + 1}, 100),
         ({"min_arrival_ms": END_MS + LEASE_MS}, 0),
         ({"min_arrival_ms": END_MS + LEASE_MS + 1}, 100),
+        ({"min_turn_id": 2}, 100),
         ({"account_id": SUCCESSOR.public_key}, 100),
     ],
 )
@@ -86,5 +87,5 @@ def test_verdict_on_a_submission_is_not_refunded(driver, decision):
     driver.report_gate(turn_id, decision)
     driver.report_confirmation(turn_id, None)
     assert driver.state.turns[turn_id].settlement.forfeited
-    entry = driver.send(REPLICA, commands.RefundFee(HOLDER.public_key, 0, 0))
+    entry = driver.send(REPLICA, commands.RefundFee(HOLDER.public_key, 0, 0, 0))
     assert get_refusal_code(entry) == "state_conflict"

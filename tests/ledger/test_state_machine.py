@@ -133,7 +133,7 @@ class LedgerMachine(RuleBasedStateMachine):
         self.driver.assign_turn(key)
         for turn in self.driver.state.list_recent_turns(key.public_key, 1):
             self.driver.send(key, commands.WithdrawTurn(turn.turn_id))
-            request = commands.RefundFee(key.public_key, turn.assigned_ms, min_arrival_ms)
+            request = commands.RefundFee(key.public_key, turn.assigned_ms, min_arrival_ms, 0)
             self.driver.send(REPLICA, request)
 
     @rule(key=KEYS)

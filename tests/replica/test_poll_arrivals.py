@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 import msgspec
 import pytest
 
+from mirelay.replica.disk.poll_record import PollRecord
 from mirelay.replica.routes import cut_off_polls
 
 LEASE_MS, APPLIED_MS = 3000, 100_000
@@ -16,13 +17,14 @@ LEASE_MS, APPLIED_MS = 3000, 100_000
     ids=["majority-outage", "lagging-follower"],
 )
 async def test_arrival_is_the_higher_of_two_lower_bounds(
-    monkeypatch, ledger_elapsed_ms, expected_ms
+    monkeypatch, tmp_path, ledger_elapsed_ms, expected_ms
 ):
     core, session, clock = MagicMock(), MagicMock(), MagicMock(return_value=500_000)
-    state = core.get_ledger().state
+    state = core.get_applied_state().ledger_state = core.get_ledger().state
     state.time_ms, state.rules_version, state.parameters.lease_ms = APPLIED_MS, 3, LEASE_MS
     monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
-    polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock())
+    record = PollRecord(tmp_path / "polls.json")
+    polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), record)
     polls._record_poll("account", 80_000)
 
     clock.return_value += 50_000

@@ -158,6 +158,7 @@ class RefundFee(_Request, frozen=True, tag="refund_fee"):
     account_id: PublicKey
     seen_time_ms: Natural  # Of that poll. It selects the turn.
     min_arrival_ms: Natural  # A lower bound on the ledger time at which the poll arrived.
+    min_turn_id: Natural  # The account's earlier turns had ended before the signer was cut off.
 
 
 # Signed by the operator.

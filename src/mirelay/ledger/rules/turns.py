@@ -86,7 +86,8 @@ def refund_fee(state: LedgerState, signer: str, request: commands.RefundFee) -> 
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"Account {request.account_id} paid no fee for time in a turn at "
-            f"seen_time_ms={request.seen_time_ms} and min_arrival_ms={request.min_arrival_ms}.",
+            f"seen_time_ms={request.seen_time_ms}, min_arrival_ms={request.min_arrival_ms} and "
+            f"min_turn_id={request.min_turn_id}.",
         )
     amount = turn.settlement.forfeited
     deposit_account = books.get_deposit_account(turn.turn_id)
@@ -102,10 +103,14 @@ def refund_fee(state: LedgerState, signer: str, request: commands.RefundFee) -> 
     ]
 
 
+def has_refundable_fee(turn: Turn) -> bool:
+    return turn.submission is None and turn.settlement is not None and turn.settlement.forfeited > 0
+
+
 def _is_refundable(state: LedgerState, turn: Turn, request: commands.RefundFee) -> bool:
     """A silent device can still be assigned for one lease, and needs one to try other replicas."""
     settlement, lease_ms = turn.settlement, state.get_terms(turn).lease_ms
-    if turn.submission is not None or settlement is None or not settlement.forfeited:
+    if settlement is None or not has_refundable_fee(turn) or turn.turn_id < request.min_turn_id:
         return False
     is_selected = turn.assigned_ms - lease_ms <= request.seen_time_ms <= settlement.time_ms
     return is_selected and request.min_arrival_ms <= settlement.time_ms + lease_ms

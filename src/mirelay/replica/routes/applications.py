@@ -7,6 +7,8 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
+from mirelay.replica.disk.data_directory import DataDirectory
+from mirelay.replica.disk.poll_record import PollRecord
 from mirelay.replica.event_log import log_entries
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.cut_off_polls import CutOffPolls
@@ -63,7 +65,8 @@ def create_applications(
         *ProbeApi(quotas).routes,
         metrics.route,
     ]
-    cut_off_polls = CutOffPolls(runtime.core, session, key, runtime.transport.is_connected)
+    record = PollRecord(DataDirectory(config.data_directory).poll_record_path)
+    cut_off_polls = CutOffPolls(runtime.core, session, key, runtime.transport.is_connected, record)
     middleware = ProtocolMiddleware(runtime, quotas, pacer, cut_off_polls).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)

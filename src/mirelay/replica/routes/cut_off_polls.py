@@ -12,6 +12,8 @@ import aiohttp
 import msgspec
 from aiohttp import hdrs, web
 
+from mirelay.ledger.rules.turns import has_refundable_fee
+from mirelay.ledger.state import LedgerState
 from mirelay.protocol import api
 from mirelay.protocol.checkpoints import Checkpoint
 from mirelay.protocol.commands import RefundFee
@@ -19,7 +21,9 @@ from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import decode_json
+from mirelay.replica.checkpoints import require_index
 from mirelay.replica.core import ReplicaCore
+from mirelay.replica.disk.poll_record import PollRecord, RecordedPoll
 from mirelay.replica.runtime import get_monotonic_ms
 from mirelay.replica.serving.http import read_body
 from mirelay.replica.signed_messages import (
@@ -33,8 +37,6 @@ _INTERVAL_S = 0.25
 _TIMEOUT = aiohttp.ClientTimeout(total=2 * api.MAX_WAIT_MS / 1000)
 _ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
 _SCHEDULER_DECODER = LenientDecoder(api.SchedulerStatus)
-_MAX_POLL_COUNT = 8  # Of one account.
-_MAX_ACCOUNT_COUNT = 1024  # Beyond it, only the accounts in this replica's ledger are recorded.
 
 
 class CutOffPolls:
@@ -44,19 +46,22 @@ class CutOffPolls:
         session: aiohttp.ClientSession,
         key: SigningKey,
         is_connected: Callable[[int], bool],
+        record: PollRecord,
     ) -> None:
         self._core = core
         self._is_connected = is_connected
         self._session = session
         self._key = key
-        # The monotonic and the ledger time of each first poll, by account and `seen_time_ms`.
-        self._arrivals_ms: dict[str, dict[int, tuple[int, int]]] = {}
-        self._leaderless_ms = 0  # The last monotonic time without a leader.
+        self._record = record
+        self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
 
     @property
     def _is_cut_off(self) -> bool:
+        """A replica that is recovering forwards nothing, even if it has a leader."""
         node = self._core.node
-        return node.leader_id is None or not (node.is_leader or self._is_connected(node.leader_id))
+        if node.leader_id is None or not self._core.is_serving:
+            return True
+        return not (node.is_leader or self._is_connected(node.leader_id))
 
     async def refuse_poll(self, request: web.Request) -> None:
         """Record and refuse `request` if it is a poll, and this replica reaches no leader.
@@ -65,13 +70,14 @@ class CutOffPolls:
         """
         core = self._core
         is_poll = (request.method, request.path) == (hdrs.METH_POST, PRESENCE_PATH)
-        if not (is_poll and core.is_serving and self._is_cut_off):
+        if not (is_poll and core.applied_index and self._is_cut_off):
             return
         body = await read_body(request, api.MAX_REQUEST_BYTES)
         message, presence = admit_message(core, body, Purpose.PRESENCE, PRESENCE_DECODER)
         # A called device may get a turn of which it never learns.
         if presence.turn_id is not None or presence.weights_hash is not None:
             self._record_poll(message.signer, presence.seen_time_ms)
+        core.get_ledger()  # It raises `replica_recovering`.
         raise RequestError(
             ErrorCode.NOT_LEADER, "This replica is not the leader.", leader_id=core.node.leader_id
         )
@@ -84,32 +90,36 @@ class CutOffPolls:
         await asyncio.wait([task])
 
     def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
-        accounts, state = self._arrivals_ms, self._core.get_ledger().state
-        has_capacity = len(accounts) < _MAX_ACCOUNT_COUNT or account_id in accounts
-        if has_capacity or account_id in state.account_turn_ids:
-            self._leaderless_ms = get_monotonic_ms()
-            arrivals_ms = accounts.setdefault(account_id, {})
-            arrivals_ms.setdefault(seen_time_ms, (self._leaderless_ms, state.time_ms))
-            if len(arrivals_ms) > _MAX_POLL_COUNT:
-                del arrivals_ms[next(iter(arrivals_ms))]
+        state, self._cut_off_ms = self._core.get_applied_state().ledger_state, get_monotonic_ms()
+        next_turn_id = len(state.turns) + 1
+        if not (self._record.has_capacity(account_id) or account_id in state.account_turn_ids):
+            self._record.record_overflow(next_turn_id)
+            return
+        min_turn_id = 0  # A replica that hears a leader applies entries while it is cut off.
+        if self._core.node.leader_id is None:
+            turn = state.find_pending_turn(account_id)
+            min_turn_id = next_turn_id if turn is None else turn.turn_id
+        poll = RecordedPoll(state.time_ms, min_turn_id, self._cut_off_ms)
+        self._record.add_poll(account_id, seen_time_ms, poll)
 
     async def _request_refunds_forever(self) -> NoReturn:
         while True:
             await asyncio.sleep(_INTERVAL_S)
+            await self._record.save_changes()
             if self._is_cut_off:
-                self._leaderless_ms = get_monotonic_ms()
+                self._cut_off_ms = get_monotonic_ms()
             with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
                 await self._request_refunds()
 
     async def _request_refunds(self) -> None:
         """Wait two leases, after which each recorded device has lost its turn or has returned."""
-        core = self._core
+        core, record, cut_off_ms = self._core, self._record, self._cut_off_ms
         state, leader_id = core.get_ledger().state, core.node.leader_id
-        is_due = get_monotonic_ms() - self._leaderless_ms >= 2 * state.parameters.lease_ms
-        if not (is_due and self._arrivals_ms) or leader_id is None:
+        is_due = get_monotonic_ms() - cut_off_ms >= 2 * state.parameters.lease_ms
+        if record.is_empty or not is_due or leader_id is None:
             return
         if state.rules_version < 3:
-            self._arrivals_ms.clear()
+            record.clear_polls()
             return
         url = core.peers.get_peer(leader_id).internal_url
         async with self._session.get(
@@ -117,16 +127,22 @@ class CutOffPolls:
         ) as response:
             time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
         offset_ms = time_ms - get_monotonic_ms()  # Ledger time never runs faster than this clock.
-        for account_id, arrivals_ms in list(self._arrivals_ms.items()):
-            for seen_time_ms, (arrival_ms, applied_ms) in list(arrivals_ms.items()):
-                # The first bound is too low by any outage since, which stopped ledger time.
-                min_arrival_ms = max(arrival_ms + offset_ms, applied_ms)
-                request = RefundFee(account_id, seen_time_ms, min_arrival_ms)
+        for account_id, seen_time_ms, poll in record.list_polls():
+            min_arrival_ms = poll.applied_ms
+            if poll.monotonic_ms is not None:  # This bound is too low by any outage since.
+                min_arrival_ms = max(poll.monotonic_ms + offset_ms, min_arrival_ms)
+            request = RefundFee(account_id, seen_time_ms, min_arrival_ms, poll.min_turn_id)
+            if not await self._send_request(url, request) or self._cut_off_ms != cut_off_ms:
+                return
+            record.remove_poll(account_id, seen_time_ms)
+        if (min_turn_id := record.overflow_turn_id) is not None:
+            await asyncio.sleep(_INTERVAL_S)  # For the commit index of the leader's next heartbeat.
+            require_index(core, int(response.headers[api.INDEX_HEADER]))
+            for request in _create_overflow_requests(state, min_turn_id):
                 if not await self._send_request(url, request):
                     return
-                arrivals_ms.pop(seen_time_ms, None)
-            if not arrivals_ms:
-                del self._arrivals_ms[account_id]
+            if self._cut_off_ms == cut_off_ms:
+                record.clear_polls()
 
     async def _send_request(self, url: str, request: RefundFee) -> bool:
         """Return whether the outcome is final. The leader refuses a turn that paid no fee."""
@@ -138,3 +154,13 @@ class CutOffPolls:
             if response.ok:
                 return True
             return not decode_json(await response.read(), _ERROR_DECODER).code.is_retryable
+
+
+def _create_overflow_requests(state: LedgerState, min_turn_id: int) -> list[RefundFee]:
+    """Return a request for each fee of an account that had no turn before `min_turn_id`."""
+    turns = (state.turns[turn_id] for turn_id in range(min_turn_id, len(state.turns) + 1))
+    return [
+        RefundFee(turn.account_id, turn.assigned_ms, turn.assigned_ms, turn.turn_id)
+        for turn in turns
+        if has_refundable_fee(turn) and state.account_turn_ids[turn.account_id][0] >= min_turn_id
+    ]
