@@ -24,6 +24,7 @@ from mirelay.protocol.types import decode_json
 from mirelay.replica.checkpoints import require_index
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.poll_record import PollRecord, RecordedPoll
+from mirelay.replica.routes.priority_tokens import find_token_time_ms
 from mirelay.replica.runtime import get_monotonic_ms
 from mirelay.replica.serving.http import read_body
 from mirelay.replica.signed_messages import (
@@ -32,6 +33,8 @@ from mirelay.replica.signed_messages import (
     REQUESTS_PATH,
     admit_message,
 )
+
+SIGNED_REFUND: web.RequestKey[str] = web.RequestKey("signed_refund")  # For `REFUND_HEADER`.
 
 _INTERVAL_S = 0.25
 _TIMEOUT = aiohttp.ClientTimeout(total=2 * api.MAX_WAIT_MS / 1000)
@@ -63,6 +66,11 @@ class CutOffPolls:
             return True
         return not (node.is_leader or self._is_connected(node.leader_id))
 
+    @property
+    def _applied_state(self) -> LedgerState:
+        """Unlike `get_ledger`, it is available during recovery."""
+        return self._core.get_applied_state().ledger_state
+
     async def refuse_poll(self, request: web.Request) -> None:
         """Record and refuse `request` if it is a poll, and this replica reaches no leader.
 
@@ -77,6 +85,7 @@ class CutOffPolls:
         # A called device may get a turn of which it never learns.
         if presence.turn_id is not None or presence.weights_hash is not None:
             self._record_poll(message.signer, presence.seen_time_ms)
+            self._attach_refund(request, message.signer)
         core.get_ledger()  # It raises `replica_recovering`.
         raise RequestError(
             ErrorCode.NOT_LEADER, "This replica is not the leader.", leader_id=core.node.leader_id
@@ -90,17 +99,38 @@ class CutOffPolls:
         await asyncio.wait([task])
 
     def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
-        state, self._cut_off_ms = self._core.get_applied_state().ledger_state, get_monotonic_ms()
-        next_turn_id = len(state.turns) + 1
-        if not (self._record.has_capacity(account_id) or account_id in state.account_turn_ids):
-            self._record.record_overflow(next_turn_id)
+        state, self._cut_off_ms = self._applied_state, get_monotonic_ms()
+        if self._record.has_capacity(account_id) or account_id in state.account_turn_ids:
+            poll = RecordedPoll(state.time_ms, self._get_min_turn_id(account_id), self._cut_off_ms)
+            self._record.add_poll(account_id, seen_time_ms, poll)
+        else:
+            self._record.record_overflow(len(state.turns) + 1)
+
+    def _attach_refund(self, request: web.Request, account_id: str) -> None:
+        """The client keeps the refund, in case this replica never returns.
+
+        The leader's token selects the turn, because `seen_time_ms` could name any future one.
+        """
+        state, token = self._applied_state, request.headers.get(api.PRIORITY_HEADER)
+        if token is None or state.rules_version < 3:
             return
-        min_turn_id = 0  # A replica that hears a leader applies entries while it is cut off.
-        if self._core.node.leader_id is None:
-            turn = state.find_pending_turn(account_id)
-            min_turn_id = next_turn_id if turn is None else turn.turn_id
-        poll = RecordedPoll(state.time_ms, min_turn_id, self._cut_off_ms)
-        self._record.add_poll(account_id, seen_time_ms, poll)
+        if (time_ms := find_token_time_ms(state, token, account_id)) is not None:
+            refund = RefundFee(
+                account_id, time_ms, state.time_ms, self._get_min_turn_id(account_id)
+            )
+            request[SIGNED_REFUND] = self._sign_request(refund).decode()
+
+    def _get_min_turn_id(self, account_id: str) -> int:
+        if self._core.node.leader_id is not None:
+            return 0  # A replica that hears a leader applies entries while it is cut off.
+        turn = self._applied_state.find_pending_turn(account_id)
+        return len(self._applied_state.turns) + 1 if turn is None else turn.turn_id
+
+    def _sign_request(self, request: RefundFee) -> bytes:
+        core = self._core
+        checkpoint = Checkpoint(core.applied_index, core.get_entry_hash(core.applied_index))
+        message = self._key.sign(core.network_id, Purpose.REQUEST, request, checkpoint)
+        return msgspec.json.encode(message)
 
     async def _request_refunds_forever(self) -> NoReturn:
         while True:
@@ -146,10 +176,7 @@ class CutOffPolls:
 
     async def _send_request(self, url: str, request: RefundFee) -> bool:
         """Return whether the outcome is final. The leader refuses a turn that paid no fee."""
-        core = self._core
-        checkpoint = Checkpoint(core.applied_index, core.get_entry_hash(core.applied_index))
-        message = self._key.sign(core.network_id, Purpose.REQUEST, request, checkpoint)
-        data = msgspec.json.encode(message)
+        data = self._sign_request(request)
         async with self._session.post(url + REQUESTS_PATH, data=data, timeout=_TIMEOUT) as response:
             if response.ok:
                 return True

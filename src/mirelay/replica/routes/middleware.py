@@ -5,12 +5,12 @@ from contextlib import AbstractContextManager, nullcontext
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER, REFUND_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.routes.cut_off_polls import CutOffPolls
+from mirelay.replica.routes.cut_off_polls import SIGNED_REFUND, CutOffPolls
 from mirelay.replica.routes.priority_tokens import REPLICA_ACCOUNT_ID, find_token_account
 from mirelay.replica.routes.probe import IS_REPLICA_PROBE
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
@@ -58,6 +58,8 @@ class ProtocolMiddleware:
                     await _send_download(request, response, self._pacer)
         except RequestError as error:
             response = create_error_response(error)
+            if SIGNED_REFUND in request:
+                response.headers[REFUND_HEADER] = request[SIGNED_REFUND]
         except UnusableSnapshotError as error:  # The runtime raises it too, at its next step.
             response = create_error_response(
                 RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error))

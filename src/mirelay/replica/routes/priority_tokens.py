@@ -29,9 +29,19 @@ def create_token(key: SigningKey, network_id: str, account_id: str, time_ms: int
 
 def find_token_account(state: LedgerState, token: str) -> str | None:
     """Return None if `token` has expired, or if its signer is not a current replica."""
+    grant = _verify_token(state, token)
+    return grant.account_id if grant and state.time_ms < grant.expiry_ms else None
+
+
+def find_token_time_ms(state: LedgerState, token: str, account_id: str) -> int | None:
+    """Return the ledger time at which a replica issued `token`, if that was to `account_id`."""
+    grant = _verify_token(state, token)
+    return grant.expiry_ms - LIFETIME_MS if grant and grant.account_id == account_id else None
+
+
+def _verify_token(state: LedgerState, token: str) -> _Grant | None:
     message = decode_json(token.encode(errors="replace"), SIGNED_MESSAGE_DECODER)
     members = state.members.values()
     if not any(item.role is Role.REPLICA and item.public_key == message.signer for item in members):
         return None
-    grant = message.decode_verified(state.network_id, Purpose.PRIORITY, _GRANT_DECODER)
-    return grant.account_id if state.time_ms < grant.expiry_ms else None
+    return message.decode_verified(state.network_id, Purpose.PRIORITY, _GRANT_DECODER)
