@@ -100,3 +100,37 @@ def test_new_network_records_the_hashes(tmp_path, monkeypatch):
     model = replace(create_stub_model(), source_hash="1" * 64)
     initialization.write_network(specification, model, tmp_path / "network")
     assert write_genesis.call_args.args[1].task.import_hashes.keys() == {"own_helper"}
+
+
+@pytest.fixture(params=["task file", "imported module"])
+def extending_arguments(request, tmp_path, monkeypatch):
+    """The pin and the file of a task that finds `own_helper` only after it extends `sys.path`."""
+    (library := tmp_path / "library").mkdir()
+    (library / "own_helper.py").touch()
+    statement = f"import sys\nsys.path.insert(0, {str(library)!r})\n"
+    (tmp_path / "own_package.py").write_text(statement)
+    (task_file := tmp_path / "file.py").write_text(
+        (statement if request.param == "task file" else "import own_package\n")
+        + "import own_helper\nfrom mirelay.tasks.synthetic.images import create_task\n"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    (source := find_task_source("file", task_file)).load_factory()  # As `network init` does.
+    hashes = compute_import_hashes("file", source)
+    sys.path.remove(str(library))
+    unload_modules()
+    specification = TaskSpecification(
+        "file", "{}", "{}", "0" * 64, source_hash=source.compute_hash(), import_hashes=hashes
+    )
+    yield specification, str(task_file)
+    unload_modules()
+
+
+def test_task_may_extend_the_search_path(extending_arguments):
+    task_file = find_trusted_task_file(*extending_arguments)
+    assert load_pinned_task(extending_arguments[0], task_file).create_model()
+
+
+def test_changed_import_on_an_extended_search_path_is_refused(tmp_path, extending_arguments):
+    (tmp_path / "library/own_helper.py").write_text("#")
+    with pytest.raises(TaskError, match="imports own_helper, whose source files"):
+        load_pinned_task(extending_arguments[0], tmp_path / "file.py")

@@ -42,6 +42,8 @@ def load_pinned_task(specification: TaskSpecification, task_file: Path | None) -
     """The caller must trust `task_file`, or `specification.name` if it is an import path."""
     source = _read_pinned_source(specification, task_file)
     task = create_task(specification.name, msgspec.json.decode(specification.options_json), source)
+    if source and specification.import_hashes:
+        check_import_hashes(specification.name, source, specification.import_hashes, has_run=True)
     return wrap_format1_task(task) if source and specification.recipe_json is None else task
 
 

@@ -3,6 +3,7 @@
 import ast
 import hashlib
 import importlib.util
+import re
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -12,6 +13,7 @@ from mirelay.tasks.source import TaskSource, find_module, read_file_source
 from mirelay.tasks.task import TaskError
 
 _LIBRARY_DIRECTORY_NAMES = {"site-packages", "dist-packages"}
+_SEARCH_PATH_PATTERN = re.compile(rb"sys\.path|from sys import .*path|addsitedir")
 
 
 def compute_import_hashes(task_name: str, source: TaskSource | None) -> dict[str, str]:
@@ -30,19 +32,32 @@ def compute_import_hashes(task_name: str, source: TaskSource | None) -> dict[str
     return _hash_packages(task_name, source, is_pinned) if source else {}
 
 
-def check_import_hashes(task_name: str, source: TaskSource, expected: Mapping[str, str]) -> None:
-    """Read only the packages of `expected`, however this machine has installed them."""
-    actual = _hash_packages(task_name, source, expected.__contains__)
-    if packages := [name for name in expected if actual.get(name) != expected[name]]:
+def check_import_hashes(
+    task_name: str, source: TaskSource, expected: Mapping[str, str], *, has_run: bool = False
+) -> None:
+    """Read only the packages of `expected`, however this machine has installed them.
+
+    A package on a search path that the task itself adds is checked only once the task `has_run`.
+    """
+    contents = [source.content]
+    actual = _hash_packages(task_name, source, expected.__contains__, contents.append)
+    packages = [name for name in expected if actual.get(name) != expected[name]]
+    if not has_run and any(map(_SEARCH_PATH_PATTERN.search, contents)):
+        packages = [name for name in packages if name in actual]
+    if packages:
         raise TaskError(
             f"The task {task_name!r} imports {', '.join(packages)}, whose source files are "
-            "missing or differ from those that the network pins. It was not run. "
+            "missing or differ from those that the network pins. "
+            f"It was not {'used' if has_run else 'run'}. "
             "Obtain the pinned version from the operator."
         )
 
 
 def _hash_packages(
-    task_name: str, source: TaskSource, is_pinned: Callable[[str], bool]
+    task_name: str,
+    source: TaskSource,
+    is_pinned: Callable[[str], bool],
+    on_content: Callable[[bytes], None] = lambda _: None,
 ) -> dict[str, str]:
     """Follow `import` statements. The keys are top-level names."""
     pending_names = [*_list_imports(source.content, source.package), source.package]
@@ -57,6 +72,7 @@ def _hash_packages(
         pending_names.append(name.rpartition(".")[0])
         if (spec := find_module(name)) and spec.origin and spec.origin.endswith(".py"):
             module = read_file_source(Path(spec.origin))
+            on_content(module.content)
             lines[package].append(f"{name} {module.compute_hash()}\n")
             pending_names += _list_imports(module.content, spec.parent or "")
     return {

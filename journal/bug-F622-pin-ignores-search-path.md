@@ -1,0 +1,16 @@
+# F622: nobody could load a task that extends `sys.path`
+
+**Found by** an independent, model-run test of the client. The fix of [F425](bug-F425-unpinned-imports.md) caused it.
+
+**Symptom.** A task file ran `sys.path.insert(0, library)` and imported a module from there. `network init` succeeded, and then every validator and contributor
+refused the task, because that module was "missing or different".
+
+**Cause.** `init` hashes the imports after the task has run, and the other programs checked them before.
+
+**Fix.** If a pinned source changes the search path, a package that cannot be found yet is no error. Every load checks all packages again after it has created the task.
+
+**Rejected.** Hashing before the task runs, which would leave those modules unpinned.
+
+**Cost.** Such a module is imported before it is checked. A path that the task adds only later, in one of its methods, is still refused.
+
+**Test.** `tests/tasks/test_pinned_imports.py::test_task_may_extend_the_search_path`.
