@@ -2,12 +2,18 @@
 
 import shutil
 
+import aiohttp
 import pytest
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.consensus.transport import CONSENSUS_PATH
 from mirelay.operator.health import fetch_replica_health
-from mirelay.protocol.errors import RequestError
+from mirelay.operator.replacement import replace_replica
+from mirelay.protocol.config_files import load_config
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
+from mirelay.protocol.node_config import ReplicaConfig
+from mirelay.protocol.tls_contexts import create_client_context
 from tests.support.commands import run_mirelay_json, run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
@@ -59,3 +65,37 @@ async def test_newer_backup_is_kept_and_named_until_the_operator_selects_it(
     cluster.start_nodes(Role.REPLICA)
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
         assert await client.get_receipt(receipt.request_id) == receipt
+
+
+async def test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replica(
+    start_network, tmp_path
+):
+    network = await start_network(3)
+    cluster = network.cluster
+    config_paths = [cluster.layout.get_config_path(Role.REPLICA, index) for index in range(3)]
+    await back_up_network(network)
+    # The next restore is on replica 0, which therefore leads.
+    await replace_replica(network.operator, 0, tmp_path / "successor", {})
+    cluster.kill_node(Role.REPLICA, 0)
+    await network.operator.fund_pool(777)
+    run_mirelay_json("backup", "create", config_paths[1], tmp_path / "newer")
+    cluster.start_node(Role.REPLICA, 0)  # `restore_network` kills every replica.
+    await restore_network(network)
+    cluster.kill_node(Role.REPLICA, 1)
+    shutil.rmtree(network.get_data_directory(1).root)
+    run_mirelay_json("backup", "restore", tmp_path / "newer", config_paths[1])
+    cluster.start_node(Role.REPLICA, 1)
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        await wait_until(lambda: fetch_replica_health(client, [1]), lambda items: items[0].status)
+
+    arguments = ("network", "accept-restore", "--directory", network.operator.directory)
+    exit_code, *outputs = await run_mirelay_process(*arguments)
+    assert exit_code == 1 and "different histories" in "".join(outputs)
+
+    config = load_config(config_paths[0], ReplicaConfig)
+    context = create_client_context(
+        network.invite.ca_pem, config.certificate_file, config.tls_key_file
+    )
+    url = config.replicas[1].internal_url + CONSENSUS_PATH
+    async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
+        assert response.status == ErrorCode.UNAUTHORIZED.http_status

@@ -71,6 +71,7 @@ def test_example_is_valid_also_with_byte_order_mark_and_crlf(example_path):
         ),
         ("port = 7402", "port = 70000", "$.replicas[2].port"),
         ("port = 7402", 'port = 7402\nhost = "https://a"', "host='https://a' is not a DNS name"),
+        ("port = 7402", 'port = 7402\nhost = "xn--mller-k.invalid"', "invalid `xn--` label"),
         ("port = 7402", 'port = 7402\nhost = "0.0.0.0"', "use it as bind_host"),
         ("[[replicas]]\nport = 7402\ninternal_port = 7502", "", "replicas has 2 entries"),
         ("data/training.json", "data/absent.json", "training_data does not exist"),

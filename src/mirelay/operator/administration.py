@@ -187,7 +187,7 @@ class Operator:
         urls = await find_restored_urls(self.invite, earlier_urls=earlier_urls)
         if urls != self.invite.urls:
             self.save_urls(urls)
-        async with self.create_client(uses_checkpoint=False) as client:
+        async with NetworkClient(self.invite) as client:  # The stored revocations may be lost.
             await require_common_history(client)
         restore = await detect_restore(self.invite, self._checkpoint_file, self.generation_file)
         # Also without `restore`, because another directory may have written the lost entries.

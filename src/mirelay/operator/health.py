@@ -14,6 +14,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.history_conflicts import describe_history_conflict
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
@@ -218,7 +219,34 @@ async def fetch_replica_health(
         except (NetworkUnavailableError, RequestError) as error:
             return ReplicaHealth(replica_id, None, str(error))
 
-    return mark_lagging_followers(await asyncio.gather(*map(fetch_one, replica_ids)))
+    replicas = await asyncio.gather(*map(fetch_one, replica_ids))
+    return mark_revoking_logs(mark_lagging_followers(replicas))
+
+
+def mark_revoking_logs(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
+    """A replica whose log revokes the leader gets no entries, so it cannot detect the conflict."""
+    statuses = [item.status for item in replicas if item.status and item.status.is_serving]
+    # It can be a follower, because the client may refuse the leader's certificate too.
+    newest = max(statuses, key=lambda status: status.term, default=None)
+    if newest is None or (leader_id := newest.leader_id) is None:
+        return replicas
+
+    def mark_status(status: ReplicaStatus) -> ReplicaStatus:
+        generation = status.replica_generations.get(leader_id, 0)
+        if (
+            status.is_serving
+            or generation <= newest.replica_generations.get(leader_id, generation)
+            or {*status.logged_keys} <= {*newest.logged_keys}
+        ):
+            return status
+        cause = f"only this one has replaced replica {leader_id}"
+        conflict = describe_history_conflict(status.last_index, leader_id, cause)
+        return msgspec.structs.replace(status, has_history_conflict=True, repair_error=conflict)
+
+    return [
+        msgspec.structs.replace(replica, status=replica.status and mark_status(replica.status))
+        for replica in replicas
+    ]
 
 
 def mark_lagging_followers(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:

@@ -25,7 +25,11 @@ from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
 from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter
-from mirelay.operator.specification import ReplicaSpecification, check_distinct_ports
+from mirelay.operator.specification import (
+    ReplicaSpecification,
+    check_distinct_ports,
+    check_host_encoding,
+)
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.entries import GENESIS_INDEX
@@ -104,6 +108,8 @@ async def replace_replica(
             _require_planned_address(index, previous, address_fields)
         addresses[index] = address
         check_distinct_ports(addresses)
+        if unfinished is None:
+            check_host_encoding(address.host)
         plan = unfinished or replacement.create_plan(address)
         return await replacement.execute_plan(
             plan,

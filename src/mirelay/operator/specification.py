@@ -8,6 +8,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
+from yarl import URL
 
 from mirelay.protocol.config_files import ConfigError, check_keys, format_misplaced_key
 from mirelay.protocol.network import DEFAULT_PIPELINE_DEPTH, REPLICA_COUNTS, Parameters
@@ -90,6 +91,8 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
                 f"replicas has {len(self.replicas)} entries, expected one of {REPLICA_COUNTS}"
             )
         check_distinct_ports(self.replicas)
+        for replica in self.replicas:
+            check_host_encoding(replica.host)
         if self.pretrained_model is not None:
             if self.checkpoint is not None:
                 raise ValueError("checkpoint and pretrained_model are mutually exclusive")
@@ -168,6 +171,14 @@ def derive_durations(turn_ms: int, pipeline_depth: int) -> Mapping[str, int]:
         "gate_timeout_ms": 3 * turn_ms + 60_000,
         "window_ms": 5 * turn_ms,
     }
+
+
+def check_host_encoding(host: str) -> None:
+    """Only for new addresses: one that the ledger already has must remain replaceable."""
+    try:
+        URL.build(host=host).human_repr()
+    except UnicodeError as error:
+        raise ValueError(f"host={host!r} has an invalid `xn--` label: {error}") from None
 
 
 def _check_host(key: str, host: str) -> None:

@@ -52,8 +52,9 @@ class InternalApi:
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
         if identity.generation < generation:
+            # MEMBER_REPLACED ends the caller, but a log that is not served may be another history.
             raise RequestError(
-                ErrorCode.MEMBER_REPLACED,
+                ErrorCode.MEMBER_REPLACED if self._core.is_serving else ErrorCode.UNAUTHORIZED,
                 f"Generation {identity.generation} of {identity.role} {identity.index} was "
                 f"replaced by generation {generation}. Do not start it again.",
             )
