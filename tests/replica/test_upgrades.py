@@ -85,3 +85,16 @@ async def test_activation_waits_for_every_process_and_then_refuses_old_ones(netw
     async with create_validator_client(configs[0], None) as client:
         with pytest.raises(RequestError, match="Upgrade Mirelay"):
             await client.poll_job()
+
+
+async def test_activation_ignores_the_report_of_an_offline_member(network):
+    """It may be starting with an earlier release."""
+    await wait_for_health(network)
+    for path in network.directory.glob("network/validator-*/config.toml"):
+        async with create_validator_client(load_config(path, ValidatorConfig)) as client:
+            await client.poll_job("gate-3")
+    await wait_for_health(
+        network, lambda health: health.scheduler and not health.scheduler.validators[0].is_online
+    )
+    with pytest.raises(RequestError, match=r"validator 0 (is offline|has not reported)"):
+        await network.operator.activate_rules()

@@ -84,7 +84,7 @@ class Proposer:
         self._node = node
         self._ledger = ledger
         self._state = state = ledger.state
-        self.rules_support = RulesSupport(state)
+        self.rules_support = RulesSupport(state, node.replica_id, lambda: self._clock.time_ms)
         self._inventory = inventory
         self._entry_reader = entry_reader
         self._random = random

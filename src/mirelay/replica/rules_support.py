@@ -1,21 +1,30 @@
 """The newest rules that each operator process has reported to this leader."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from mirelay.ledger.state import LedgerState
+from mirelay.protocol.api import MAX_WAIT_MS
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Member, Role
 from mirelay.protocol.rules_versions import UpgradeRequiredError
 
+# Two job polls. A member that is silent for longer may be starting with an earlier release.
+_REPORT_TIMEOUT_MS = 2 * MAX_WAIT_MS
+
 
 class RulesSupport:
-    def __init__(self, state: LedgerState) -> None:
+    def __init__(self, state: LedgerState, leader_id: int, get_time_ms: Callable[[], int]) -> None:
         self._state = state
+        self._leader_id = leader_id
+        self._get_time_ms = get_time_ms
+        self._report_times_ms: dict[Member, int] = {}
         # A member includes its generation, so a replacement must report for itself.
         self._max_versions: dict[Member, int] = {}
 
     def record_version(self, role: Role, index: int, max_rules_version: int) -> None:
-        self._max_versions[self._state.members[role, index]] = max_rules_version
+        member = self._state.members[role, index]
+        self._max_versions[member] = max_rules_version
+        self._report_times_ms[member] = self._get_time_ms()
 
     def admit_validator(self, index: int, max_rules_version: int) -> None:
         """The refusal is final, so it ends the validator's process."""
@@ -45,6 +54,8 @@ class RulesSupport:
                 problems.append(f"{member.role} {member.index} has not reported to the leader")
             elif max_version < rules_version:
                 problems.append(f"{member.role} {member.index} supports up to {max_version}")
+            elif self._is_report_expired(member):
+                problems.append(f"{member.role} {member.index} is offline")
         if problems:
             raise RequestError(
                 ErrorCode.STATE_CONFLICT,
@@ -52,3 +63,8 @@ class RulesSupport:
                 "Upgrade and start every replica and validator first, or name each one that cannot "
                 "run yet, as in `--except validator-0`.",
             )
+
+    def _is_report_expired(self, member: Member) -> bool:
+        is_leader = (member.role, member.index) == (Role.REPLICA, self._leader_id)
+        age_ms = self._get_time_ms() - self._report_times_ms[member]
+        return not is_leader and age_ms >= _REPORT_TIMEOUT_MS
