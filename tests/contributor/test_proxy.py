@@ -136,3 +136,9 @@ def test_plain_call_enables_the_proxy(monkeypatch):
     context = contextvars.copy_context()
     context.run(use_system_proxies)
     assert str(context.run(find_proxy, "https://replica.test")) == "http://proxy.test:3128"
+
+
+def test_undecodable_host_is_left_to_fail_as_one_replica(monkeypatch):
+    monkeypatch.setenv("https_proxy", "proxy.test:3128")
+    with use_system_proxies():
+        assert str(find_proxy("https://xn--mller-k.invalid:7000")) == "http://proxy.test:3128"

@@ -30,7 +30,9 @@ def find_proxy(url: str) -> URL | None:
     if not (proxies := _proxies.get()):
         return None
     target = URL(url)
-    setting, host = proxies.get(target.scheme), target.host or ""
+    setting, host = proxies.get(target.scheme), target.raw_host or ""
+    with suppress(UnicodeError):  # An invalid `xn--` name fails later, as one replica's attempt.
+        host = target.host or ""
     if not setting or _is_loopback(host) or urllib.request.proxy_bypass(f"{host}:{target.port}"):
         return None
     with suppress(ValueError):
