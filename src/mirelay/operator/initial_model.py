@@ -11,6 +11,12 @@ import msgspec
 import numpy as np
 
 from mirelay.operator.estimates import TrainingSummary
+from mirelay.operator.minimum_turn import (
+    fit_default_timeout,
+    load_minimum_turn_ms,
+    measure_minimum_turn_ms,
+    save_minimum_turn_ms,
+)
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.operator.used_examples import require_disjoint_datasets
 from mirelay.protocol.config_files import ConfigError
@@ -48,6 +54,7 @@ class InitialModel:
     secret_data_hash: str
     source_hash: str | None = None
     training: TrainingSummary | None = None
+    minimum_turn_ms: int = 0  # Of the steps for the task's `min_example_count`.
 
 
 class TrainingInputs(NamedTuple):
@@ -147,6 +154,15 @@ def train_initial_model(
         initial_weights=pretrained,
         on_progress=lambda share: on_progress(share / 2),
     )
+    minimum_turn_ms = measure_minimum_turn_ms(runner, recipe, weights, training_data, parameters)
+    default_timeout_ms = parameters.turn_timeout_ms
+    parameters = fit_default_timeout(specification, parameters, minimum_turn_ms)
+    if parameters.turn_timeout_ms > default_timeout_ms:
+        warnings += (
+            f"turn_timeout_ms is {parameters.turn_timeout_ms} instead of {default_timeout_ms}, so "
+            "that slower machines can read the task's min_example_count; a stall lasts as much "
+            "longer, which a higher turn_seconds avoids",
+        )
     training = None
     if max_step_count := specification.count_initial_steps(calibration.step_count):
         check_secret_losses(runner, weights, secret_data)
@@ -168,6 +184,7 @@ def train_initial_model(
         secret_data.compute_fingerprint(),
         _compute_source_hash(specification),
         training,
+        minimum_turn_ms,
     )
     warnings += run_trial_turns(
         runner, model, parameters, training_data=training_data, secret_data=secret_data
@@ -185,6 +202,7 @@ def save_initial_model(model: InitialModel, directory: Path) -> None:
     save_weights(model.weights, directory / _WEIGHTS_FILE_NAME)
     (directory / _CALIBRATION_FILE_NAME).write_text(encode_calibration(model.calibration), "utf-8")
     (directory / _RECIPE_FILE_NAME).write_text(encode_recipe(model.recipe), "utf-8")
+    save_minimum_turn_ms(directory, model.minimum_turn_ms)
 
 
 def load_initial_model(specification: NetworkSpecification, directory: Path) -> InitialModel:
@@ -224,6 +242,7 @@ def load_initial_model(specification: NetworkSpecification, directory: Path) -> 
         calibration,
         secret_data.compute_fingerprint(),
         _compute_source_hash(specification),
+        minimum_turn_ms=load_minimum_turn_ms(directory),
     )
 
 

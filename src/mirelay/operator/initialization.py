@@ -17,6 +17,7 @@ from mirelay.operator.initial_model import (
     load_specified_task,
 )
 from mirelay.operator.layout import NetworkLayout, OperatorConfig
+from mirelay.operator.minimum_turn import fit_default_timeout, save_minimum_turn_ms
 from mirelay.operator.node_files import NodeWriter
 from mirelay.operator.parameter_rules import (
     check_gate_timeout,
@@ -121,7 +122,9 @@ def _write_directories(
             name=specification.name,
             operator_key=operator_key.public_key,
             members=tuple(member_keys),
-            parameters=_create_parameters(specification, turn_bytes),
+            parameters=fit_default_timeout(
+                specification, _create_parameters(specification, turn_bytes), model.minimum_turn_ms
+            ),
             task=TaskSpecification(
                 name=specification.task,
                 options_json=encode_canonical_json(specification.task_options).decode(),
@@ -136,6 +139,7 @@ def _write_directories(
         )
         network_id = create_genesis_entry(genesis).hash
         _write_nodes(specification, layout, network_id, operator_key, member_keys, turn_bytes)
+        save_minimum_turn_ms(layout.operator_directory, model.minimum_turn_ms)
         for index in range(len(specification.replicas)):
             data_directory = layout.get_data_directory(Role.REPLICA, index)
             initialize_data_directory(data_directory, genesis, [weights_path])

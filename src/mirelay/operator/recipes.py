@@ -13,6 +13,11 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.operator.administration import Change, Operator, find_differences
 from mirelay.operator.initial_model import InitialModel
+from mirelay.operator.minimum_turn import (
+    check_minimum_turn,
+    measure_minimum_turn_ms,
+    save_minimum_turn_ms,
+)
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
@@ -108,6 +113,8 @@ async def recalibrate_network(
         initial_version=status.version,
         on_progress=on_progress,
     )
+    minimum_turn_ms = measure_minimum_turn_ms(runner, recipe, head, training_examples, parameters)
+    check_minimum_turn(parameters, minimum_turn_ms)
     warnings = result.warnings + run_trial_turns(
         runner,
         InitialModel(head, recipe, result.calibration, status.secret_data_hash),
@@ -119,6 +126,7 @@ async def recalibrate_network(
     await _require_unchanged_inputs(operator, status)
     calibration_json = encode_calibration(result.calibration)
     change = await _record_revision(operator, previous, recipe, calibration_json, explanation)
+    save_minimum_turn_ms(operator.directory, minimum_turn_ms)
     return msgspec.structs.replace(change, warnings=warnings)
 
 
