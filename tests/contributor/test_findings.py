@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from mirelay.contributor.check import findings
 from mirelay.contributor.check.findings import Verdict
 from mirelay.contributor.check.practice import PracticeResult
-from mirelay.contributor.requirements import Limits, Requirements
+from mirelay.contributor.requirements import Limits, LinkRequirements, Requirements
+from mirelay.weights.manifest import Manifest, TensorRole, TensorSpec
 from tests.deterministic.network_definition import PARAMETERS, create_genesis
 
 TERMS = replace(PARAMETERS, pipeline_depth=1, turn_duration_ms=180_000, turn_timeout_ms=290_000)
@@ -38,9 +39,9 @@ def test_slow_machine_gets_a_remedy(fields, verdict):
     ("download_mbit_s", "upload_mbit_s", "verdict"),
     [(100, 20, Verdict.OK), (5, 2, Verdict.WARNING), (2, 0.5, Verdict.FAILED)],
 )
-def test_link_verdicts_at_200_million_parameters(
-    requirements, download_mbit_s, upload_mbit_s, verdict
-):
+def test_link_verdicts_at_200_million_parameters(download_mbit_s, upload_mbit_s, verdict):
+    manifest = Manifest((TensorSpec("weight", (20_000, 10_000), "float32", TensorRole.PARAMETER),))
+    requirements = LinkRequirements(create_genesis(1, TERMS), TERMS, manifest)
     assert findings.assess_download(download_mbit_s * MBIT_S, requirements).verdict is verdict
     assert findings.assess_upload(upload_mbit_s * MBIT_S, requirements).verdict is verdict
 

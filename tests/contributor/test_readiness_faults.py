@@ -6,7 +6,6 @@ import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
-from mirelay.contributor.pacing import MIN_BYTE_SHARE
 from mirelay.contributor.requirements import LimitError
 from tests.contributor.scripted import ScriptedContributor
 
@@ -40,7 +39,7 @@ async def test_turn_after_failed_probes_assumes_the_slowest_uplink(network, monk
     monkeypatch.setattr(NetworkClient, "send_upload_probe", fail_probe)
     await network.contribute(await network.create_account(), contributor_type=RecordingContributor)
     assert len(replica_ids) >= 3
-    assert MIN_BYTE_SHARE * budgets[0].upload_ms == pytest.approx(budgets[0].interval_ms / 2)
+    assert budgets[0].min_upload_ms == pytest.approx(budgets[0].interval_ms / 2)
 
 
 async def test_turn_is_withdrawn_after_a_local_error(network):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from mirelay.cli import sessions
 from mirelay.contributor import effects
-from mirelay.contributor.check import findings
+from mirelay.contributor.check import findings, practice
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.turn_machine import StopMode
@@ -91,6 +91,18 @@ async def test_startup_includes_the_scan_of_the_data(network, trainer, monkeypat
         patch.setattr(trainer, "read_data_stamps", scan_slowly)
         patch.setattr(time, "monotonic", lambda: get_time() + delay_s)
         assert trainer.warm_up(terms).startup_ms > 1_000_000
+
+
+async def test_practice_turn_runs_the_required_steps(network, monkeypatch):
+    async def fetch_short_terms(client):
+        terms = await fetch_terms(client)
+        return dataclasses.replace(terms, parameters=replace(terms.parameters, turn_duration_ms=1))
+
+    monkeypatch.setattr(practice, "fetch_terms", fetch_short_terms)
+    monkeypatch.setattr("mirelay.contributor.trainer.count_required_steps", lambda *_: 10)
+    with (await network.create_account()).lock_device() as device:
+        turn = practice.PracticeTurn(network.client, device, network.create_options())
+        assert (await turn.run()).step_count == 10
 
 
 def test_check_fails_if_the_shortest_turn_exceeds_the_deadline():

@@ -2,16 +2,14 @@
 
 import json
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.trainer import Trainer
-from tests.contributor.network import run_network
+from tests.contributor.regression_network import run_regression_network
 from tests.contributor.test_commands import run_python
-from tests.operator.regression_network import create_rows, write_regression_specification
+from tests.operator.regression_network import write_regression_specification
 
 CONTRIBUTE_ARGUMENTS = ["contribute", "--once", "--allow-battery"]
 # The C library buffers its line until the exit.
@@ -43,12 +41,7 @@ async def test_printing_task_leaves_only_receipts_on_standard_output(network, mo
 
 
 async def test_child_process_and_native_code_leave_only_json_on_standard_output(tmp_path):
-    def adapt_specification(specification):
-        regression = write_regression_specification(tmp_path, NATIVE_OUTPUT_SOURCE)
-        return replace(regression, replicas=specification.replicas, pool_funding=10_000)
-
-    np.save(tmp_path / "private.npy", create_rows(1024, seed=3))
-    async with run_network(tmp_path, adapt_specification=adapt_specification) as network:
+    async with run_regression_network(tmp_path, NATIVE_OUTPUT_SOURCE) as network:
         state = await network.create_account()
         options = ("private.npy", "--task", "task.py", "--directory", state.path, "--json")
         for command, key in ((["check"], "findings"), (CONTRIBUTE_ARGUMENTS, "turn_id")):

@@ -103,6 +103,8 @@ class ContributorActivity:
             return Activity(
                 "On battery: no turn until you plug in. Your ticket keeps its position."
             )
+        if contributor.is_too_slow:
+            return Activity("Too slow for a turn: waiting at no cost. Run `mirelay check`.")
         if reply.state is QueueState.CALLED:
             headline = "You were drawn: getting the model and following the turns before yours."
             return Activity(headline, bars=bars)

@@ -26,7 +26,12 @@ from mirelay.contributor.check.resources import measure_available_disk_bytes, re
 from mirelay.contributor.data_check import require_unused_examples
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.host import Contributor
-from mirelay.contributor.requirements import BYTES_PER_UNIT, Limits, Requirements
+from mirelay.contributor.requirements import (
+    BYTES_PER_UNIT,
+    Limits,
+    Requirements,
+    fetch_link_requirements,
+)
 from mirelay.contributor.sleep_inhibition import inhibit_sleep
 from mirelay.contributor.state import Device
 from mirelay.contributor.stopping import run_with_orderly_stop
@@ -180,7 +185,11 @@ class Session:
         return client
 
     async def _verify_limits(self, client: NetworkClient) -> TaskSpecification:
-        (await _fetch_requirements(client)).check_limits(self._limits)
+        limits = self._limits
+        (await _fetch_requirements(client)).check_limits(limits)
+        has_link_limit = limits.download_bytes_per_s or limits.upload_bytes_per_s
+        if has_link_limit and not self._has_pending_turn:  # A lease cannot wait for a download.
+            (await fetch_link_requirements(client)).check_limits(limits)
         return (await client.get_genesis()).task
 
     async def _create_options(self, client: NetworkClient) -> WorkOptions:

@@ -19,13 +19,15 @@ from mirelay.protocol.records import Version
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import BlobReference, T
 from mirelay.storage.files import attribute_full_disk
+from mirelay.weights.manifest import Manifest
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.snapshot import load_weights
+from mirelay.weights.snapshot import decode_header_manifest, load_weights
 
 MIN_DOWNLOAD_CHUNK_BYTES = 4 * 1024 * 1024
 MAX_DOWNLOAD_CHUNK_BYTES = 32 * 1024 * 1024
 _TARGET_DOWNLOAD_CHUNK_S = 3.0  # The link is idle for one round trip after each chunk.
 PARTIAL_SUFFIX = ".partial"
+_HEADER_LENGTH_BYTES = 8
 _INITIAL_UPLOAD_CHUNK_BYTES = 256 * 1024
 _MIN_UPLOAD_CHUNK_BYTES = 16 * 1024
 _TARGET_UPLOAD_CHUNK_S = 1.0  # Bounds the queueing delay of heartbeats on a slow uplink.
@@ -71,6 +73,27 @@ async def download_weights(
     mirror_key = get_weights_key(version) if is_mirrored else None
     read_verified = partial(read_verified_weights, version.weights_hash)
     return await _download_file(client, url_path, mirror_key, path, size_bytes, read_verified)
+
+
+async def fetch_manifest(client: NetworkClient) -> Manifest:
+    """Read only the header of version 0. No hash covers that part alone, so it is unverified."""
+    blob = (await client.get_genesis()).weights
+
+    async def read_range(start: int, stop: int) -> bytes:
+        data, path = b"", f"/{get_blob_key(blob.hash)}"
+        while (offset := start + len(data)) < stop:
+            byte_count = min(stop - offset, MIN_DOWNLOAD_CHUNK_BYTES)
+            data += (await client.get_byte_range(path, offset, byte_count)).data
+        return data
+
+    stop = _HEADER_LENGTH_BYTES + int.from_bytes(
+        await read_range(0, _HEADER_LENGTH_BYTES), "little"
+    )
+    if stop > blob.size_bytes:
+        raise InvalidResponseError(
+            f"blob {blob.hash} of {blob.size_bytes} bytes has a header of {stop}"
+        )
+    return decode_header_manifest(await read_range(_HEADER_LENGTH_BYTES, stop))
 
 
 def count_stored_bytes(path: Path) -> int:

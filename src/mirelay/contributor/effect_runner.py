@@ -5,7 +5,7 @@ import time
 from collections.abc import Awaitable, Callable
 
 from mirelay.contributor.core import ContributorCore
-from mirelay.contributor.effects import Effect
+from mirelay.contributor.effects import Effect, TurnEffect
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.protocol.errors import RequestError
 
@@ -57,5 +57,6 @@ class EffectRunner:
         if isinstance(error, RequestError):
             self._core.handle_refusal(now_ms, effect, error)
         else:
-            result = error if isinstance(error, SelfCheckError) else task.result()
+            is_withdrawn = isinstance(error, SelfCheckError) and isinstance(effect, TurnEffect)
+            result = error if is_withdrawn else task.result()
             self._core.handle_result(now_ms, effect, result)

@@ -74,6 +74,7 @@ class Contributor(Worker):
         self.key = device.directory.load_key()
         self.core = ContributorCore()
         self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
+        self.is_too_slow = False  # For the deadline, by its latest measurements.
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
@@ -288,14 +289,21 @@ class Contributor(Worker):
             self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slack_ms / 1000, _MIN_HOLD_S)
             budget = self._add_measurements(self.practice_budget)
             if self.core.turn is not None or can_meet_deadline(budget, parameters.slack_ms):
+                self.is_too_slow = False
                 return
             if attempt_index == 1:
                 _logger.warning(
                     "This machine, the disk of DATA or the uplink is too slow for the deadline of "
-                    "a turn. It takes no turn, at no cost, until a later measurement fits. Run "
-                    "`mirelay check`."
+                    "a turn. Of %.1f s, it needs %.1f s to scan DATA, run the %d steps that the "
+                    "task requires and encode them, and %.1f s for the smallest upload. It takes "
+                    "no turn, at no cost, until a later measurement fits. Run `mirelay check`.",
+                    (budget.interval_ms + parameters.slack_ms) / 1000,
+                    (budget.startup_ms + budget.encode_ms) / 1000,
+                    budget.required_step_count,
+                    budget.min_upload_ms / 1000,
                 )
             if attempt_index:
+                self.is_too_slow = True
                 await asyncio.sleep(parameters.turn_duration_ms / 1000)
             await self.measure_practice_budget()
             await self._measure_uplink(attempt_index % self.client.replica_count)

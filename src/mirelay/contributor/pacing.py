@@ -17,6 +17,11 @@ _SHORT_UPLOAD_SHARE = 1 / 8  # All that a holder gets after failed turns.
 _MIN_UPLOAD_SHARE = 1 / 4  # Up to here, more bytes gain more than the chain loses by waiting.
 
 
+def count_min_turn_bytes(byte_count: int, fixed_byte_count: int) -> float:
+    """Return the size of the smallest segment. A delta is not shrunk for a negligible saving."""
+    return min(fixed_byte_count + MIN_BYTE_SHARE * byte_count, byte_count)
+
+
 @dataclass(frozen=True, kw_only=True)
 class TurnBudget:
     """The limits of one turn, with the machine's estimates."""
@@ -26,6 +31,7 @@ class TurnBudget:
     max_step_count: int = 1
     required_step_count: int = 1  # Fewer would publish a delta of too few private examples.
     byte_count: int = 1
+    fixed_byte_count: int = 0  # Of `byte_count`: the header, the buffers and the dense chunks.
     startup_ms: float = 0  # The scan of the data, the start of the session and the required steps.
     step_ms: float = 0
     encode_ms: float = 0
@@ -38,6 +44,14 @@ class TurnBudget:
             return _ASSUMED_UPLOAD_SHARE * self.interval_ms
         return 1000 * self.byte_count / self.uplink_bytes_per_s
 
+    @property
+    def min_byte_count(self) -> float:
+        return count_min_turn_bytes(self.byte_count, self.fixed_byte_count)
+
+    @property
+    def min_upload_ms(self) -> float:
+        return self.min_byte_count / self.byte_count * self.upload_ms
+
 
 def estimate_latency_ms(budget: TurnBudget) -> int:
     """Return the time from promotion to submission: a download, a step and a short upload."""
@@ -46,7 +60,7 @@ def estimate_latency_ms(budget: TurnBudget) -> int:
     lag_ms = max(download_ms - _MIN_HOLD_SHARE * budget.interval_ms, 0)
     download_ms += (budget.pipeline_depth - 1) * lag_ms
     upload_ms = min(budget.upload_ms, _SHORT_UPLOAD_SHARE * budget.interval_ms)
-    upload_ms = max(upload_ms, MIN_BYTE_SHARE * budget.upload_ms)
+    upload_ms = max(upload_ms, budget.min_upload_ms)
     startup_ms = max(budget.startup_ms - budget.interval_ms, 0)  # The rest precedes the promotion.
     return math.ceil(startup_ms + download_ms + budget.step_ms + budget.encode_ms + upload_ms)
 
@@ -56,12 +70,12 @@ def bound_unmeasured_uplink(budget: TurnBudget) -> TurnBudget:
     if budget.uplink_bytes_per_s is not None:
         return budget
     upload_s = _MIN_HOLD_SHARE * budget.interval_ms / 1000
-    return replace(budget, uplink_bytes_per_s=MIN_BYTE_SHARE * budget.byte_count / upload_s)
+    return replace(budget, uplink_bytes_per_s=budget.min_byte_count / upload_s)
 
 
 def can_meet_deadline(budget: TurnBudget, slack_ms: int) -> bool:
     """Return whether the shortest turn fits an empty pipeline, which admits any latency."""
-    required_ms = budget.startup_ms + budget.encode_ms + MIN_BYTE_SHARE * budget.upload_ms
+    required_ms = budget.startup_ms + budget.encode_ms + _DELIVERY_MARGIN * budget.min_upload_ms
     return required_ms <= budget.interval_ms + slack_ms
 
 
@@ -104,9 +118,10 @@ class Pacer:
         if self.missing_step_count:
             return True
         if not self.has_enough_steps:
-            max_upload_ms = _MIN_HOLD_SHARE * self.budget.interval_ms  # The slowest supported link.
-            upload_ms = min(MIN_BYTE_SHARE * self.budget.upload_ms, max_upload_ms)
-            delivery_ms = self.budget.encode_ms + upload_ms
+            budget = self.budget
+            max_upload_ms = _MIN_HOLD_SHARE * budget.interval_ms  # The slowest supported link.
+            max_upload_ms += budget.fixed_byte_count / budget.byte_count * budget.upload_ms
+            delivery_ms = budget.encode_ms + min(budget.min_upload_ms, max_upload_ms)
             late_ms = min(LATE_TRAINING_SHARE * slack_ms, slack_ms - _DELIVERY_MARGIN * delivery_ms)
             return due_in_ms + late_ms >= self.step_ms
         required_ms = self.step_ms + self.budget.encode_ms + self.budget.upload_ms
@@ -117,4 +132,10 @@ class Pacer:
         available_ms = due_in_ms - self.budget.encode_ms
         max_upload_ms = (available_ms + slack_ms) / _DELIVERY_MARGIN  # It meets the deadline.
         available_ms = max(available_ms, min(min_upload_ms, max_upload_ms))
-        return min(max(available_ms / self.budget.upload_ms, MIN_BYTE_SHARE), 1.0)
+        budget = self.budget
+        byte_count = max(available_ms / budget.upload_ms * budget.byte_count, budget.min_byte_count)
+        if byte_count >= budget.byte_count:
+            return 1.0
+        return (byte_count - budget.fixed_byte_count) / (
+            budget.byte_count - budget.fixed_byte_count
+        )

@@ -3,13 +3,16 @@
 import math
 from dataclasses import dataclass
 
+from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
-from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_BYTE_SHARE
+from mirelay.client.transfers import fetch_manifest
+from mirelay.contributor.pacing import LATE_TRAINING_SHARE, count_min_turn_bytes
 from mirelay.contributor.spilling import count_spilled_bytes
 from mirelay.protocol.network import Genesis, Parameters
+from mirelay.weights.manifest import Manifest
+from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
 
 BYTES_PER_UNIT = {"GB": 10**9, "Mbit/s": 125_000}
-_BITS_PER_SNAPSHOT_VALUE = 32
 # The session's weights, two moments of its optimizer, its activations and the head.
 _RESIDENT_SNAPSHOT_COUNT = 5
 _LIBRARY_MEMORY_BYTES = 300_000_000
@@ -31,14 +34,6 @@ class Limits:
 class Requirements:
     def __init__(self, genesis: Genesis, parameters: Parameters) -> None:
         self.snapshot_bytes = genesis.weights.size_bytes
-        self.turn_bytes = math.ceil(
-            self.snapshot_bytes * parameters.bits_per_parameter / _BITS_PER_SNAPSHOT_VALUE
-        )
-        # Below this rate, the chain grows faster than the contributor downloads it.
-        self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
-        # The smallest turn must fit the slack that is reserved after training.
-        reserved_ms = (1 - LATE_TRAINING_SHARE) * parameters.slack_ms
-        self.min_upload_bytes_per_s = 1000 * MIN_BYTE_SHARE * self.turn_bytes / reserved_ms
         self.min_memory_bytes = (
             _RESIDENT_SNAPSHOT_COUNT * self.snapshot_bytes + _LIBRARY_MEMORY_BYTES
         )
@@ -60,12 +55,33 @@ class Requirements:
 
     def check_limits(self, limits: Limits) -> None:
         _check_limit("--max-disk", limits.disk_bytes, self.min_disk_bytes, "GB")
+
+
+class LinkRequirements:
+    """They follow from the manifest, because a segment omits frozen tensors and has raw buffers."""
+
+    def __init__(self, genesis: Genesis, parameters: Parameters, manifest: Manifest) -> None:
+        self.snapshot_bytes = genesis.weights.size_bytes
+        self.turn_bytes = get_turn_byte_budget(manifest, parameters.bits_per_parameter)
+        # Below this rate, the chain grows faster than the contributor downloads it.
+        self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
+        # The smallest turn must fit the slack that is reserved after training.
+        reserved_ms = (1 - LATE_TRAINING_SHARE) * parameters.slack_ms
+        min_turn_bytes = count_min_turn_bytes(self.turn_bytes, get_minimum_segment_size(manifest))
+        self.min_upload_bytes_per_s = 1000 * min_turn_bytes / reserved_ms
+
+    def check_limits(self, limits: Limits) -> None:
         _check_limit(
             "--max-download", limits.download_bytes_per_s, self.min_download_bytes_per_s, "Mbit/s"
         )
         _check_limit(
             "--max-upload", limits.upload_bytes_per_s, self.min_upload_bytes_per_s, "Mbit/s"
         )
+
+
+async def fetch_link_requirements(client: NetworkClient) -> LinkRequirements:
+    genesis, parameters = await client.get_genesis(), await client.get_parameters()
+    return LinkRequirements(genesis, parameters, await fetch_manifest(client))
 
 
 def _check_limit(option: str, limit: float | None, minimum: float, unit: str) -> None:

@@ -43,7 +43,7 @@ from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.weights.model_weights import Weights
-from mirelay.weights.segment import get_turn_byte_budget
+from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budget
 
 # A turn scans the data before its session, and may first wait for the periodic scan of its call.
 _STARTUP_SCAN_COUNT = 2
@@ -125,9 +125,13 @@ class Trainer:
     def select_backend(self, weights: Weights) -> None:
         select_training_backend(self.runner, weights, self.dataset)
 
-    def warm_up(self, terms: TurnTerms) -> TurnBudget:
-        """Select the backend, and time a step and an encoding, before a deposit is locked."""
-        weights = self.runner.create_initial_weights(0)
+    def warm_up(self, terms: TurnTerms, weights: Weights | None = None) -> TurnBudget:
+        """Select the backend, and time a step and an encoding, before a deposit is locked.
+
+        By default it uses the weights of the task's `create_model`, which need no download.
+        """
+        self.discard_turn()
+        weights = weights or self.runner.create_initial_weights(0)
         with limit_model_memory():
             self.select_backend(weights)
         scan_start_time = time.monotonic()
@@ -180,6 +184,7 @@ class Trainer:
             max_step_count=step_count,
             required_step_count=required_step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
+            fixed_byte_count=get_minimum_segment_size(self.runner.manifest),
         )
 
     def run_step(self) -> None:

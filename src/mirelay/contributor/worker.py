@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +16,7 @@ from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
+from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.work import WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
@@ -25,6 +27,8 @@ from mirelay.tasks.task import TaskError
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
+
+_logger = logging.getLogger(__name__)
 
 
 class Worker:
@@ -47,6 +51,7 @@ class Worker:
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
         self.is_dataset_outdated = False
+        self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
         self._dataset_lock = asyncio.Lock()
         self._copied_ids = b""  # Of the dataset's copies of used examples.
 
@@ -97,7 +102,29 @@ class Worker:
 
     async def measure_practice_budget(self) -> None:
         terms = await fetch_terms(self.client)
-        self.practice_budget = await self.run_computation(lambda: self.trainer.warm_up(terms))
+        if not self._has_placeholder_weights:
+            try:
+                self.practice_budget = await self.run_computation(
+                    lambda: self.trainer.warm_up(terms)
+                )
+                return
+            except MemoryError:
+                raise
+            except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
+                _logger.info(
+                    "Practicing on the head, because create_model's weights fail: %s", error
+                )
+                self._has_placeholder_weights = True
+        version = (await self.client.get_head()).version
+        weights = await self.follower.synchronizer.get_weights(version)
+        try:
+            self.practice_budget = await self.run_computation(
+                lambda: self.trainer.warm_up(terms, weights)
+            )
+        except SelfCheckError as error:
+            raise TaskError(
+                f"Two practice steps on {self.options.data_path} fail at version {version}. {error}"
+            ) from error
 
     async def run_computation(self, function: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._executor.submit(function))

@@ -23,6 +23,10 @@ class SnapshotError(ValueError):
     """A file is not a valid snapshot."""
 
 
+class _Header(msgspec.Struct):
+    metadata: dict[str, str] = msgspec.field(name="__metadata__")
+
+
 def save_weights(weights: Weights, path: Path) -> None:
     """Write a snapshot to `path`. For an atomic write, use `write_weights` on a temporary file."""
     with path.open("wb") as file:
@@ -84,6 +88,14 @@ def load_weights(path: Path) -> Weights:
     except (SafetensorError, msgspec.DecodeError, ValueError) as error:
         raise SnapshotError(f"{path} is not a valid weights file: {error}") from error
     return weights
+
+
+def decode_header_manifest(header: bytes) -> Manifest:
+    """Return the manifest in a snapshot's JSON header, which follows the 8 bytes of its length."""
+    try:
+        return _read_manifest(msgspec.json.decode(header, type=_Header).metadata)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise SnapshotError(f"the header of the weights file is invalid: {error}") from error
 
 
 def _check_header(file: BufferedReader, manifest: Manifest) -> None:

@@ -9,7 +9,7 @@ from mirelay.contributor.check.practice import PracticeResult
 from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_STEP_COUNT
 from mirelay.contributor.requirements import (
     BYTES_PER_UNIT,
-    Requirements,
+    LinkRequirements,
 )
 from mirelay.protocol.api import Account
 from mirelay.protocol.network import Parameters
@@ -105,13 +105,13 @@ def assess_disk(required_bytes: int, min_bytes: int, available_bytes: int) -> Fi
     )
 
 
-def assess_download(bytes_per_s: float | None, requirements: Requirements) -> Finding:
+def assess_download(bytes_per_s: float | None, requirements: LinkRequirements) -> Finding:
     minimum, size_bytes = requirements.min_download_bytes_per_s, requirements.snapshot_bytes
     consequence = "On a slow link you take long to catch up with the model, at no cost."
     return _assess_rate("Download", bytes_per_s, minimum, "The model's", size_bytes, consequence)
 
 
-def assess_upload(bytes_per_s: float | None, requirements: Requirements) -> Finding:
+def assess_upload(bytes_per_s: float | None, requirements: LinkRequirements) -> Finding:
     minimum, size_bytes = requirements.min_upload_bytes_per_s, requirements.turn_bytes
     consequence = "On a slow link a turn sends fewer bytes, and a late one costs a fee."
     return _assess_rate("Upload", bytes_per_s, minimum, "A full turn's", size_bytes, consequence)

@@ -44,7 +44,8 @@ class PracticeTurn(Worker):
             await self.run_computation(trainer.run_step)
             self.step_count += 1
             training_s = time.monotonic() - start_time
-            self.progress = max(self.step_count / budget.max_step_count, training_s / turn_s)
+            share = max(self.step_count / budget.max_step_count, training_s / turn_s)
+            self.progress = min(share, self.step_count / budget.required_step_count)
         try:
             await self.run_computation(self._check_result)
             has_passed, message = True, "The result passes the self-check."

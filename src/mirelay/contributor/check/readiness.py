@@ -11,7 +11,7 @@ from mirelay.contributor.check.resources import (
     measure_available_disk_bytes,
     measure_peak_memory_bytes,
 )
-from mirelay.contributor.requirements import Limits, Requirements
+from mirelay.contributor.requirements import Limits, Requirements, fetch_link_requirements
 from mirelay.contributor.state import Device
 from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.network import Parameters
@@ -49,6 +49,7 @@ class ReadinessCheck:
         await self.practice.check_options()
         parameters, overview = await client.get_parameters(), await client.get_overview()
         requirements = Requirements(await client.get_genesis(), parameters)
+        link_requirements = await fetch_link_requirements(client)
         await measure_link(client, overview.replica_id)
         self.is_link_measured = True
         disk_finding = findings.assess_disk(
@@ -58,8 +59,8 @@ class ReadinessCheck:
         )
         all_findings = [
             disk_finding,
-            findings.assess_download(client.link.downlink.bytes_per_s, requirements),
-            findings.assess_upload(client.link.uplink.bytes_per_s, requirements),
+            findings.assess_download(client.link.downlink.bytes_per_s, link_requirements),
+            findings.assess_upload(client.link.uplink.bytes_per_s, link_requirements),
         ]
         if disk_finding.verdict is not Verdict.FAILED:
             all_findings += await self._assess_practice(parameters, requirements)
@@ -75,7 +76,7 @@ class ReadinessCheck:
             practice=self._result,
             wait=overview.wait,
             stall=overview.stall,
-            turn_bytes=requirements.turn_bytes,
+            turn_bytes=link_requirements.turn_bytes,
             parameters=parameters,
             pay=(await client.get_network_page()).pay,
         )
