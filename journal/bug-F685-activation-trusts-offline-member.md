@@ -11,3 +11,4 @@
 **Cost.** A member that is down needs `--except`, even if it reported earlier. A member that was stopped less than 4 s ago still counts, like one that is downgraded after the activation.
 
 **Test.** `test_activation_ignores_the_report_of_an_offline_member` in `tests/replica/test_upgrades.py`.
+`test_repeated_replica_replacement_revokes_the_lost_generations` polled once as a validator before its activation, and now keeps polling.

@@ -188,3 +188,18 @@ async def test_only_copy_of_the_base_survives_a_misread(network, tmp_path, monke
     flip_bit(path)
     await wait_for_state(network, 0, RecoveryState.CURRENT)
     assert (await network.fetch_raw(0, "/v1/versions/4/weights")).body == path.read_bytes()
+
+
+async def test_backup_uses_the_new_base_if_the_last_entry_deleted_the_old_one(
+    network, tmp_path, monkeypatch
+):
+    expected = await network.fetch_raw(0, "/v1/versions/5/weights")
+    async with serve_directory(tmp_path / "store", monkeypatch) as (_, url):
+        await network.operator.record_archive(Archive(url, 2), 0)
+        await network.operator.record_archive(Archive(url, 4), 0)
+    await wait_for_files(network, 0, range(2, 6), checkpoints=(4,))
+    create_backup(network.replicas.configs[0], tmp_path / "backup")
+    verify_backup(tmp_path / "backup")
+    await network.replicas.replace_disk(0, tmp_path / "backup")
+    await wait_for_state(network, 0, RecoveryState.CURRENT)
+    assert (await network.fetch_raw(0, "/v1/versions/5/weights")).body == expected.body

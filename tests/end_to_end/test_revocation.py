@@ -33,6 +33,7 @@ from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
 from mirelay.simulation.cluster.local import reserve_replicas
 from mirelay.validator.connection import create_validator_client
+from tests.contributor.network import run_in_background
 from tests.end_to_end.test_replacement import replace_stub_validator, start_successor
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import WRITE_COUNTER_FILE
@@ -128,10 +129,17 @@ async def test_repeated_replica_replacement_revokes_the_lost_generations(start_w
     await restore_network(network)
     (network.operator.directory / "issued-replicas.json").unlink(missing_ok=True)
     await network.operator.accept_restore()
-    await poll_as_validator(network.cluster.layout.get_node_directory(Role.VALIDATOR, 0))
-    member = await replace_with_remedy(
-        network.operator, lambda: replace_running_replica(network, 2, "third")
-    )
+    directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
+    await poll_as_validator(directory)
+
+    async def keep_polling():  # An activation needs a recent report.
+        while True:
+            await poll_as_validator(directory)
+
+    async with run_in_background(keep_polling()):
+        member = await replace_with_remedy(
+            network.operator, lambda: replace_running_replica(network, 2, "third")
+        )
     assert member.generation > lost_member.generation
 
 

@@ -139,7 +139,7 @@ def _update_backup(
                 damage = error
             else:
                 _check_successor(backup, previous, log_path, config)
-        blobs, checkpoint_hashes = _replay_log(log_path)
+        blobs, checkpoint_hashes = _replay_log(log_path, (backup, source))
         _copy_checkpoints(checkpoint_hashes, source, backup)
         summary = content.create_summary(blobs, _copy_blobs(blobs, source, backup))
         if damage is not None:
@@ -159,7 +159,7 @@ def verify_backup(backup_directory: Path) -> BackupSummary:
     backup = DataDirectory(backup_directory)
     with _open_backup(backup_directory) as network_id:
         content = _read_log_content(backup.log_path, network_id)
-        blobs, checkpoint_hashes = _replay_log(backup.log_path)
+        blobs, checkpoint_hashes = _replay_log(backup.log_path, (backup,))
         for weights_hash, is_required in checkpoint_hashes.items():
             if _has_checkpoint(backup, weights_hash):
                 continue
@@ -189,7 +189,7 @@ def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSumma
             )
         with _stage_log(backup, target) as log_path:
             content = _read_log_content(log_path, config.network_id)
-            blobs, checkpoint_hashes = _replay_log(log_path, backup)
+            blobs, checkpoint_hashes = _replay_log(log_path, (backup,), backup)
             try:
                 _copy_checkpoints(checkpoint_hashes, backup, target)
                 copied_blob_count = _copy_blobs(blobs, backup, target)
@@ -275,7 +275,7 @@ def _read_commit_index(log_path: Path) -> int:
 
 
 def _replay_log(
-    log_path: Path, restored: DataDirectory | None = None
+    log_path: Path, directories: tuple[DataDirectory, ...], restored: DataDirectory | None = None
 ) -> tuple[list[BlobReference], dict[str, bool]]:
     """Return the blobs that the log needs, and the weights hashes of its base checkpoints.
 
@@ -283,8 +283,10 @@ def _replay_log(
     whether its checkpoint is required.
 
     The stored commit index is a lower bound. An archive entry after it releases nothing here, so
-    the blobs rebuild its boundary. A version after it needs its base checkpoint like any other,
-    except that a `restored` backup without that checkpoint is better than none.
+    the blobs rebuild its boundary. But a replica that has applied it deletes the earlier bases, so
+    the later ones replace them if only those are in `directories`. A version after the commit index
+    needs its base checkpoint like any other, except that a `restored` backup without that
+    checkpoint is better than none.
     """
     retention, uncommitted_names, committed_version = BlobRetention(), [], 0
     commit_index = _read_commit_index(log_path)
@@ -311,19 +313,33 @@ def _replay_log(
     }
     names = [name for name in names if name not in abandoned_names]
     blobs = list(dict.fromkeys(name.blob for name in reversed(names)))
-    archived_count = retention.archived_version_count
-    bases = [
-        item
-        for item in state.versions.iterate_from(archived_count)
-        if is_base_checkpoint(item, archived_count)
-        and (
-            restored is None
-            or item.version <= committed_version
-            or get_snapshot_path(restored.checkpoint_directory, item.weights_hash).exists()
+
+    def list_base_hashes(archived_count: int) -> dict[str, bool]:
+        bases = [
+            item
+            for item in state.versions.iterate_from(archived_count)
+            if is_base_checkpoint(item, archived_count)
+            and (
+                restored is None
+                or item.version <= committed_version
+                or get_snapshot_path(restored.checkpoint_directory, item.weights_hash).exists()
+            )
+        ]
+        required = {item.weights_hash for item in bases if not state.is_optional_checkpoint(item)}
+        return {item.weights_hash: item.weights_hash in required for item in bases}
+
+    def is_complete(weights_hashes: dict[str, bool]) -> bool:
+        return all(
+            any(_has_checkpoint(directory, weights_hash) for directory in directories)
+            for weights_hash, is_required in weights_hashes.items()
+            if is_required
         )
-    ]
-    required = {item.weights_hash for item in bases if not state.is_optional_checkpoint(item)}
-    return blobs, {item.weights_hash: item.weights_hash in required for item in bases}
+
+    hashes = list_base_hashes(retention.archived_version_count)
+    if state.archived_count > retention.archived_version_count and not is_complete(hashes):
+        later_hashes = list_base_hashes(state.archived_count)
+        return blobs, later_hashes if is_complete(later_hashes) else hashes
+    return blobs, hashes
 
 
 def _copy_checkpoints(
