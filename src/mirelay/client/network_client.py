@@ -64,6 +64,7 @@ _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
 # No reply has it. Unlike None, it lets the leader detect a poll that an outage has delayed.
 _UNKNOWN_REVISION = "unknown"
+_REFUND_TIMEOUT_S = 10.0
 
 
 class ByteRange(msgspec.Struct, frozen=True):
@@ -210,6 +211,21 @@ class NetworkClient(BaseClient):
 
     async def get_turn(self, turn_id: int) -> Turn:
         return await self._read(f"/v1/turns/{turn_id}", Turn)
+
+    async def get_turn_after_refund(self, turn_id: int) -> Turn:
+        """If the turn paid a fee for time, first submit the refunds of cut-off replicas."""
+        turn, refunds = await self.get_turn(turn_id), self._transport.signed_refunds
+        for seen_time_ms, message in list(refunds.items()):
+            if turn.submission or not (turn.settlement and turn.settlement.forfeited):
+                break
+            if seen_time_ms > turn.settlement.time_ms:  # It and the others are of later turns.
+                break
+            refunds.pop(seen_time_ms, None)
+            # The ledger refuses one of another turn, and one that its replica has claimed.
+            with contextlib.suppress(RequestError, NetworkUnavailableError):
+                await self.submit_signed(message, timeout_s=_REFUND_TIMEOUT_S)
+            turn = await self.get_turn(turn_id)
+        return turn
 
     async def get_receipt(self, request_id: str) -> Receipt:
         return await self._read(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
