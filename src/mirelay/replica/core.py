@@ -102,6 +102,7 @@ class ReplicaCore:
         self._ledger: Ledger | None = None
         self._entry_reader = EntryReader(node.get_entries)
         self._applied_term = 0
+        self._led_term = 0  # The last term in which this process was the leader.
         # The first request that a leader sent after it had received a message from this process.
         self._first_request: AppendRequest | None = None
         self._append_filter = AppendFilter(inventory)
@@ -208,6 +209,8 @@ class ReplicaCore:
         if isinstance(message, TransferRequest) and message.term == node.term:
             self._transfer_request = message
         if isinstance(message, AppendRequest) and message.term >= node.term:
+            if (message.term, message.source) != (node.term, node.leader_id):
+                self._discard_peer_releases(message.commit_index)
             if self._first_request is None and node.boot_nonce in message.nonce_vector:
                 self._first_request = message
             if message.entries:
@@ -230,15 +233,25 @@ class ReplicaCore:
     ) -> None:
         """Record the `get_release_index` of a peer that lacks `blob`.
 
-        A leader has every blob or its release. Another peer may hold a history that was abandoned.
+        A leader has every blob or its release. Another peer may hold a history that was abandoned,
+        so its release only permits an election, and admits no entry to the log.
         """
         self._abandonment.record_absence(peer_id, blob.hash)
-        if self.node.leader_id in (peer_id, None):
+        leader_id = self.node.leader_id
+        if leader_id == peer_id or (leader_id is None and self.inventory.is_missing(blob.hash)):
             was_needed = self.is_blob_needed(blob)
             self.inventory.record_peer_release(blob.hash, release_index)
             if was_needed and not self.is_blob_needed(blob):
                 self.node.raise_release_index(release_index)
-            self._resume_appending(now_ms)
+            if leader_id is None:
+                self._update_acknowledgment_limit()
+            else:
+                self._resume_appending(now_ms)
+
+    def _discard_peer_releases(self, leader_index: int) -> None:
+        """A release beyond a new leader's log can be of another history, and would not expire."""
+        self.inventory.discard_peer_releases(leader_index)
+        self._settle_blobs()
 
     def _resume_appending(self, now_ms: int) -> None:
         self._update_acknowledgment_limit()
@@ -279,6 +292,9 @@ class ReplicaCore:
         if not is_tick_deferred:
             self.node.tick(now_ms)
         self._append_filter.discard_stale_request(self.node.term)
+        if self.node.is_leader and self._led_term != self.node.term:
+            self._led_term = self.node.term
+            self._discard_peer_releases(self.node.last_index)
         entries = self._apply_committed_entries()
         if self._ledger is not None:
             max_upload_bytes = self._ledger.state.parameters.max_upload_bytes

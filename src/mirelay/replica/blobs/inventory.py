@@ -138,6 +138,14 @@ class BlobInventory:
             heapq.heappush(self._peer_release_heap, (release_index, blob_hash))
             self._update_missing(blob_hash)
 
+    def discard_peer_releases(self, max_index: int) -> None:
+        """Wait again for each blob whose peer release is above `max_index`."""
+        releases = self._peer_releases
+        self._peer_releases = {key: index for key, index in releases.items() if index <= max_index}
+        self._peer_release_heap = sorted((index, key) for key, index in self._peer_releases.items())
+        for blob_hash in sorted(releases.keys() - self._peer_releases.keys()):
+            self._update_missing(blob_hash)
+
     def record_stored(self, blob: BlobReference) -> None:
         """Call this only after the blob is verified and fsynced."""
         self._stored_sizes[blob.hash] = blob.size_bytes
