@@ -30,6 +30,12 @@ from mirelay.operator.layout import (
     load_invite,
     save_invite,
 )
+from mirelay.operator.minimum_turn import (
+    check_minimum_turn,
+    extend_turn_timeout,
+    get_shortest_deadline_ms,
+    load_minimum_turn_ms,
+)
 from mirelay.operator.parameter_rules import (
     check_gate_timeout,
     check_parameter_rules,
@@ -276,6 +282,8 @@ class Operator:
             or parameters.interval_ms > previous.interval_ms
         ):
             check_gate_timeout(parameters)
+        if get_shortest_deadline_ms(parameters) < get_shortest_deadline_ms(previous):
+            check_minimum_turn(parameters, load_minimum_turn_ms(self.directory))
         request = ChangeParameters(revision + 1, parameters, explanation)
         receipt = await self._submit_request(request)
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
@@ -288,7 +296,8 @@ class Operator:
             derive_durations(turn_ms, parameters.pipeline_depth)["turn_timeout_ms"],
             turn_ms + compute_min_slack_ms(config.turn_bytes, config.uplink_mbit_s),
         )
-        return msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
+        parameters = msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
+        return extend_turn_timeout(parameters, load_minimum_turn_ms(self.directory))
 
     async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
         return await self._submit_request(ChangeRecipe(revision, record, explanation))
