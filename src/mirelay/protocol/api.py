@@ -147,6 +147,7 @@ class ReplicaStatus(Message, frozen=True):
     logged_keys: tuple[str, ...] = ()  # Of the newest replaced replicas, even before the commit.
     is_replacement_lost: bool = False  # Whether its ledger lacks its own generation.
     has_history_conflict: bool = False  # With a leader's log. `repair_error` has the remedies.
+    internal_url: str | None = None  # Its own, which a restored ledger may lack.
 
 
 class ValidatorStatus(Message, frozen=True):
