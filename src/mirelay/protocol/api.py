@@ -17,6 +17,7 @@ INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer ref
 REPLACEMENTS_HEADER = "Mirelay-Replacements"
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
 PRIORITY_HEADER = "Mirelay-Priority"  # Request: the `priority_token` of the last presence reply.
+PACED_RATE_HEADER = "Mirelay-Paced-Rate"  # Response: the bytes per second that a download may get.
 # Response to a poll that reached no leader: a signed `RefundFee`, which the client may submit.
 REFUND_HEADER = "Mirelay-Refund"
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
