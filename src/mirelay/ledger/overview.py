@@ -4,6 +4,8 @@ import bisect
 import itertools
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from mirelay.ledger.rules.refusal_rates import has_excess_refusals
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
@@ -14,6 +16,7 @@ from mirelay.protocol.records import Outcome, Turn, Version
 _RECENT_TURN_COUNT = 16
 _SEARCHED_TURN_COUNT = 200
 _REJECTED_TURN_COUNT = 4
+_ACCEPTED_TURN_COUNT = 8  # Of the open ones. A long challenge window can hold thousands.
 _MIN_GATE_TIMEOUT_COUNT = 3
 
 
@@ -91,10 +94,15 @@ def create_ledger_overview(state: LedgerState, lineage: LineageIndex) -> LedgerO
         for turn in (*turns[:_RECENT_TURN_COUNT], *state.open_turns)
         if turn.version is not None and turn.version not in lineage
     }
+    status = create_network_status(state)
+    accepted_ids = [turn.turn_id for turn in status.open_turns if turn.version is not None]
+    omitted_ids = set(accepted_ids[:-_ACCEPTED_TURN_COUNT])
+    open_turns = tuple(turn for turn in status.open_turns if turn.turn_id not in omitted_ids)
     return LedgerOverview(
-        status=create_network_status(state),
+        status=replace(status, open_turns=open_turns),
         recent_turns=tuple(turns[:_RECENT_TURN_COUNT]),
         rejected_turns=tuple(itertools.islice(rejected_turns, _REJECTED_TURN_COUNT)),
         evaluations=tuple(state.evaluations),
         undone_turn_ids=tuple(sorted(undone_turn_ids)),
+        omitted_turn_count=len(omitted_ids),
     )

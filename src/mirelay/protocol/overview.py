@@ -7,11 +7,12 @@ from mirelay.protocol.types import Message
 
 
 class LedgerOverview(Message, frozen=True):
-    status: NetworkStatus
+    status: NetworkStatus  # Of the accepted turns, its `open_turns` has only the newest.
     recent_turns: tuple[Turn, ...]  # Newest first.
     rejected_turns: tuple[Turn, ...]  # Recent rejected and overturned turns, newest first.
     evaluations: tuple[Evaluation, ...]  # Of the lineage, oldest first.
     undone_turn_ids: tuple[int, ...]  # Recent and open turns whose version left the lineage.
+    omitted_turn_count: int = 0  # The accepted turns that `status.open_turns` lacks.
 
 
 class WaitEstimate(Message, frozen=True):

@@ -15,7 +15,6 @@ import {
   formatWait,
 } from "./elements.js";
 
-const MAX_WINDOW_COUNT = 8;
 const TONES = {
   training: "active",
   submitted: "active",
@@ -157,7 +156,7 @@ export function createWindows(ledger, { scheduler, stall }) {
   const turns = status.open_turns.filter((turn) => turn.version !== null).reverse();
   if (!turns.length) return [createNote("Every accepted turn is settled.")];
   const timeMs = getLedgerTime({ ledger, scheduler });
-  const rows = turns.slice(0, MAX_WINDOW_COUNT).map((turn) => [
+  const rows = turns.map((turn) => [
     createVersionLabel(turn.version, ledger.undone_turn_ids.includes(turn.turn_id)),
     createAccountLink(turn.account_id),
     turn.audit ? formatNumber(turn.audit.reward) : "in audit",
@@ -166,7 +165,7 @@ export function createWindows(ledger, { scheduler, stall }) {
       : formatCountdown(turn.window_end_ms - timeMs, stall),
   ]);
   const table = createTable(["Version", "Account", "Reward", "Closes in"], rows);
-  const omittedCount = turns.length - rows.length;
+  const omittedCount = ledger.omitted_turn_count;
   return omittedCount ? [table, createNote(`Older ones: ${formatNumber(omittedCount)}.`)] : [table];
 }
 
