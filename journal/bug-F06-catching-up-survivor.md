@@ -47,6 +47,8 @@ reported no missing blob. The replica abandoned the segments of every open submi
   a confirmation, which needs the lost segments; its timeout; and the closure of the network. The first two cost at least the fee
   of a refusal, so the timeout takes nothing that the turn could have kept. Only the deposit returns later, after two gate timeouts,
   unless the operator activates version 3. Advancing ledger time instead would shorten the windows of other turns.
+  A second, model-run reading of every caller of `close_turn` confirmed that, with one correction: the ledger accepts a confirmation without a finding whether or not its validator
+  had the segments. Such a report would return the deposit earlier. It would still charge the fee, and record a test that never ran.
 
 The tests are `test_refused_turn_is_voided_if_its_segment_is_abandoned`, whose case for rules version 2 is expected to fail, and
 `tests/ledger/test_voided_refusals.py`.

@@ -42,3 +42,6 @@ A wait that is independent of N needs calls in proportion to N. That was built: 
 | The same with 1,000 Mbit/s | 99 s | 99 s |
 
 It keeps an honest network with modest links from starting, and lets a group fill the leader's step of 20 ms, so it was not kept. Calling devices that claim the head would pass the test, and help no stock newcomer.
+
+The delay is finite. In the open test's setting, the newcomer behind 600 idle devices got its turn after 34, 50 and 55 intervals on three seeds. The same 600 tickets would take 600 intervals for one honest turn each.
+A waiting device could download the head without a call, and then be called for holding it. That was not built: every waiting laptop would download the model whenever the chain is idle.

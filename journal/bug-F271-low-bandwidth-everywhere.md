@@ -28,4 +28,8 @@ and honest holders paid 100. A refusal now counts as no answer, and the leader's
 **Impossible for a bottleneck that only clients cross,** such as the uplink of a site with all replicas. Every replica then receives the same bytes at the same times as from a holder
 who throttles her link. Other contributors could testify, but they may be her accomplices. One history must be free, and the other must pay.
 
+**Tried for that remainder.** A turn was voided if its upload had progressed within the last lease. On the real scheduler the open test passed, and a staller who declared one byte each second paid 0 instead of 100.
+Other devices transfer nothing while a holder is late, so the leader has no comparison. It could ask them for probes, and let one fast device refute the excuse, as for round trips.
+That was not built: released clients would not answer, and one accomplice would then excuse every stall.
+
 **Tests.** `tests/replica/serving/test_bandwidth_probe.py`. `scheduling/test_fee_attribution.py::test_upload_that_every_replica_receives_slowly_costs_nothing` has the remaining history, and is expected to fail.

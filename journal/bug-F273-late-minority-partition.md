@@ -32,7 +32,20 @@ The record is now a file, written within 0.25 s of a change, and a recovering re
 That can refund an earlier stall of the same partition, which a timely poll would have refunded as well. A staller who polls a recovering replica is now refunded too.
 `test_fee_returns_after_restarts_of_the_follower` fails without the change.
 
-**Still open.** The fee stands if the follower never returns.
+**A follower that never returns.** This was thought impossible to fix, because the rest of the network has the inputs of a dead follower and a dropout. But the holder has one more: the follower's answer.
+It now carries the signed `refund_fee` in the header `Mirelay-Refund`, and `contribute` submits that before it prints a receipt with a fee for time.
+The request's time is that of the leader's priority token, which the poll must carry. With `seen_time_ms`, an account could collect refunds for all its future stalls in one election.
+With a stock contributor and a follower that was killed for good, the turn paid 10 and got it back, and the first receipt already said so.
 
-**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. `tests/ledger/test_refunds.py` covers the rule.
-`scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns, and is expected to fail.
+That costs a token in each poll of a called device, and its verification. It also widens the staller's gain: a poll of a cut-off replica now excuses its turn however late that ends,
+or a turn assigned within a lease of the token. A replica that stays cut off from its peers, but not from clients, makes stalls free until the operator stops or replaces it.
+
+**Refusing instead of forwarding.** A review suspected that a follower without a connection to its leader harms holders when that link only reconnects or is slow.
+Two stock contributors reached only that follower, for 40 s in each case: its connections were reset every 1 or 0.3 s, delayed by 0.15 or 0.4 s for each read, delayed and reset,
+or refused for new connections. No turn paid a fee for time or was voided, and each case accepted 2 to 9 versions, against 4 without a fault, on a busy machine. Three leader changes cost no turn either.
+
+**Still open.** The fee stands if the follower never returns with its disk, and the holder submits no refund: her client is of an earlier release or exits first, or the operator has replaced the follower by then.
+
+**Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. Its two tests of the client's refund fail without the header.
+`tests/ledger/test_refunds.py` covers the rule.
+`scheduling/test_fee_attribution.py::test_holder_who_joins_a_minority_after_a_lease_pays_nothing` has a follower that never returns and a client that submits no refund, and is expected to fail.

@@ -1,18 +1,21 @@
 """A follower loses its peers. Later, the holder's heartbeats reach only that follower."""
 
 import itertools
+import json
 from contextlib import AsyncExitStack, ExitStack
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import msgspec
 import pytest
 
-from mirelay.protocol.api import Presence
+from mirelay.protocol.api import PRIORITY_HEADER, REFUND_HEADER, Presence
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.simulation.faults.links import Link
 from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
 from tests.support.networks import INITIAL_BALANCE
@@ -45,6 +48,11 @@ async def poll_follower(network, follower_id, contributor, turn, code=ErrorCode.
     assert response.decode_error().code is code
 
 
+async def wait_until_closed(client, turn):
+    """`wait_for_settlement` would also wait for the replica that is cut off."""
+    return await wait_until(lambda: client.get_turn(turn.turn_id), lambda item: item.settlement)
+
+
 async def lose_turn(network, holder, follower_id=None, code=ErrorCode.NOT_LEADER):
     """Return a turn that has paid a fee. With `follower_id`, its last heartbeat goes there."""
     while True:  # A loaded machine can delay the other device, which excuses the turn.
@@ -52,9 +60,7 @@ async def lose_turn(network, holder, follower_id=None, code=ErrorCode.NOT_LEADER
         await holder.stop_polling()
         if follower_id is not None:
             await poll_follower(network, follower_id, holder, turn, code)
-        turn = await wait_until(
-            lambda turn=turn: holder.client.get_turn(turn.turn_id), lambda turn: turn.settlement
-        )
+        turn = await wait_until_closed(holder.client, turn)
         if turn.settlement.forfeited:
             return turn
 
@@ -166,3 +172,70 @@ async def test_turn_that_closed_just_before_the_partition_keeps_its_fee(start_ne
             turn = await lose_turn(network, holder, follower_id)  # Its refund is requested last.
         await require_refund(network, turn)
         assert await network.client.get_turn(lost_turn.turn_id) == lost_turn
+
+
+async def add_linked_contributor(network, stack):
+    """Return a contributor, and the proxy through which it reaches each replica."""
+    links = [Link("client", "replica", url, lambda *_: None) for url in network.invite.urls]
+    for link in links:
+        await link.start()
+        stack.push_async_callback(link.close)
+    invite = msgspec.structs.replace(network.invite, urls=tuple(link.url for link in links))
+    with patch.object(network, "invite", invite):
+        return await network.add_contributor(), links
+
+
+@pytest.mark.timeout(300)
+async def test_client_claims_the_fee_if_the_follower_never_returns(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        holder, client_links = await add_linked_contributor(network, stack)
+        bystander = await network.add_contributor()
+        bystander.start_polling()
+        follower_id = await cut_off_follower(network, links, stack)
+        await lose_turn(network, holder)  # So that more than a lease passes.
+        settlement = None
+        while not (settlement and settlement.forfeited):  # As in `lose_turn`.
+            turn = await holder.start_turn()
+            await bystander.client.get_head(min_index=holder.client.index)
+            with ExitStack() as partition:
+                for link in client_links[:follower_id] + client_links[follower_id + 1 :]:
+                    partition.enter_context(link.block_traffic())
+                settlement = (await wait_until_closed(bystander.client, turn)).settlement
+                await holder.stop_polling()
+        kill_replicas(network, [follower_id])
+        await network.synchronize()
+        turn = await holder.client.get_turn_after_refund(turn.turn_id)
+        assert (turn.settlement.outcome, turn.settlement.forfeited) == ("abandoned", 0)
+        await network.audit_ledger()
+
+
+async def test_refund_for_the_client_needs_its_own_token_and_has_that_time(start_network):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    holder, other = [await network.add_contributor() for _ in range(2)]
+    turn = await holder.start_turn()
+    await holder.stop_polling()
+    follower_id = (await network.cluster.wait_until_serving() + 1) % 3
+    await network.fetch_raw(follower_id, "/v1/status")
+    kill_replicas(network, {0, 1, 2} - {follower_id})
+    await wait_until(
+        lambda: network.client.get_replica_status(follower_id), lambda item: item.leader_id is None
+    )
+
+    async def fetch_refund(key, headers):
+        presence = Presence("device", 0, turn.parent_hash, seen_time_ms=10**9)
+        data = msgspec.json.encode(key.sign(network.invite.network_id, Purpose.PRESENCE, presence))
+        url = network.invite.urls[follower_id] + "/v1/presence"
+        context = create_client_context(network.invite.ca_pem)
+        async with network.http.post(url, data=data, headers=headers, ssl=context) as response:
+            assert response.status == ErrorCode.NOT_LEADER.http_status
+            return response.headers.get(REFUND_HEADER)
+
+    headers = {PRIORITY_HEADER: holder.reply.priority_token}
+    assert await fetch_refund(holder.key, {}) is None
+    assert await fetch_refund(other.key, headers) is None
+    payload = json.loads(json.loads(await fetch_refund(holder.key, headers))["payload"])
+    assert payload["account_id"] == holder.account_id
+    assert payload["seen_time_ms"] == holder.reply.time_ms
+    start_replicas(network, {0, 1, 2} - {follower_id})

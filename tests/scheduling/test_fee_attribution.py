@@ -47,7 +47,7 @@ def test_upload_that_every_replica_receives_slowly_costs_nothing():
     assert harness.outcome == VOIDED
 
 
-@mark_open_bug("F273: a follower that restarts or never returns requests no refund")
+@mark_open_bug("F273: neither a lost follower nor a client that has exited requests a refund")
 def test_holder_who_joins_a_minority_after_a_lease_pays_nothing():
     harness = PartitionHarness()
     harness.run_with(200, ALL_FOLLOWERS, is_holder_polling=True)
