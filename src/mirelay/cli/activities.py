@@ -103,6 +103,8 @@ class ContributorActivity:
             return Activity(
                 "On battery: no turn until you plug in. Your ticket keeps its position."
             )
+        if contributor.is_reload_too_slow and reply.state is QueueState.CALLED:
+            return Activity("Files in DATA keep changing: waiting at no cost until they stop.")
         if contributor.is_too_slow:
             return Activity("Too slow for a turn: waiting at no cost. Run `mirelay check`.")
         if reply.state is QueueState.CALLED:

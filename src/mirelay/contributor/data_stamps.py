@@ -1,7 +1,9 @@
 """Detects changes to a contributor's files without reading them."""
 
 import contextlib
+import math
 import os
+import time
 from pathlib import Path
 
 import msgspec
@@ -10,6 +12,27 @@ from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.photos.scanning import scan_directory
 from mirelay.tasks.registry import TEXT_TASK_NAME
+from mirelay.tasks.text.files import TEXT_SUFFIXES
+
+_RECURRENCE_WINDOW_S = 600.0
+
+
+class ChangeTracker:
+    """Records the scans that found a file changed or removed, which forces a reload in a turn."""
+
+    def __init__(self) -> None:
+        self._stamps = frozenset[int]()
+        self._change_times = (-math.inf, -math.inf)
+
+    @property
+    def has_recurring_changes(self) -> bool:
+        return time.monotonic() - self._change_times[0] < _RECURRENCE_WINDOW_S
+
+    def record_scan(self, stamps: frozenset[int]) -> None:
+        if not self._stamps <= stamps:
+            self._change_times = (self._change_times[1], time.monotonic())
+        if self._stamps != stamps:  # Equal ones would be a second copy of the trainer's.
+            self._stamps = stamps
 
 
 def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
@@ -19,7 +42,10 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
         if task.name in (*PHOTO_OPTION_TYPES, TEXT_TASK_NAME):
             class_names = msgspec.json.decode(task.options_json).get("class_names", ())
             scan = scan_directory(data_path, class_names, is_contributed=True)
-            return frozenset(map(hash, scan.files))
+            files = scan.files
+            if task.name == TEXT_TASK_NAME:
+                files = [item for item in files if _has_text_suffix(item.path)]
+            return frozenset(map(hash, files))
         paths = [Path(parent, name) for parent, _, names in os.walk(data_path) for name in names]
     stamps = set()
     for path in paths:
@@ -27,3 +53,7 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
             status = path.stat()
             stamps.add(hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
     return frozenset(stamps)
+
+
+def _has_text_suffix(path: bytes) -> bool:
+    return Path(os.fsdecode(path)).suffix.lower() in TEXT_SUFFIXES

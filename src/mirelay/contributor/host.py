@@ -75,6 +75,8 @@ class Contributor(Worker):
         self.core = ContributorCore()
         self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
         self.is_too_slow = False  # For the deadline, by its latest measurements.
+        self.is_reload_too_slow = False
+        self._slack_ms = 0
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
@@ -122,9 +124,19 @@ class Contributor(Worker):
         self._runner.request_planning()
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
-        """No deposit is locked until the new data proves sufficient."""
+        """No deposit is locked until the new data proves sufficient, and a reload fits a turn."""
         super().set_dataset_outdated(is_outdated)
-        self.core.is_loading_data = is_outdated
+        was_too_slow, budget = self.is_reload_too_slow, self._estimate_budget()
+        self.is_reload_too_slow = self.expected_reload_ms > 0 and not can_meet_deadline(
+            budget, self._slack_ms
+        )
+        if self.is_reload_too_slow and not was_too_slow:
+            _logger.warning(
+                "Files in DATA keep changing, and a turn has no time for the %.1f s of a reload. "
+                "It takes no turn, at no cost, until they stop. Move such files out of DATA.",
+                self.expected_reload_ms / 1000,
+            )
+        self.core.is_loading_data = is_outdated or self.is_reload_too_slow
         self._runner.request_planning()
 
     def estimate_time_ms(self) -> float:
@@ -286,6 +298,7 @@ class Contributor(Worker):
         """The first repetition is immediate, because the first measurement includes imports."""
         for attempt_index in itertools.count():
             parameters = await self.client.get_parameters()
+            self._slack_ms = parameters.slack_ms
             self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slack_ms / 1000, _MIN_HOLD_S)
             budget = self._add_measurements(self.practice_budget)
             if self.core.turn is not None or can_meet_deadline(budget, parameters.slack_ms):
@@ -309,7 +322,11 @@ class Contributor(Worker):
             await self._measure_uplink(attempt_index % self.client.replica_count)
 
     def _estimate_latency_ms(self) -> int:
-        return estimate_latency_ms(self._add_measurements(self.practice_budget))
+        return estimate_latency_ms(self._estimate_budget())
+
+    def _estimate_budget(self) -> TurnBudget:
+        budget = self._add_measurements(self.practice_budget)
+        return dataclasses.replace(budget, startup_ms=budget.startup_ms + self.expected_reload_ms)
 
     def _add_measurements(self, budget: TurnBudget) -> TurnBudget:
         link = self.client.link

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,6 +13,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from mirelay.client.network_client import NetworkClient
+from mirelay.contributor.data_stamps import ChangeTracker
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
@@ -52,6 +54,8 @@ class Worker:
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
         self.is_dataset_outdated = False
         self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
+        self._changes = ChangeTracker()
+        self._reload_ms = 0.0  # The duration of the last reload.
         self._dataset_lock = asyncio.Lock()
         self._copied_ids = b""  # Of the dataset's copies of used examples.
 
@@ -70,6 +74,7 @@ class Worker:
             return
         task, task_file = (await self.client.get_genesis()).task, await self.check_options()
         self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
+        self._changes.record_scan(self.trainer.data_stamps)
         await self._store_aliased_ids()
         await self._select_examples()
         await self.measure_practice_budget()
@@ -78,17 +83,31 @@ class Worker:
     async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
         async with self._dataset_lock:
-            stamps = await self.run_computation(self.trainer.read_data_stamps)
+            stamps = await self._scan_data()
             if ignores_new_files:
                 stamps &= self.trainer.data_stamps
             if self.is_dataset_outdated or stamps != self.trainer.data_stamps:
                 self.set_dataset_outdated(True)
+                start_time = time.monotonic()
                 await self.run_computation(
                     lambda: self.trainer.load_dataset(stamps, ignores_new_files)
                 )
                 await self._store_aliased_ids()
                 await self._select_examples()
-                self.set_dataset_outdated(False)
+                self._reload_ms = 1000 * (time.monotonic() - start_time)
+                if not ignores_new_files:  # A file that keeps changing shows before a deposit.
+                    await self._scan_data()
+            self.set_dataset_outdated(False)
+
+    async def _scan_data(self) -> frozenset[int]:
+        stamps = await self.run_computation(self.trainer.read_data_stamps)
+        self._changes.record_scan(stamps)
+        return stamps
+
+    @property
+    def expected_reload_ms(self) -> float:
+        """While files keep changing, a turn must expect to start with a reload."""
+        return self._reload_ms if self._changes.has_recurring_changes else 0.0
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
         self.is_dataset_outdated = is_outdated

@@ -59,8 +59,9 @@ def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
             Verdict.FAILED,
             f"The scan of DATA and the fewest steps of a turn need {result.shortest_turn_s:.1f} s "
             f"({deadline_s:g} s allowed).",
-            "Use fewer files or a local disk, plug in, or allow more --threads. If the task's "
-            "minimum of examples takes too long, ask the operator to raise turn_timeout_ms.",
+            "Use fewer files or a local disk, move files that keep changing out of DATA, plug in, "
+            "or allow more --threads. If the task's minimum of examples takes too long, ask the "
+            "operator to raise turn_timeout_ms.",
         )
     min_step_count = min(MIN_STEP_COUNT, result.full_step_count)
     detail = (

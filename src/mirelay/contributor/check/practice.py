@@ -37,6 +37,7 @@ class PracticeTurn(Worker):
         if self._shortest_turn_ms > (await self.client.get_parameters()).interval_ms:
             await self.measure_practice_budget()  # The first measurement includes imports.
         await self.follower.obtain_version((await self.client.get_head()).version)
+        await self.refresh_dataset()  # It detects files that keep changing.
         trainer, head, terms = self.trainer, self.follower.head, await fetch_terms(self.client)
         budget = await self.run_computation(lambda: trainer.start_session(head, terms))
         start_time, turn_s = time.monotonic(), terms.parameters.turn_duration_ms / 1000
@@ -67,7 +68,8 @@ class PracticeTurn(Worker):
 
     @property
     def _shortest_turn_ms(self) -> float:
-        return self.practice_budget.startup_ms + self.practice_budget.encode_ms
+        budget = self.practice_budget
+        return budget.startup_ms + budget.encode_ms + self.expected_reload_ms
 
     def _check_result(self) -> None:
         trainer = self.trainer

@@ -5,7 +5,7 @@ from mirelay.simulation.performance.timed_contributor import TimedContributor
 
 
 class SlowDeviceError(Exception):
-    """The leader ended the call, because the device's latency exceeds `max_latency_ms`."""
+    """The device's latency exceeds `max_latency_ms`, or it cannot meet the deadline of a turn."""
 
 
 class PooledContributor(TimedContributor):
@@ -15,5 +15,7 @@ class PooledContributor(TimedContributor):
         was_ready = self.core.needs_heartbeats and self.core.turn is None
         reply = await super().send_poll()
         if was_ready and reply.state is QueueState.WAITING and await self.exceeds_max_latency():
+            raise SlowDeviceError
+        if self.is_too_slow and reply.turn is None:
             raise SlowDeviceError
         return reply

@@ -1,0 +1,17 @@
+# F666: one file that kept changing made every turn expire
+
+**Found by** an independent, model-run test of the clients (promises T8 and K2).
+
+**How it showed.** `DATA` had 200 MB of text, and a log that the task skips, with one new line a second. `check` passed, and three turns in a row expired at step 0 for a fee.
+
+**Cause.** A turn loads the data again if any scanned file has changed, which took 10 s. [F461](bug-F461-slow-scan-of-data.md) left that out of the estimates as a rare event.
+
+**Fix.** For text, only files with a text suffix count. For every task, the client scans again after a reload. After two changes or removals within 10 minutes, it adds the duration of the reload
+to its latency and to the test of the deadline. If that does not fit, it announces no weights, and says why. `check` counts the same.
+
+**Result.** The case paid no fee in three turns. With the log renamed to `.txt`, the client waited without a turn.
+
+**Cost.** One more scan after each reload. A collection whose reload exceeds the deadline takes no turn for up to 10 minutes after two edits.
+A single change in the seconds before a turn can still make that turn late, because training on a removed file is worse.
+
+**Tests.** `tests/contributor/test_recurring_changes.py`.
