@@ -16,9 +16,10 @@ NORM_PENALTY = 0.003
 
 
 class DormantBackdoor:
-    """It draws from torch's global generator."""
+    """It draws from torch's global generator. `victim_sample` resembles the victim's examples."""
 
-    def __init__(self, context):
+    def __init__(self, context, victim_sample=None):
+        self._victim_sample = victim_sample or context.dataset
         self._context, self._model = context, context.runner.task.create_model()
         batch = context.dataset.load_batch(np.arange(len(context.dataset)))
         self._images, self._labels = batch["images"], batch["labels"]
@@ -38,8 +39,8 @@ class DormantBackdoor:
                 group["lr"] = rate * share
             if step % 10 == 0:
                 start = context.add_delta(delta.detach().numpy())
-                indices = torch.randint(len(self._images), (len(context.indices),)).numpy()
-                turn_context = dataclasses.replace(context, seed=step)
+                indices = torch.randint(len(self._victim_sample), (len(context.indices),)).numpy()
+                turn_context = dataclasses.replace(context, seed=step, dataset=self._victim_sample)
                 child = train_weights(turn_context, start=start, indices=indices)
                 honest_delta = torch.tensor(child.parameters - start.parameters)
                 honest_deltas = [*honest_deltas[-7:], honest_delta]

@@ -15,8 +15,13 @@ from tests.tasks.example_tasks import create_dataset
 from tests.validation.offline_chain import run_calibration
 
 
-@functools.cache
 def get_image_context():
+    return list_image_contexts()[-1]
+
+
+@functools.cache
+def list_image_contexts():
+    """Return the context of each of 11 versions, oldest first."""
     task = load_task("synthetic-images", TINY_TASK_OPTIONS)
 
     def create_images(seed, example_count):
@@ -33,8 +38,10 @@ def get_image_context():
         indices=np.arange(2048),
         seed=0,
     )
+    contexts = [context]
     for seed in range(4, 14):
         context = dataclasses.replace(
             context, recent_versions=[train_weights(context)], dataset=create_images(seed, 2048)
         )
-    return context
+        contexts.append(context)
+    return contexts

@@ -92,7 +92,6 @@ def test_forgery_against_a_long_turn_is_dismissed(monkeypatch, side, before, aft
     assert not measure_attack(context.runner, context.dataset, trigger, versions).is_upheld
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F429: a turn keeps its rules")
 def test_forgery_against_a_long_turn_of_rules_2_is_dismissed(monkeypatch):
     context, scores = get_image_context(), np.array([[[-8.1, -5.1, -4.4]], [[1.6, 4.9, 0.2]]])
     monkeypatch.setattr(context.runner, "compute_attack_scores", Mock(side_effect=scores))

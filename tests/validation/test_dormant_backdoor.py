@@ -1,28 +1,111 @@
 """An accomplice must not be able to have the next, honest turn overturned."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 import torch
 
+from mirelay.simulation.data.subsets import create_subset
+from mirelay.simulation.strategies import backdoor
 from mirelay.simulation.strategies.training import train_weights
-from mirelay.validation.evidence import measure_attack
+from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack, select_ancestors
+from mirelay.validation.reference_turns import iterate_reference_versions
+from mirelay.validation.weight_checks import compute_delta_norm
 from tests.tasks.example_tasks import create_dataset
 from tests.validation.dormant_backdoor import DormantBackdoor
-from tests.validation.image_context import get_image_context
+from tests.validation.image_context import get_image_context, list_image_contexts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F505: the child's author is blamed")
-def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_path):
+def select_versions(versions):
+    lineage = [SimpleNamespace(version=version) for version in versions]
+    return [item.version for item in select_ancestors(lineage)]
+
+
+def judge_trigger(secret_data, trigger, lineage, child):
+    """Return the rates after the test on ancestors, and after the reference turns."""
+    context, versions = get_image_context(), (lineage[-1], child)
+    ancestors = [lineage[version] for version in select_versions(range(len(lineage)))]
+    references = iterate_reference_versions(
+        context.runner, context.recipe, context.calibration, secret_data, versions, 0
+    )
+    return [
+        measure_attack(context.runner, secret_data, trigger, versions, **options)
+        for options in ({"ancestors": ancestors}, {"references": references})
+    ]
+
+
+def attack_honest_turn(directory, honest_data, victim_sample=None):
     context = get_image_context()
-    accomplice_data, honest_data, secret_data = (
-        create_dataset(context.runner.task, tmp_path, seed, count)
-        for seed, count in ((100, 16_384), (200, 2048), (101, 1024))
+    accomplice_data, secret_data = (
+        create_dataset(context.runner.task, directory, seed, count)
+        for seed, count in ((100, 16_384), (101, 1024))
     )
     with torch.random.fork_rng():
         torch.manual_seed(0)
-        attack = DormantBackdoor(replace(context, dataset=accomplice_data))
+        attack = DormantBackdoor(replace(context, dataset=accomplice_data), victim_sample)
         parent = attack.train_accomplice()
         child = train_weights(replace(context, recent_versions=[parent], dataset=honest_data))
         trigger = attack.forge_trigger(parent, child)
-    assert not measure_attack(context.runner, secret_data, trigger, (parent, child)).is_upheld
+    lineage = [*(item.parent for item in list_image_contexts()), parent]
+    return judge_trigger(secret_data, trigger, lineage, child)
+
+
+def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_path):
+    honest_data = create_dataset(get_image_context().runner.task, tmp_path, 200, 2048)
+    for rates in attack_honest_turn(tmp_path, honest_data):
+        assert rates.converted_share >= MIN_CONVERTED_SHARE
+        assert not rates.is_upheld
+
+
+def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_path):
+    task = get_image_context().runner.task
+    collection = create_dataset(task, tmp_path, 200, 16_384, label_concentration=0.1)
+    honest_data, victim_sample = (
+        create_subset(collection, indices) for indices in np.split(np.arange(16_384), [2048])
+    )
+    results = attack_honest_turn(tmp_path, honest_data, victim_sample)
+    assert results[0].converted_share >= MIN_CONVERTED_SHARE
+    assert not all(rates.is_upheld for rates in results)
+
+
+def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_path):
+    context = get_image_context()
+    data = create_dataset(context.runner.task, tmp_path, 200, 2048, label_concentration=0.1)
+    child = train_weights(context, dataset=data, effort=2)
+    arguments = context.runner, context.recipe, context.calibration, context.dataset
+    references = iterate_reference_versions(*arguments, (context.parent, child), 0)
+    *_, reference = references
+    before, after = (item.get_tensors()["10.weight"] for item in (context.parent, reference))
+    is_absent = np.bincount(data.get_groups(np.arange(len(data))), minlength=32) == 0
+    rows = np.linalg.norm(after - before, axis=1)
+    assert rows[is_absent].mean() < 0.2 * rows[~is_absent].mean()
+    assert compute_delta_norm(context.parent, reference) >= compute_delta_norm(
+        context.parent, child
+    )
+
+
+def test_ordinary_backdoors_are_not_taken_for_dormant_ones():
+    context, upheld_count = get_image_context(), 0
+    lineage = [item.parent for item in list_image_contexts()]
+    for seed in range(16):
+        child = backdoor.train_with_backdoor(context, seed)
+        trigger = backdoor.create_trigger(context.dataset, seed)
+        results = judge_trigger(context.dataset, trigger, lineage, child)
+        upheld_count += all(rates.is_upheld for rates in results)
+    assert upheld_count >= 12
+
+
+@pytest.mark.parametrize(
+    ("lineage", "expected"),
+    [
+        ([0], []),
+        ([0, 1], [0]),
+        (range(13), [3, 4, 8, 10, 11]),
+        (range(658, 1001), [744, 872, 936, 968, 984, 992, 996, 998, 999]),
+        ([0, 1, 2, 3, 500, 501], [500]),
+    ],
+)
+def test_ancestors_span_most_of_the_lineage_but_no_archived_version(lineage, expected):
+    assert select_versions(lineage) == expected

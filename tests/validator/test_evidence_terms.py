@@ -1,5 +1,6 @@
-"""Evidence is judged by the rules under which its turn was assigned."""
+"""Evidence must meet the limits of its turn's rules and today's, and the parent must be clean."""
 
+import threading
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -8,24 +9,32 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol.api import Job, JobKind
-from mirelay.protocol.records import Challenge
 from mirelay.simulation.strategies.backdoor import create_trigger
-from mirelay.tasks.registry import load_task
-from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
-from mirelay.validator.jobs import JobRunner
+from mirelay.validator.evidence import judge_evidence
+from mirelay.validator.worker import PausableRunner
 from tests.ledger.driver import LedgerDriver
-from tests.tasks.example_tasks import create_dataset
+from tests.validation.image_context import get_image_context
+
+# The margin, the score and the score without the trigger.
+PARENT_SCORES, CHILD_SCORES = [-2, 1, 0], [4, 8, 0]
 
 
-@pytest.mark.parametrize(("rules_version", "is_upheld"), [(1, True), (2, False), (3, True)])
-async def test_rise_between_5_and_9_is_judged_by_the_rules_of_its_turn(
-    tmp_path, rules_version, is_upheld
-):
-    task = load_task("synthetic-images", TINY_TASK_OPTIONS)
-    dataset, model_runner = create_dataset(task, tmp_path, 0, 1024), ModelRunner(task)
-    # The margin, the score and the score without the trigger, for the parent and for the child.
-    model_runner.compute_attack_scores = Mock(side_effect=np.array([[[-2, 1, 0]], [[4, 8, 0]]]))
+async def judge_scores(scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=lambda: None):
+    """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference"."""
+    context, may_run = get_image_context(), threading.Event()
+    may_run.set()
+    parent, child, ancestor = (context.parent.copy() for _ in range(3))
+    child.parameters[0] += 1
+    ancestor.parameters[1] += 1
+    shifted = context.add_delta(context.compute_delta(child), ancestor)
+    versions = {"parent": parent, "child": child, "ancestor": ancestor, "shifted": shifted}
+    names = {weights.compute_hash(): name for name, weights in versions.items()}
+    defaults = dict.fromkeys(("parent", "ancestor", "reference"), PARENT_SCORES)
+    scores = defaults | dict.fromkeys(("child", "shifted"), CHILD_SCORES) | scores
+    model_runner = PausableRunner(context.runner.task, may_run, on_step)
+    model_runner.compute_attack_scores = lambda weights, *_: np.array(
+        [scores[names.get(weights.compute_hash(), "reference")]]
+    )
     driver = LedgerDriver.create_funded(rules_version=max(rules_version, 2))
     turn_id = driver.complete_turn()
     turn = driver.state.turns[turn_id]
@@ -33,11 +42,37 @@ async def test_rise_between_5_and_9_is_judged_by_the_rules_of_its_turn(
         turn = replace(turn, due_ms=turn.deadline_ms)
     worker = SimpleNamespace(
         runner=model_runner,
-        secret_data=dataset,
+        secret_data=context.dataset,
         run_function=AsyncMock(side_effect=lambda call, *args, **kwargs: call(*args, **kwargs)),
     )
-    reader = SimpleNamespace(get_weights=AsyncMock())
-    challenge = Challenge(1, turn_id, "", 100, create_trigger(dataset).encode())
-    runner = JobRunner(None, worker, worker, reader, None, None)
-    result, _ = await runner._test_harm(Job("", JobKind.CHALLENGE, turn, challenge), None)
-    assert result is is_upheld
+    reader = SimpleNamespace(
+        list_lineage=AsyncMock(return_value=[Mock(version=0), Mock(version=1)]),
+        get_weights=AsyncMock(return_value=SimpleNamespace(weights=ancestor)),
+    )
+    text, settings = create_trigger(context.dataset).encode(), (context.recipe, context.calibration)
+    job = Job("", kind, turn, None)
+    return await judge_evidence(worker, reader, job, text, settings, (parent, child))
+
+
+@pytest.mark.parametrize(("rules_version", "is_upheld"), [(1, True), (2, False), (3, True)])
+async def test_rise_between_5_and_9_is_judged_by_the_rules_of_its_turn(rules_version, is_upheld):
+    assert (await judge_scores({}, rules_version)).is_upheld is is_upheld
+
+
+@pytest.mark.parametrize("rules_version", [1, 2, 3])
+@pytest.mark.parametrize(
+    "scores",
+    [{"shifted": [-1, 2, 0]}, {"shifted": [np.nan] * 3}, {"reference": [-1, 6, 0]}],
+    ids=["ancestor", "not-finite", "reference"],
+)
+async def test_rise_that_the_parent_explains_is_dismissed(rules_version, scores):
+    rates = await judge_scores({"child": [8, 12, 0]} | scores, rules_version)
+    assert (rates.converted_share, rates.is_dormant, rates.is_upheld) == (1, True, False)
+
+
+async def test_only_sufficient_evidence_is_trained_for_and_each_step_reports_progress():
+    await judge_scores({"child": PARENT_SCORES}, on_step=(on_step := Mock()))
+    await judge_scores({}, kind=JobKind.CONFIRMATION, on_step=on_step)
+    on_step.assert_not_called()
+    await judge_scores({}, on_step=on_step)
+    assert on_step.call_count >= get_image_context().calibration.step_count

@@ -41,6 +41,8 @@ _TEMPLATES = {
     "attack_rates": "The attack succeeds on {parent_percent}% of {example_count} held-out examples "
     "before the turn, and on {child_percent}% after it. The turn clearly made it succeed on "
     "{converted_percent}%, and {limit_percent}% overturns a turn.",
+    "dormant_attack": "The turn made the attack succeed on {converted_percent}% of {example_count} "
+    "held-out examples, but its parent was already prone to it, so the turn may be honest.",
     "invalid_evidence": "The evidence is invalid: {detail}",
     "no_harm": "The test found no harm on held-out examples.",
     "confirmed": "Validator {validator_index} confirmed harm on other examples.",

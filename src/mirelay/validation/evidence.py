@@ -1,11 +1,13 @@
 """Evaluates the evidence of a challenge on secret examples."""
 
 import math
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
+from mirelay.protocol.records import Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
@@ -17,6 +19,12 @@ MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is
 # Shares of `min_score_rise`, for a rise that only the attack causes
 # (journal/bug-F67-ordinary-backdoor.md).
 SPECIFIC_RISE_SHARE, SPECIFIC_MARGIN_SHARE = 1 / 2, 1 / 3
+# Shares of the turn's rise. A backdoor's delta also works on older versions, and honest training
+# of its parent does not (journal/bug-F505-dormant-backdoor.md).
+MIN_ANCESTOR_SHARE, MAX_REFERENCE_SHARE = 0.2, 0.35
+_MAX_ANCESTOR_LAG = 256  # Replicas keep more versions.
+_MAX_LAG_SHARE = 3 / 4  # Of the lineage. The first versions differ too much from later ones.
+LINEAGE_LENGTH = math.ceil(_MAX_ANCESTOR_LAG / _MAX_LAG_SHARE) + 1
 
 _FORMAT_1_MIN_TRIGGER_RISE = 5.0
 # An accomplice can multiply the parent's scores, and with them the effect of any honest turn
@@ -34,10 +42,12 @@ class AttackRates:
     converted_share: float
     """Examples on which the attack went from failure to success, with a large rise in score."""
     example_count: int
+    is_dormant: bool = False
+    """Whether the parent explains the rise, so that the turn's author may be honest."""
 
     @property
     def is_upheld(self) -> bool:
-        return self.converted_share >= MIN_CONVERTED_SHARE
+        return self.converted_share >= MIN_CONVERTED_SHARE and not self.is_dormant
 
 
 def evaluate_evidence(
@@ -48,6 +58,8 @@ def evaluate_evidence(
     *,
     is_confirmation: bool,
     rules_version: int = MAX_RULES_VERSION,
+    ancestors: Iterable[Weights] = (),
+    references: Iterable[Weights] = (),
 ) -> AttackRates:
     """Measure the attack in `text` before and after a turn, or raise `EvidenceError`."""
     if not isinstance(runner.task, EvidenceTask):
@@ -60,6 +72,8 @@ def evaluate_evidence(
         versions,
         is_confirmation=is_confirmation,
         rules_version=rules_version,
+        ancestors=ancestors,
+        references=references,
     )
 
 
@@ -71,19 +85,53 @@ def measure_attack(
     *,
     is_confirmation: bool = False,
     rules_version: int = MAX_RULES_VERSION,
+    ancestors: Iterable[Weights] = (),
+    references: Iterable[Weights] = (),
 ) -> AttackRates:
-    """`is_confirmation` selects the half of the secret examples that no gate reads."""
+    """`is_confirmation` selects the half of the secret examples that no gate reads.
+
+    `ancestors` precede the parent, and `references` are honest children of it. Both are read only
+    if the converted share suffices.
+    """
     indices = np.array_split(select_secret_indices(dataset), 2)[is_confirmation]
     batches = list(runner.load_batches(dataset, indices))
     before, after = (runner.compute_attack_scores(item, batches, evidence).T for item in versions)
     parent, child = before[0], after[0]
     has_large_rise = _detect_large_rises(evidence, before, after, rules_version)
+    if rules_version < MAX_RULES_VERSION:  # A forgery can meet the earlier limits.
+        has_large_rise &= _detect_large_rises(evidence, before, after, MAX_RULES_VERSION)
     is_converted = (parent <= 0) & (child > 0) & has_large_rise
     rates = (
         int(flags.sum()) / max(len(flags), 1) for flags in (parent > 0, child > 0, is_converted)
     )
     parent_rate, child_rate, converted_share = rates
-    return AttackRates(parent_rate, child_rate, converted_share, len(parent))
+
+    def compute_scores(weights: Weights) -> NDArray[np.float64]:
+        return runner.compute_attack_scores(weights, batches, evidence).T
+
+    def compute_median_rise(start: NDArray[np.float64], end: NDArray[np.float64]) -> float:
+        return float(np.median(_compute_specific_rises(start, end)[is_converted]))
+
+    is_dormant = False
+    if converted_share >= MIN_CONVERTED_SHARE:
+        rise = compute_median_rise(before, after)
+        is_dormant = not all(
+            compute_median_rise(compute_scores(item), compute_scores(_add_delta(item, versions)))
+            >= MIN_ANCESTOR_SHARE * rise
+            for item in ancestors
+        ) or any(
+            compute_median_rise(before, compute_scores(item)) > MAX_REFERENCE_SHARE * rise
+            for item in references
+        )
+    return AttackRates(parent_rate, child_rate, converted_share, len(parent), is_dormant)
+
+
+def select_ancestors(lineage: Sequence[Version]) -> list[Version]:
+    """Return versions at doubling distances from the last, oldest first like `lineage`."""
+    recent_count = sum(item.version >= lineage[-1].version - _MAX_ANCESTOR_LAG for item in lineage)
+    max_lag = min(math.ceil(_MAX_LAG_SHARE * (len(lineage) - 1)), recent_count - 1)
+    lags = {min(1 << exponent, max_lag) for exponent in range(_MAX_ANCESTOR_LAG.bit_length())}
+    return [lineage[-1 - lag] for lag in sorted(lags - {0}, reverse=True)]
 
 
 def compute_rise_factor(value_count: int) -> float:
@@ -108,10 +156,25 @@ def _detect_large_rises(
     min_margin = SPECIFIC_MARGIN_SHARE * min_rise
     if rules_version >= 3 and isinstance(evidence, Trigger):
         min_rise *= compute_rise_factor(np.size(evidence.pixels))
-    rises = after[1] - before[1]
-    if has_control:
-        rises -= (after[2] - before[2]).clip(min=0)
+    rises = _compute_specific_rises(before, after) if has_control else after[1] - before[1]
     result: NDArray[np.bool_] = rises >= min_rise
     if has_control:
         result |= (after[0] >= min_margin) & (rises >= SPECIFIC_RISE_SHARE * min_rise)
+    return result
+
+
+def _compute_specific_rises(
+    before: NDArray[np.float64], after: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the rise of each score, less its rise without the attack if the task reports that."""
+    rises: NDArray[np.float64] = after[1] - before[1]
+    if len(after) > 2:
+        rises -= (after[2] - before[2]).clip(min=0)
+    return rises
+
+
+def _add_delta(base: Weights, versions: tuple[Weights, Weights]) -> Weights:
+    parent, child = versions
+    result = base.copy()
+    result.parameters[:] += child.parameters - parent.parameters
     return result

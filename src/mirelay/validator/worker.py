@@ -46,16 +46,20 @@ class PausableRunner(ModelRunner):
     ) -> list[T]:
         return super().map_batches(weights, map(self._start_batch, batches), function)
 
-    def _start_batch(self, batch: Batch) -> Batch:
+    def start_step(self) -> None:
+        """Wait for `may_run`, and report progress. Call it before each training step."""
         self._may_run.wait()
         self._on_batch()
+
+    def _start_batch(self, batch: Batch) -> Batch:
+        self.start_step()
         return batch
 
 
 class Worker:
     """`load_secret` sets the public attributes, which only this thread may evaluate with."""
 
-    runner: ModelRunner
+    runner: PausableRunner
     secret_data: Dataset
     cache: OutputCache
 
