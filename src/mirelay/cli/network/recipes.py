@@ -3,10 +3,15 @@
 Each imports `operator.recipes` itself, because the other commands do not need NumPy.
 """
 
+import asyncio
+import signal
+import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import click
 
+from mirelay.cli.common import report_expected_errors
 from mirelay.cli.network.options import (
     POSITIVE_INTEGER,
     Output,
@@ -47,7 +52,7 @@ async def set_recipe(operator: Operator, assignments: tuple[str, ...], explanati
 @click.option("--secret-data", type=_DATA_PATH, required=True, help="The validators' dataset.")
 @click.option("--step-count", type=POSITIVE_INTEGER, help="Of a turn. Default: timed here.")
 @explanation_option
-async def recalibrate_gate(
+def recalibrate_gate(
     operator: Operator,
     assignments: tuple[str, ...],
     training_data: Path,
@@ -58,7 +63,7 @@ async def recalibrate_gate(
     """Measure the gate's limits again on the head, with any changes to the recipe."""
     from mirelay.operator.recipes import recalibrate_network
 
-    change = await recalibrate_network(
+    coroutine = recalibrate_network(
         operator,
         parse_assignments(assignments),
         explanation,
@@ -67,7 +72,15 @@ async def recalibrate_gate(
         step_count=step_count,
         on_progress=create_progress_reporter("Calibrating"),
     )
-    return describe_change(change)
+    # `run_command` handles signals in the event loop, which the calibration blocks.
+    with report_expected_errors(), ExitStack() as stack:
+        for number in (signal.SIGINT, signal.SIGTERM):
+            stack.callback(signal.signal, number, signal.signal(number, _exit_on_signal))
+        return describe_change(asyncio.run(coroutine))
+
+
+def _exit_on_signal(number: int, frame: object) -> None:
+    sys.exit(128 + number)
 
 
 COMMANDS = (print_recipe, set_recipe, recalibrate_gate)
