@@ -83,15 +83,7 @@ def write_word_files(directory, generator, file_count, prefix=""):
     [
         (16, ""),
         (64, "A new line\n"),
-        pytest.param(
-            16,
-            "A new line\n",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="F58: blocks of 8 bytes match by chance",
-            ),
-        ),
+        (16, "A new line\n"),
     ],
 )
 def test_reused_files_are_refused_and_chance_matches_are_not(tmp_path, sequence_length, first_line):

@@ -52,11 +52,30 @@ def measure_copied_sources(
         return np.bincount(sources, values) / sizes
 
     is_copied = compute_shares(has_shared_id[indices]) >= _MIN_COPIED_SHARE
-    if match_counts.shape[1] == _MAX_BLOCK_BYTES:  # Shorter blocks match throughout by chance.
+    if match_counts.shape[1] < _MAX_BLOCK_BYTES:  # Shorter blocks match throughout by chance.
+        is_copied |= _match_one_offset(sources, match_counts)
+    else:
         totals = match_counts.sum(axis=1)
         is_boilerplate = compute_shares(totals >= _MIN_BOILERPLATE_COUNT) > 0.5
         is_copied |= (compute_shares(totals > 0) >= _MIN_COPIED_SHARE) & ~is_boilerplate
     return float(sizes[is_copied & (sizes >= _MIN_SOURCE_SAMPLE_COUNT)].sum() / len(sources))
+
+
+def _match_one_offset(sources: Indices, match_counts: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Return whether each source matches throughout at one offset, and not at a typical one.
+
+    A copy has one shift, at which blocks that would miss by chance match exactly once. Records of
+    a fixed width also prefer one offset, but their blocks match many times.
+    """
+
+    def count_blocks(match_count: int) -> NDArray[np.float64]:
+        """Return a row for each offset, with a column for each source."""
+        return np.array([np.bincount(sources, item == match_count) for item in match_counts.T])
+
+    miss_counts = count_blocks(0)
+    typical_counts = np.median(miss_counts, axis=0)
+    is_copied = (miss_counts <= typical_counts / 10) & (count_blocks(1) >= typical_counts / 2)
+    return np.asarray(is_copied.any(axis=0) & (typical_counts >= _MIN_SOURCE_SAMPLE_COUNT))
 
 
 def hash_prefixes(dataset: ByteSequenceDataset) -> NDArray[np.uint64]:
