@@ -73,8 +73,27 @@ first line. The table has the refusals of 10, before and after. Reuse without th
 | C headers | 10, 0 | 6, 1 | 0, 1 | 5, 10 | 0, 10 |
 
 **Still open.**
-- With 16-byte sequences, shifted reuse was refused in 0 of 40 splits. A dataset keeps no order, so only 8-byte blocks can be
-  compared, and about 80% of fresh sequences match one. The test for sources refused fresh splits there. It has an expected failure.
 - Two samples with replacement from one table are exactly what a discrete distribution produces. No test of equality separates them.
 - An earlier release stored nothing of `training_data`, so no check of it is possible. It has an expected failure. Refusing until
   the operator supplies that data would stop the documented command on every such network, also when a secret has leaked.
+
+## Follow-up: short sequences
+
+With 16-byte sequences, only 8-byte blocks can be compared, and about 80% of fresh sequences match one at some offset. But a copied file has one shift. At that offset
+all its blocks match, and those that would have missed match exactly once. A source now counts as copied if one offset has at most a tenth of the median offset's misses,
+that median is at least 8, and at least half as many blocks match once. The last condition excludes records of a fixed width.
+
+The rule was written before any measurement, and checked on seeds 0 to 3. Seeds 100 to 109 then used the splits above, with a new first line of a random length:
+
+| Corpus | Fresh, 16 bytes | Fresh, 32 | Shifted reuse, 16 | Shifted reuse, 32 |
+|---|---|---|---|---|
+| The journal of 6b06b76 | 0, 0 | 0, 0 | 0, 10 | 10, 10 |
+| Python's standard library | 0, 0 | 0, 0 | 0, 10 | 0, 10 |
+| torch's Python files | 0, 0 | 0, 0 | 0, 10 | 0, 10 |
+| C headers | 0, 1 | 0, 1 | 0, 10 | 0, 10 |
+
+**Cost.** One split of C headers is refused at each length, as at 64 and 256 bytes. Whether it has a near copy was not examined. A file with too few sampled sequences, or with
+insertions throughout, still passes. The expected failure in `tests/operator/test_used_examples.py` passes unchanged.
+
+**The training data of an earlier release stays unknown.** Its only trace is version 0. In the expected failure's network, that has a loss of 1.181 on the training rows and 1.197 on fresh ones, and
+a dataset of 1,000 rows has a standard error of 0.087. So even a complete reuse is invisible, and everything else that the command can read is equal in both cases.

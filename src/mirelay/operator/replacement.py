@@ -59,7 +59,7 @@ class _Plan(Message, frozen=True, kw_only=True):
     member: Member
     seed: Hash
     address: ReplicaSpecification | None
-    replicas: tuple[Member, ...] = ()  # Those of the ledger, like `cold_start_index`.
+    replicas: tuple[Member, ...] = ()  # The peers in the successor's configuration.
     cold_start_index: int = 0
     is_delivered: bool = True  # Whether an output directory may have had the key.
 
@@ -146,8 +146,10 @@ class _Replacement:
         status: NetworkStatus,
         reported_generation: int,
         output_directory: Path,
+        statuses: list[ReplicaStatus],
     ) -> None:
         self.replicas = [member for member in members if member.role is Role.REPLICA]
+        self._peers = tuple(_update_running_peer(member, statuses) for member in self.replicas)
         self._operator = operator
         self._client = client
         self._current = current
@@ -190,7 +192,7 @@ class _Replacement:
             member=member,
             seed=key.seed.hex(),
             address=address,
-            replicas=tuple(self.replicas),
+            replicas=self._peers,
             cold_start_index=self._status.cold_start_index,
             is_delivered=False,
         )
@@ -204,7 +206,7 @@ class _Replacement:
             self._require_no_current_key(output_directory)
             # The files come first, so that no local failure can follow the commit.
             with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
-                write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
+                write_files(_create_writer(self._operator, self._peers, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
         await self._client.get_network()
@@ -300,16 +302,37 @@ async def _start_replacement(
                 raise ReplacementError(
                     f"There is no {role} {index}; the indexes are 0 to {len(candidates) - 1}."
                 )
+            statuses = await _fetch_statuses(client)
             generations = [
                 item.replica_generations if role is Role.REPLICA else item.validator_generations
-                for item in await _fetch_statuses(client)
+                for item in statuses
             ]
             if role is Role.REPLICA:
                 generations.append(client.generations)
             generation = max((item.get(index, 0) for item in generations), default=0)
             yield _Replacement(
-                operator, client, members, candidates[index], status, generation, output_directory
+                operator,
+                client,
+                members,
+                candidates[index],
+                status,
+                generation,
+                output_directory,
+                statuses,
             )
+
+
+def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus]) -> Member:
+    """A restore can have lost the replacement by which the replica runs at another address."""
+    for status in statuses:
+        generation = status.replica_generations.get(status.replica_id, 0)
+        if (
+            status.replica_id == member.index
+            and status.internal_url
+            and generation > member.generation
+        ):
+            return replace(member, generation=generation, internal_url=status.internal_url)
+    return member
 
 
 async def _deliver_awaited_successor(

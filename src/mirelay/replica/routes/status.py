@@ -118,6 +118,7 @@ class StatusApi:
             validator_generations=dict(self._validator_generations),
             logged_keys=core.peers.list_logged_keys(),
             is_replacement_lost=core.is_serving and self._is_replacement_lost(),
+            internal_url=core.peers.own_peer.internal_url,
             has_history_conflict=conflict is not None,
             has_recent_leader=self._leadership.has_recent_leader,
             has_lost_entries=(loss := core.node.log_loss) is not None and not loss.is_accepted,
