@@ -30,6 +30,10 @@ def _save_timm_model(timm, directory, architecture, class_count):
     name, arguments = {
         "vit": ("test_vit", {"img_size": NATIVE_IMAGE_SIZE, "patch_size": 4, "depth": 2}),
         "resnet": ("test_resnet", {}),
+        "eva": (
+            "eva02_tiny_patch14_224",
+            {"img_size": NATIVE_IMAGE_SIZE, "patch_size": 4, "depth": 1, "embed_dim": 48},
+        ),
     }[architecture]
     timm.models.save_for_hf(
         timm.create_model(name, num_classes=class_count, **arguments),

@@ -84,6 +84,30 @@ def test_export_has_the_outputs_of_the_trained_model(tmp_path, library, architec
         torch.testing.assert_close(compute_library_logits(model, transform, dataset), expected)
 
 
+@pytest.mark.parametrize(("library", "architecture"), [("timm", "eva"), ("transformers", "vit")])
+def test_export_omits_adapters_that_validators_never_evaluate(
+    tmp_path, monkeypatch, library, architecture
+):
+    """EVA reads the weight of `qkv` without calling that layer. The ViT imitates that."""
+    monkeypatch.setattr(
+        import_library("transformers").models.vit.modeling_vit.ViTMLP,
+        "forward",
+        lambda module, inputs: module.fc2((inputs @ module.fc1.weight.T).relu()),
+    )
+    directory = save_model(tmp_path / "model", library, architecture)
+    runner, weights, dataset = load_inputs(directory, lora_rank=2)
+    weights.parameters[:] += np.random.default_rng(0).normal(0, 0.3, len(weights.parameters))
+    save_weights(weights, tmp_path / "weights")
+    export_model(runner.task, tmp_path / "weights", tmp_path / "export")
+    expected = compute_task_logits(runner, weights, dataset)
+    model, transform, _ = load_model(tmp_path / "export", library)
+    base, _, _ = load_model(tmp_path / "export/base", library)
+    adapted = import_library("peft").PeftModel.from_pretrained(base, tmp_path / "export/adapter")
+    for item in (model, adapted.merge_and_unload()):
+        logits = compute_library_logits(item, transform, dataset)
+        torch.testing.assert_close(logits, expected, atol=1e-3, rtol=0)
+
+
 @pytest.mark.parametrize("lora_rank", [None, 2])
 def test_only_the_selected_modules_and_the_head_are_trainable(tmp_path, lora_rank):
     directory = save_model(tmp_path / "model", "transformers", "vit")

@@ -18,7 +18,7 @@ from mirelay.tasks.photos.backbones.task import (
     hash_tensor_shapes,
     report_library_errors,
 )
-from mirelay.tasks.photos.backbones.tuning import configure_tuning
+from mirelay.tasks.photos.backbones.tuning import clear_unused_adapters, configure_tuning
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.random_state import GlobalRandomState
@@ -87,6 +87,8 @@ def export_model(task: BackboneTask, weights_path: Path, directory: Path) -> Non
         with limit_model_memory():
             model = task.create_model()
         safetensors.torch.load_model(model, weights_path)
+        if task.options.lora_rank is not None:
+            clear_unused_adapters(model, task.options.resolve_preset().image_size)
         return model
 
     model = load_model()

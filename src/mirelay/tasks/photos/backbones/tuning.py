@@ -2,6 +2,7 @@
 
 from fnmatch import fnmatchcase
 
+import torch
 from torch import nn
 
 from mirelay.tasks.photos.backbones.extras import import_extra
@@ -37,6 +38,20 @@ def configure_tuning(model: nn.Module, options: PhotoClassOptions) -> nn.Module:
     )
     adapted_model: nn.Module = peft.get_peft_model(model, config)
     return adapted_model
+
+
+@torch.no_grad()
+def clear_unused_adapters(model: nn.Module, image_size: int) -> None:
+    """Zero each adapter that evaluation bypasses. No validator has seen what merging it does."""
+    unused = {item for name, item in model.named_modules() if name.endswith(".lora_B.default")}
+    handles = [
+        item.register_forward_hook(lambda layer, *_: unused.discard(layer)) for item in unused
+    ]
+    model.eval()(torch.zeros(1, 3, image_size, image_size))
+    for handle in handles:
+        handle.remove()
+    for layer in unused:
+        layer.get_parameter("weight").zero_()
 
 
 def _use_running_statistics(module: nn.Module, inputs: object) -> None:
