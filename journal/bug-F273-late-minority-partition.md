@@ -44,7 +44,8 @@ or a turn assigned within a lease of the token. A replica that stays cut off fro
 Two stock contributors reached only that follower, for 40 s in each case: its connections were reset every 1 or 0.3 s, delayed by 0.15 or 0.4 s for each read, delayed and reset,
 or refused for new connections. No turn paid a fee for time or was voided, and each case accepted 2 to 9 versions, against 4 without a fault, on a busy machine. Three leader changes cost no turn either.
 
-**Still open.** The fee stands if the follower never returns with its disk, and the holder submits no refund: her client is of an earlier release or exits first, or the operator has replaced the follower by then.
+**Still open.** The fee stands if the follower never returns with its disk, and the holder submits no refund: her client is of an earlier release or exits first, the operator has replaced the follower by then,
+or the follower [could not estimate the ledger time](bug-F645-signed-refund-of-old-stalls.md).
 
 **Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. Its two tests of the client's refund fail without the header.
 `tests/ledger/test_refunds.py` covers the rule.

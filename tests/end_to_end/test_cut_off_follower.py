@@ -11,10 +11,10 @@ import pytest
 
 from mirelay.protocol.api import PRIORITY_HEADER, REFUND_HEADER, Presence
 from mirelay.protocol.config_files import load_config
-from mirelay.protocol.errors import ErrorCode
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
-from mirelay.protocol.signing import Purpose, SigningKey
+from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.tls_contexts import create_client_context
 from mirelay.simulation.faults.links import Link
 from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
@@ -107,6 +107,16 @@ async def cut_off_follower(network, links, partition):
     return follower_id
 
 
+async def restart_follower(network, follower_id):
+    kill_replicas(network, [follower_id])
+    start_replicas(network, [follower_id])
+    await wait_for_response(network, follower_id, "/v1/replica")
+    await wait_until(
+        lambda: network.client.get_replica_status(follower_id),
+        lambda status: status.applied_index,
+    )
+
+
 async def require_refund(network, turn):
     await network.wait_for_turn(turn.turn_id, lambda item: not item.settlement.forfeited)
     await network.audit_ledger()
@@ -142,13 +152,7 @@ async def test_fee_returns_after_restarts_of_the_follower(start_network):
             follower_id = await cut_off_follower(network, links, partition)
             await lose_turn(network, first)  # So that more than a lease passes.
             turns = [await lose_turn(network, first, follower_id)]
-            kill_replicas(network, [follower_id])
-            start_replicas(network, [follower_id])
-            await wait_for_response(network, follower_id, "/v1/replica")
-            await wait_until(
-                lambda: network.client.get_replica_status(follower_id),
-                lambda status: status.applied_index,
-            )
+            await restart_follower(network, follower_id)
             turns.append(
                 await lose_turn(network, second, follower_id, ErrorCode.REPLICA_RECOVERING)
             )
@@ -211,11 +215,24 @@ async def test_client_claims_the_fee_if_the_follower_never_returns(start_network
         await network.audit_ledger()
 
 
+async def fetch_refund(network, follower_id, contributor, headers):
+    """Return the signed request with which the follower refuses a poll, or None."""
+    presence = Presence("device", 0, turn_id=1, seen_time_ms=10**9)
+    poll = contributor.key.sign(network.invite.network_id, Purpose.PRESENCE, presence)
+    url = network.invite.urls[follower_id] + "/v1/presence"
+    data, context = msgspec.json.encode(poll), create_client_context(network.invite.ca_pem)
+    async with network.http.post(url, data=data, headers=headers, ssl=context) as response:
+        assert (await response.json())["code"] in ("not_leader", "replica_recovering")
+        text = response.headers.get(REFUND_HEADER)
+    return text and msgspec.json.decode(text, type=SignedMessage)
+
+
 async def test_refund_for_the_client_needs_its_own_token_and_has_that_time(start_network):
     network = await start_network(3, lease_ms=LEASE_MS)
     holder, other = [await network.add_contributor() for _ in range(2)]
     turn = await holder.start_turn()
     await holder.stop_polling()
+    await wait_until_closed(holder.client, turn)
     follower_id = (await network.cluster.wait_until_serving() + 1) % 3
     await network.fetch_raw(follower_id, "/v1/status")
     kill_replicas(network, {0, 1, 2} - {follower_id})
@@ -223,19 +240,40 @@ async def test_refund_for_the_client_needs_its_own_token_and_has_that_time(start
         lambda: network.client.get_replica_status(follower_id), lambda item: item.leader_id is None
     )
 
-    async def fetch_refund(key, headers):
-        presence = Presence("device", 0, turn.parent_hash, seen_time_ms=10**9)
-        data = msgspec.json.encode(key.sign(network.invite.network_id, Purpose.PRESENCE, presence))
-        url = network.invite.urls[follower_id] + "/v1/presence"
-        context = create_client_context(network.invite.ca_pem)
-        async with network.http.post(url, data=data, headers=headers, ssl=context) as response:
-            assert response.status == ErrorCode.NOT_LEADER.http_status
-            return response.headers.get(REFUND_HEADER)
-
     headers = {PRIORITY_HEADER: holder.reply.priority_token}
-    assert await fetch_refund(holder.key, {}) is None
-    assert await fetch_refund(other.key, headers) is None
-    payload = json.loads(json.loads(await fetch_refund(holder.key, headers))["payload"])
+    assert await fetch_refund(network, follower_id, holder, {}) is None
+    assert await fetch_refund(network, follower_id, other, headers) is None
+    payload = json.loads((await fetch_refund(network, follower_id, holder, headers)).payload)
     assert payload["account_id"] == holder.account_id
     assert payload["seen_time_ms"] == holder.reply.time_ms
     start_replicas(network, {0, 1, 2} - {follower_id})
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_late_polls_refund_no_earlier_stall(start_network, is_restarted):
+    network = await start_network(3, lease_ms=LEASE_MS)
+    async with AsyncExitStack() as stack:
+        links = await restart_with_links(network, stack)
+        staller, holder, bystander = [await network.add_contributor() for _ in range(3)]
+        bystander.start_polling()
+        await lose_turn(network, holder)
+        with ExitStack() as partition:
+            follower_id = await cut_off_follower(network, links, partition)
+            lost_turn = await lose_turn(network, staller)
+            for _ in range(2):  # So that more than a lease passes.
+                await lose_turn(network, holder)
+            if is_restarted:
+                await restart_follower(network, follower_id)
+            headers = {PRIORITY_HEADER: staller.reply.priority_token}
+            if refund := await fetch_refund(network, follower_id, staller, headers):
+                with pytest.raises(RequestError, match="paid no fee for time"):
+                    await staller.client.submit_signed(refund)
+            assert (refund is None) is is_restarted
+            for _ in range(1024):
+                await fetch_refund(
+                    network, follower_id, SimpleNamespace(key=SigningKey.generate()), {}
+                )
+            turn = await lose_turn(network, await network.add_contributor())
+        await require_refund(network, turn)  # The overflow's last request.
+        assert await network.client.get_turn(lost_turn.turn_id) == lost_turn

@@ -11,13 +11,13 @@ async def test_restart_keeps_everything_but_the_monotonic_time(tmp_path):
     record = PollRecord(path := tmp_path / "polls.json")
     record.add_poll("account", 4000, POLL)
     record.add_poll("refunded", 4000, POLL)
-    record.record_overflow(7)
-    record.record_overflow(9)
+    record.record_overflow(POLL)
+    record.record_overflow(RecordedPoll(6000, 9, 71_000))
     await record.save_changes()
     record.remove_poll("refunded", 4000)
     await record.save_changes()
     assert PollRecord(path).list_polls() == [("account", 4000, RecordedPoll(5000, 3, None))]
-    assert PollRecord(path).overflow_turn_id == 7
+    assert PollRecord(path).overflow == RecordedPoll(5000, 3, None)
 
 
 @pytest.mark.parametrize("data", [b"", b"\xff\0", b'{"polls": 1}', b'{"format_version": 2}'])

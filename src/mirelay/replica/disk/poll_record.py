@@ -20,17 +20,26 @@ class RecordedPoll(msgspec.Struct, frozen=True):
     min_turn_id: int
     monotonic_ms: int | None  # Of that arrival. None after a restart, which can reset that clock.
 
+    def compute_min_arrival_ms(self, offset_ms: int) -> int:
+        """`offset_ms` is the present ledger time less the monotonic time.
+
+        Ledger time never runs faster than that clock, but an outage since the poll has stopped it.
+        """
+        if self.monotonic_ms is None:
+            return self.applied_ms
+        return max(self.monotonic_ms + offset_ms, self.applied_ms)
+
 
 class _Content(msgspec.Struct):
     format_version: Literal[1] = 1
     polls: dict[str, dict[int, RecordedPoll]] = {}  # By account id and `seen_time_ms`.
-    overflow_turn_id: int | None = None
+    overflow: RecordedPoll | None = None  # The first poll that found no capacity.
 
 
 class PollRecord:
     """Anyone can sign polls with new keys, which look like accounts that registered meanwhile.
 
-    So after an overflow, any account whose first turn is at least `overflow_turn_id` may have
+    So after an overflow, any account whose first turn is at least `overflow.min_turn_id` may have
     polled. A flood gains nothing by that, since each of its accounts could have polled instead.
     """
 
@@ -42,11 +51,11 @@ class PollRecord:
 
     @property
     def is_empty(self) -> bool:
-        return not self._content.polls and self.overflow_turn_id is None
+        return not self._content.polls and self.overflow is None
 
     @property
-    def overflow_turn_id(self) -> int | None:
-        return self._content.overflow_turn_id
+    def overflow(self) -> RecordedPoll | None:
+        return self._content.overflow
 
     def list_polls(self) -> list[tuple[str, int, RecordedPoll]]:
         """Return the account id, the `seen_time_ms` and the arrival of each poll."""
@@ -69,9 +78,9 @@ class PollRecord:
         if not polls:
             del self._content.polls[account_id]
 
-    def record_overflow(self, next_turn_id: int) -> None:
-        if self.overflow_turn_id is None:
-            self._content.overflow_turn_id, self._is_saved = next_turn_id, False
+    def record_overflow(self, poll: RecordedPoll) -> None:
+        if self.overflow is None:
+            self._content.overflow, self._is_saved = poll, False
 
     def clear_polls(self) -> None:
         self._content, self._is_saved = _Content(), False
@@ -101,4 +110,6 @@ def _load_content(path: Path) -> _Content:
     for polls in content.polls.values():
         for seen_time_ms, poll in polls.items():
             polls[seen_time_ms] = msgspec.structs.replace(poll, monotonic_ms=None)
+    if content.overflow is not None:
+        content.overflow = msgspec.structs.replace(content.overflow, monotonic_ms=None)
     return content

@@ -5,6 +5,7 @@ The leader cannot tell such a turn from a dropout (journal/bug-F273-late-minorit
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
@@ -37,6 +38,7 @@ from mirelay.replica.signed_messages import (
 SIGNED_REFUND: web.RequestKey[str] = web.RequestKey("signed_refund")  # For `REFUND_HEADER`.
 
 _INTERVAL_S = 0.25
+_OFFSET_COUNT = 32
 _TIMEOUT = aiohttp.ClientTimeout(total=2 * api.MAX_WAIT_MS / 1000)
 _ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
 _SCHEDULER_DECODER = LenientDecoder(api.SchedulerStatus)
@@ -57,6 +59,9 @@ class CutOffPolls:
         self._key = key
         self._record = record
         self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
+        # Of recent entries: the ledger time less the monotonic time at which they were applied.
+        self._offsets_ms: deque[int] = deque(maxlen=_OFFSET_COUNT)
+        self._observed_index = 0
 
     @property
     def _is_cut_off(self) -> bool:
@@ -104,21 +109,31 @@ class CutOffPolls:
             poll = RecordedPoll(state.time_ms, self._get_min_turn_id(account_id), self._cut_off_ms)
             self._record.add_poll(account_id, seen_time_ms, poll)
         else:
-            self._record.record_overflow(len(state.turns) + 1)
+            self._record.record_overflow(
+                RecordedPoll(state.time_ms, len(state.turns) + 1, self._cut_off_ms)
+            )
 
     def _attach_refund(self, request: web.Request, account_id: str) -> None:
         """The client keeps the refund, in case this replica never returns.
 
         The leader's token selects the turn, because `seen_time_ms` could name any future one.
+        The arrival is an upper estimate: a lower one would refund every stall since the cut-off.
         """
-        state, token = self._applied_state, request.headers.get(api.PRIORITY_HEADER)
-        if token is None or state.rules_version < 3:
+        token = request.headers.get(api.PRIORITY_HEADER)
+        if token is None or self._applied_state.rules_version < 3 or not self._offsets_ms:
             return
-        if (time_ms := find_token_time_ms(state, token, account_id)) is not None:
-            refund = RefundFee(
-                account_id, time_ms, state.time_ms, self._get_min_turn_id(account_id)
-            )
+        if (time_ms := find_token_time_ms(self._applied_state, token, account_id)) is not None:
+            arrival_ms = get_monotonic_ms() + max(self._offsets_ms)
+            refund = RefundFee(account_id, time_ms, arrival_ms, self._get_min_turn_id(account_id))
             request[SIGNED_REFUND] = self._sign_request(refund).decode()
+
+    def _observe_ledger(self) -> None:
+        """A late entry, as after a pause, has too low an offset. So several are kept."""
+        if self._is_cut_off:
+            self._cut_off_ms = get_monotonic_ms()
+        elif (state := self._applied_state).index != self._observed_index:
+            self._observed_index = state.index
+            self._offsets_ms.append(state.time_ms - get_monotonic_ms())
 
     def _get_min_turn_id(self, account_id: str) -> int:
         if self._core.node.leader_id is not None:
@@ -136,8 +151,7 @@ class CutOffPolls:
         while True:
             await asyncio.sleep(_INTERVAL_S)
             await self._record.save_changes()
-            if self._is_cut_off:
-                self._cut_off_ms = get_monotonic_ms()
+            self._observe_ledger()
             with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
                 await self._request_refunds()
 
@@ -156,19 +170,17 @@ class CutOffPolls:
             f"{url}/v1/scheduler", timeout=_TIMEOUT, raise_for_status=True
         ) as response:
             time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
-        offset_ms = time_ms - get_monotonic_ms()  # Ledger time never runs faster than this clock.
+        offset_ms = time_ms - get_monotonic_ms()
         for account_id, seen_time_ms, poll in record.list_polls():
-            min_arrival_ms = poll.applied_ms
-            if poll.monotonic_ms is not None:  # This bound is too low by any outage since.
-                min_arrival_ms = max(poll.monotonic_ms + offset_ms, min_arrival_ms)
+            min_arrival_ms = poll.compute_min_arrival_ms(offset_ms)
             request = RefundFee(account_id, seen_time_ms, min_arrival_ms, poll.min_turn_id)
             if not await self._send_request(url, request) or self._cut_off_ms != cut_off_ms:
                 return
             record.remove_poll(account_id, seen_time_ms)
-        if (min_turn_id := record.overflow_turn_id) is not None:
+        if (overflow := record.overflow) is not None:
             await asyncio.sleep(_INTERVAL_S)  # For the commit index of the leader's next heartbeat.
             require_index(core, int(response.headers[api.INDEX_HEADER]))
-            for request in _create_overflow_requests(state, min_turn_id):
+            for request in _create_overflow_requests(state, overflow, offset_ms):
                 if not await self._send_request(url, request):
                     return
             if self._cut_off_ms == cut_off_ms:
@@ -183,11 +195,14 @@ class CutOffPolls:
             return not decode_json(await response.read(), _ERROR_DECODER).code.is_retryable
 
 
-def _create_overflow_requests(state: LedgerState, min_turn_id: int) -> list[RefundFee]:
-    """Return a request for each fee of an account that had no turn before `min_turn_id`."""
+def _create_overflow_requests(
+    state: LedgerState, overflow: RecordedPoll, offset_ms: int
+) -> list[RefundFee]:
+    """Return a request for each fee of an account that had no turn before `overflow`."""
+    min_turn_id, min_arrival_ms = overflow.min_turn_id, overflow.compute_min_arrival_ms(offset_ms)
     turns = (state.turns[turn_id] for turn_id in range(min_turn_id, len(state.turns) + 1))
     return [
-        RefundFee(turn.account_id, turn.assigned_ms, turn.assigned_ms, turn.turn_id)
+        RefundFee(turn.account_id, turn.assigned_ms, min_arrival_ms, turn.turn_id)
         for turn in turns
         if has_refundable_fee(turn) and state.account_turn_ids[turn.account_id][0] >= min_turn_id
     ]
