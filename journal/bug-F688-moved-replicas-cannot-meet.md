@@ -8,6 +8,9 @@
 
 **Fix.** A replica's status has its internal URL. A new configuration names that of each running replica whose generation the ledger lacks.
 
+The same test suspected, rightly, that a repetition without `--host` returned to the address from before the lost move. The default is now that of the running replica.
+`--bind-host` still defaults to the host, as its help says, because no other machine knows it.
+
 **Cost.** One field in the status. A replica of 0.2.0 does not report it, and its address still comes from the ledger.
 
 **Test.** `tests/end_to_end/test_lost_moves.py`.

@@ -19,11 +19,11 @@ from tests.support.restores import back_up_network, restore_network
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 
-async def restore_older_then_newer_backup(network, tmp_path):
+async def restore_older_then_newer_backup(network, tmp_path, funding_count=3):
     """Return the receipt of a request that only the newer backup has."""
     cluster = network.cluster
     await back_up_network(network)
-    receipts = [await network.operator.fund_pool(777) for _ in range(3)]
+    receipts = [await network.operator.fund_pool(777) for _ in range(funding_count)]
     config_path = cluster.layout.get_config_path(Role.REPLICA, await cluster.wait_until_serving())
     run_mirelay_json("backup", "create", config_path, tmp_path / "newer")
     await restore_network(network)
@@ -99,3 +99,11 @@ async def test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replic
     url = config.replicas[1].internal_url + CONSENSUS_PATH
     async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
         assert response.status == ErrorCode.UNAUTHORIZED.http_status
+
+
+async def test_replica_with_a_longer_second_history_can_be_replaced(start_network, tmp_path):
+    network = await start_network(3)
+    await restore_older_then_newer_backup(network, tmp_path, funding_count=30)
+    (network.operator.directory / "index.json").unlink()  # As in a copy that saw no lost entry.
+    member = await replace_replica(network.operator, 0, tmp_path / "successor", {})
+    assert member.generation > 0

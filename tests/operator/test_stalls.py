@@ -168,10 +168,18 @@ async def test_contribute_displays_the_cause(monkeypatch, responses, turn, silen
     reply, client = api.PresenceReply(state, 0, 0, 3, "", turn=turn), ScriptedClient(responses)
     contributor = SimpleNamespace(
         client=client,
-        core=SimpleNamespace(reply=reply, is_available=True, stop_mode=None, turn_machine=None),
+        core=SimpleNamespace(
+            reply=reply,
+            is_available=True,
+            stop_mode=None,
+            turn_machine=None,
+            has_refusal_since=lambda start_ms: False,
+        ),
         follower=SimpleNamespace(synchronizer=SimpleNamespace(missing_bytes=0)),
         estimate_time_ms=lambda: silence_ms,
         upload_progress=None,
+        is_too_slow=False,
+        is_reload_too_slow=False,
     )
     activity = activities.ContributorActivity(contributor)
     task = asyncio.create_task(activity.refresh_overview())

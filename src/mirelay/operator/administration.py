@@ -182,7 +182,8 @@ class Operator:
         """Yield a client that reads nothing older than the most advanced replica's state."""
         async with self.create_client() as client:
             replicas = await fetch_replica_health(client, range(client.replica_count))
-            indexes = [item.status.applied_index for item in replicas if item.status]
+            statuses = [item.status for item in replicas if item.status]
+            indexes = [item.applied_index for item in statuses if not item.has_history_conflict]
             # Not the signed head: a restored ledger may name the key of no running replica.
             await client.get_network(min_index=max(indexes, default=0))
             yield client

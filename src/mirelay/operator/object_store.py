@@ -49,6 +49,10 @@ class ObjectStore:
         """The object appears atomically, and is durable on return."""
         with self._report_errors():
             await self._store.put_async(key, source)
+        await self.sync_object(key)
+
+    async def sync_object(self, key: str) -> None:
+        """Make an existing object durable. One in a bucket already is."""
         if self._directory is not None:
             await asyncio.to_thread(_sync_object, self._directory, Path(key))
 

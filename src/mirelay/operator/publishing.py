@@ -102,6 +102,7 @@ class Publisher:
             if await self._store.contains(key):
                 with contextlib.suppress(ValueError):
                     await self._verify_object(key, path, read_verified)
+                    await self._store.sync_object(key)  # Its writer may have been killed first.
                     return
             if version.source_version < self._archived_count:
                 path.write_bytes(b"")

@@ -148,8 +148,11 @@ class _Replacement:
         output_directory: Path,
         statuses: list[ReplicaStatus],
     ) -> None:
-        self.replicas = [member for member in members if member.role is Role.REPLICA]
-        self._peers = tuple(_update_running_peer(member, statuses) for member in self.replicas)
+        self.replicas = tuple(
+            _update_running_peer(member, statuses, client.urls[member.index])
+            for member in members
+            if member.role is Role.REPLICA
+        )
         self._operator = operator
         self._client = client
         self._current = current
@@ -192,7 +195,7 @@ class _Replacement:
             member=member,
             seed=key.seed.hex(),
             address=address,
-            replicas=self._peers,
+            replicas=self.replicas,
             cold_start_index=self._status.cold_start_index,
             is_delivered=False,
         )
@@ -206,7 +209,7 @@ class _Replacement:
             self._require_no_current_key(output_directory)
             # The files come first, so that no local failure can follow the commit.
             with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
-                write_files(_create_writer(self._operator, self._peers, plan), staging_directory)
+                write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
         await self._client.get_network()
@@ -322,8 +325,8 @@ async def _start_replacement(
             )
 
 
-def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus]) -> Member:
-    """A restore can have lost the replacement by which the replica runs at another address."""
+def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus], url: str) -> Member:
+    """A restore can have lost the replacement by which the replica runs, and answers at `url`."""
     for status in statuses:
         generation = status.replica_generations.get(status.replica_id, 0)
         if (
@@ -331,6 +334,8 @@ def _update_running_peer(member: Member, statuses: Iterable[ReplicaStatus]) -> M
             and status.internal_url
             and generation > member.generation
         ):
+            if urlsplit(url).hostname == urlsplit(status.internal_url).hostname:  # Not a proxy.
+                member = replace(member, url=url)
             return replace(member, generation=generation, internal_url=status.internal_url)
     return member
 

@@ -1,0 +1,13 @@
+# F691: a replica with a longer second history blocked `network replace`
+
+**Found by** an independent, model-run test of the operator's tools, by reading. The test below reproduced it.
+
+**How it showed.** The command failed after 30 s with `replica_recovering`, so the keys of that replica could not be revoked while it ran.
+
+**Cause.** It waited for the highest index that any replica had applied, which belonged to the other history.
+
+**Fix.** It ignores replicas that report a conflict.
+
+**Cost.** None.
+
+**Test.** `test_replica_with_a_longer_second_history_can_be_replaced` in `tests/end_to_end/test_history_conflicts.py`.
