@@ -52,3 +52,6 @@ async def test_probe_fails_only_if_every_port_fails_after_a_success(replica_coun
             follower.process.core.health.take_reports = lambda now_ms: []
             network.run_for(3000)
             assert not await is_probe_failing()
+            assert not await is_probe_failing(*range(replica_count))
+            # That peer still hears clients and the leader, but its own messages do not arrive.
+            assert await is_probe_failing(follower.process.replica_id)

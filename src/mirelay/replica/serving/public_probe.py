@@ -57,21 +57,24 @@ class PublicProbe:
                 _logger.warning("No probed public URL answers. Without polls, ledger time stops.")
             scheduler.is_public_probe_failing = is_failing
 
+    def _list_live_ids(self) -> list[int]:
+        """Return this replica, and the peers whose own messages reach it."""
+        reports = self._core.health.list_reports(get_monotonic_ms())
+        return [self._core.peers.replica_id, *(report.source for report in reports)]
+
     def _has_reference_url(self) -> bool:
         """Return whether a replica that still runs has answered at its public URL."""
-        core = self._core
-        reports, members = (
-            core.health.list_reports(get_monotonic_ms()),
-            core.get_ledger().state.members,
-        )
-        live_ids = [core.peers.replica_id, *(report.source for report in reports)]
-        return any(members[Role.REPLICA, index].url in self._answered_urls for index in live_ids)
+        members = self._core.get_ledger().state.members
+        urls = (members[Role.REPLICA, index].url for index in self._list_live_ids())
+        return any(url in self._answered_urls for url in urls)
 
     async def _probe_replicas(self) -> bool:
         """Only a single replica uses its own URL, since that request may not leave the machine."""
         peers, members = self._core.peers, self._core.get_ledger().state.members
-        urls = [members[Role.REPLICA, index].url for index in peers.peer_ids or [peers.replica_id]]
-        return any(await asyncio.gather(*map(self._probe_url, urls)))
+        indexes = peers.peer_ids or [peers.replica_id]
+        urls = [members[Role.REPLICA, index].url for index in indexes]
+        results = dict(zip(indexes, await asyncio.gather(*map(self._probe_url, urls)), strict=True))
+        return any(results.get(index) for index in self._list_live_ids())
 
     async def _probe_url(self, url: str | None) -> bool:
         """Return whether a challenge that is sent to `url` would reach the leader.
