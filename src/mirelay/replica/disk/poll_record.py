@@ -19,6 +19,16 @@ class RecordedPoll(msgspec.Struct, frozen=True):
     applied_ms: int  # The time of this replica's last entry at the poll's first arrival.
     min_turn_id: int
     monotonic_ms: int | None  # Of that arrival. None after a restart, which can reset that clock.
+    estimated_ms: int | None = None  # The ledger time of that arrival, if the process had served.
+
+    def limit_seen_time_ms(self, seen_time_ms: int) -> int:
+        """A future time would select a turn of the downtime.
+
+        Without a restart there is no limit, since a lagging replica's estimate is too low.
+        """
+        if self.monotonic_ms is not None or self.estimated_ms is None:
+            return seen_time_ms
+        return min(seen_time_ms, self.estimated_ms)
 
     def compute_min_arrival_ms(self, offset_ms: int) -> int:
         """`offset_ms` is the present ledger time less the monotonic time.

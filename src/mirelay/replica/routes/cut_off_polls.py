@@ -106,7 +106,8 @@ class CutOffPolls:
     def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
         state, self._cut_off_ms = self._applied_state, get_monotonic_ms()
         if self._record.has_capacity(account_id) or account_id in state.account_turn_ids:
-            poll = RecordedPoll(state.time_ms, self._get_min_turn_id(account_id), self._cut_off_ms)
+            min_turn_id, estimated_ms = self._get_min_turn_id(account_id), self._estimate_time_ms()
+            poll = RecordedPoll(state.time_ms, min_turn_id, self._cut_off_ms, estimated_ms)
             self._record.add_poll(account_id, seen_time_ms, poll)
         else:
             self._record.record_overflow(
@@ -119,13 +120,16 @@ class CutOffPolls:
         The leader's token selects the turn, because `seen_time_ms` could name any future one.
         The arrival is an upper estimate: a lower one would refund every stall since the cut-off.
         """
-        token = request.headers.get(api.PRIORITY_HEADER)
-        if token is None or self._applied_state.rules_version < 3 or not self._offsets_ms:
+        token, arrival_ms = request.headers.get(api.PRIORITY_HEADER), self._estimate_time_ms()
+        if token is None or arrival_ms is None or self._applied_state.rules_version < 3:
             return
         if (time_ms := find_token_time_ms(self._applied_state, token, account_id)) is not None:
-            arrival_ms = get_monotonic_ms() + max(self._offsets_ms)
             refund = RefundFee(account_id, time_ms, arrival_ms, self._get_min_turn_id(account_id))
             request[SIGNED_REFUND] = self._sign_request(refund).decode()
+
+    def _estimate_time_ms(self) -> int | None:
+        """Return the ledger time if it has never stopped, or None before this process serves."""
+        return get_monotonic_ms() + max(self._offsets_ms) if self._offsets_ms else None
 
     def _observe_ledger(self) -> None:
         """A late entry, as after a pause, has too low an offset. So several are kept."""
@@ -173,7 +177,8 @@ class CutOffPolls:
         offset_ms = time_ms - get_monotonic_ms()
         for account_id, seen_time_ms, poll in record.list_polls():
             min_arrival_ms = poll.compute_min_arrival_ms(offset_ms)
-            request = RefundFee(account_id, seen_time_ms, min_arrival_ms, poll.min_turn_id)
+            selected_ms = poll.limit_seen_time_ms(seen_time_ms)
+            request = RefundFee(account_id, selected_ms, min_arrival_ms, poll.min_turn_id)
             if not await self._send_request(url, request) or self._cut_off_ms != cut_off_ms:
                 return
             record.remove_poll(account_id, seen_time_ms)
