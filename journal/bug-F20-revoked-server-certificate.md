@@ -65,3 +65,15 @@ A newcomer, a command with `--invite`, and a client that had been offline truste
 
 **No client can fix the rest.** If only the revoked server answers within those 2 s, or any other timeout, its answers are exactly those that it gave as an honest minority before the replacement. Refusing them would end all reads and turns on a minority, which
 the promises allow. Generations in the invite would help only those who got a new invite. The commands that need a majority fail. `test_isolated_newcomer_refuses_a_revoked_certificate` is the expected failure.
+
+## A last attempt
+
+Take a client whose invite and files predate the replacement, and that reaches only replica 2. In one run, replica 2 is merely cut off. In the other, it was also replaced while it was cut off.
+Its key, its disk and its clock are the same in both, and no message from the others reaches it or the client. The client therefore receives the same bytes, and must trust both or neither.
+An expiry of certificates or of signed heads only sets the time from which it trusts neither, and needs a correct clock, which contributors need not have.
+
+Trusting neither was built: a client waited up to 15 s for a majority, and otherwise refused to start. It no longer trusted the revoked server. It also could not read from an honest minority,
+and `status` and `network status` showed nothing during an outage (both tests of `test_outdated_views.py` failed). An ordinary partition would thus cost every new command its reads, against an attack that needs a stolen key. It was not kept.
+`test_isolated_newcomer_reads_from_an_unrevoked_minority` now holds the first run, beside the expected failure.
+
+Generations in a later invite would protect only its holders, until their first contact with a current replica. That was not built: 6b06b76 refuses another field, and after a restore such an invite would refuse the keys that the network runs on.

@@ -1,5 +1,7 @@
 """A client that has not heard of a replacement does not trust the revoked certificate."""
 
+from functools import partial
+
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -15,6 +17,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
 from tests.end_to_end.test_revocation import load_replica_config, serve_revoked_certificate
+from tests.support.waiting import wait_until
 
 
 async def revoke_replica(network, directory):
@@ -49,6 +52,19 @@ async def test_isolated_newcomer_refuses_a_revoked_certificate(start_network, tm
     ):
         with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
             await client.get_replica_status(2)
+
+
+async def test_isolated_newcomer_reads_from_an_unrevoked_minority(start_network):
+    """The same invite and certificate as in the expected failure, but without a replacement."""
+    network = await start_network(3)
+    head = await network.client.get_head()
+    await wait_until(
+        partial(network.client.get_replica_status, 2), lambda status: status.is_serving
+    )
+    for index in (0, 1):
+        network.cluster.kill_node(Role.REPLICA, index)
+    async with NetworkClient(network.operator.invite) as client:
+        assert (await client.get_head()).weights_hash == head.weights_hash
 
 
 async def test_one_certificate_cannot_answer_for_other_replicas(start_network):

@@ -1,6 +1,7 @@
 """Describes in plain words what `check` and `contribute` are doing."""
 
 import asyncio
+import time
 from typing import NoReturn
 
 from mirelay.cli.contributor_text import format_stall, format_wait
@@ -83,6 +84,8 @@ class ContributorActivity:
     def get_activity(self) -> Activity:
         contributor = self._contributor
         core, reply = contributor.core, contributor.core.reply
+        if core.has_refusal_since(1000 * time.monotonic() - _SILENCE_MS):
+            return Activity("Another machine uses this account. Waiting until it stops.")
         if reply is None:
             return Activity("Connecting.")
         bars = self._download.list_bars(contributor.follower.synchronizer.missing_bytes)

@@ -30,6 +30,7 @@ from mirelay.protocol.api import (
     MAX_PAGE_SIZE,
     MAX_REQUEST_BYTES,
     MAX_WAIT_MS,
+    PACED_RATE_HEADER,
     PROBLEMS_PATH,
     UPLOAD_HEADER,
     UPLOADS_PATH,
@@ -71,6 +72,7 @@ class ByteRange(msgspec.Struct, frozen=True):
     data: bytes
     total_bytes: int
     replica_id: int
+    paced_bytes_per_s: int | None = None  # What the replica allows a download without priority.
 
 
 class NetworkClient(BaseClient):
@@ -254,7 +256,9 @@ class NetworkClient(BaseClient):
                     f"{len(response.body)} bytes with Content-Range {content_range!r} do not "
                     f"answer the request for offset {offset}"
                 )
-            return ByteRange(response.body, int(match[3]), response.replica_id)
+            rate_text = response.headers.get(PACED_RATE_HEADER)
+            paced_bytes_per_s = int(rate_text) if rate_text else None
+            return ByteRange(response.body, int(match[3]), response.replica_id, paced_bytes_per_s)
 
         call = Call(
             "GET",

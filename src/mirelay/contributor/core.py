@@ -47,6 +47,7 @@ class ContributorCore:
         self._seen_revision: str | None = None
         self._stale_count = 0
         self._is_account_in_use = False
+        self._refusal_ms = 0.0  # When a poll last found the account in use.
         self._announcement = self._get_announcement()  # Of the running poll.
         self._is_stop_announced = False
         self._held_version: int | None = None
@@ -94,6 +95,10 @@ class ContributorCore:
     def estimate_time_ms(self, now_ms: float) -> float:
         """Estimate ledger time. It is too high during an outage, when ledger time stands still."""
         return (self.reply.time_ms if self.reply else 0) + now_ms - self._reply_ms
+
+    def has_refusal_since(self, start_ms: float) -> bool:
+        """Return whether the newest answer is after `start_ms`, and found the account in use."""
+        return self._is_account_in_use and self._refusal_ms > start_ms
 
     def create_presence(self, device_id: str, sequence: int) -> Presence:
         turn, machine = self.turn, self.turn_machine
@@ -219,6 +224,7 @@ class ContributorCore:
             if not self._is_account_in_use:
                 _logger.warning("%s This device waits until that one stops.", error.body.message)
             self._is_account_in_use, self._known_turn_ids = True, None
+            self._refusal_ms = now_ms
             return
         self._stale_count += 1
         if self._stale_count >= _MAX_STALE_COUNT:

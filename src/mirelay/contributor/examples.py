@@ -120,7 +120,10 @@ class UsedExamples:
         except FileNotFoundError:
             return _UsedExamplesFile(2, memoryview(b""))
         except ValueError as error:
-            raise StateError(f"Cannot read {self._path}: {error}") from error
+            raise StateError(
+                f"Cannot read {self._path}: {error}. Restore it from a copy, or delete it and "
+                "continue with new data only, because a turn on used examples can cost credits."
+            ) from error
 
     def _save_fields(self, **changes: object) -> None:
         """Encode one submission at a time, because the heap would retain a larger buffer."""

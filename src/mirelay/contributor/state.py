@@ -1,5 +1,6 @@
 """The files of one installation: its key, its invite and what must survive a restart."""
 
+import logging
 import os
 import secrets
 from collections.abc import Iterator
@@ -30,6 +31,8 @@ from mirelay.storage.keys import KeyFileError, load_key, save_key
 
 # Sequence numbers are reserved in blocks, so that a heartbeat rarely waits for an fsync.
 _SEQUENCE_BLOCK_SIZE = 2**30  # One block outlasts a process, so no later poll waits for an fsync.
+
+_logger = logging.getLogger(__name__)
 
 
 class StateError(ValueError):
@@ -159,7 +162,7 @@ class StateDirectory:
             return msgspec.json.decode((self.path / name).read_bytes(), type=content_type)
         except FileNotFoundError:
             return None
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, UnicodeError) as error:
             raise StateError(f"Cannot read {self.path / name}: {error}") from error
 
     def write_file(self, name: str, content: StateFile) -> None:
@@ -194,7 +197,12 @@ class Device:
 
     def __init__(self, directory: StateDirectory) -> None:
         self.directory = directory
-        self._content = directory.read_file("device.json", _DeviceFile) or _DeviceFile()
+        try:
+            self._content = directory.read_file("device.json", _DeviceFile) or _DeviceFile()
+        except StateError as error:
+            _logger.warning("%s. This machine takes a new device id.", error)
+            self._content = _DeviceFile()
+            self._save_fields()
         self._next_sequence = self._content.sequence_limit
         # Nothing writes this file, and no copy keeps its inode. So a copy is another device.
         lock_status = (directory.path / "lock").stat()

@@ -18,6 +18,7 @@ from mirelay.protocol.types import Message
 _MAX_OK_MEMORY_SHARE = 0.9
 _MIN_OK_STEP_SHARE = 0.75
 _MIN_OK_RATE_FACTOR = 3
+_MIN_PACED_SHARE = 0.5  # A download below this share of its paced rate is limited by the link.
 
 
 class Verdict(StrEnum):
@@ -106,10 +107,16 @@ def assess_disk(required_bytes: int, min_bytes: int, available_bytes: int) -> Fi
     )
 
 
-def assess_download(bytes_per_s: float | None, requirements: LinkRequirements) -> Finding:
+def assess_download(
+    bytes_per_s: float | None, requirements: LinkRequirements, paced_bytes_per_s: float = math.inf
+) -> Finding:
     minimum, size_bytes = requirements.min_download_bytes_per_s, requirements.snapshot_bytes
     consequence = "On a slow link you take long to catch up with the model, at no cost."
-    return _assess_rate("Download", bytes_per_s, minimum, "The model's", size_bytes, consequence)
+    finding = _assess_rate("Download", bytes_per_s, minimum, "The model's", size_bytes, consequence)
+    if finding.verdict is Verdict.OK or (bytes_per_s or 0) < _MIN_PACED_SHARE * paced_bytes_per_s:
+        return finding
+    remedy = "The replica is busy, and limited this download, unlike a turn's. Check again later."
+    return Finding(finding.topic, Verdict.WARNING, finding.detail, remedy)
 
 
 def assess_upload(bytes_per_s: float | None, requirements: LinkRequirements) -> Finding:

@@ -20,16 +20,21 @@ _MAX_DURATION_S = 2.0  # No further chunk starts after it.
 _logger = logging.getLogger(__name__)
 
 
-async def measure_link(client: NetworkClient, replica_id: int) -> None:
-    """Record samples in `client.link`. A direction whose probe fails may stay unmeasured."""
-    blob = (await client.get_genesis()).weights
+async def measure_link(client: NetworkClient, replica_id: int) -> float:
+    """Record samples in `client.link`. A direction whose probe fails may stay unmeasured.
+
+    Return the lowest rate that the replica's pacing allowed the download, in bytes per second.
+    """
+    blob, paced_rates = (await client.get_genesis()).weights, [math.inf]
 
     async def download_chunk(byte_count: int) -> None:
-        await client.get_byte_range(f"/v1/blobs/{blob.hash}", 0, byte_count, replica_id)
+        chunk = await client.get_byte_range(f"/v1/blobs/{blob.hash}", 0, byte_count, replica_id)
+        paced_rates.append(chunk.paced_bytes_per_s or math.inf)
 
     max_download_bytes = min(MIN_DOWNLOAD_CHUNK_BYTES, blob.size_bytes)
     await _measure_direction(client.link.downlink, download_chunk, max_download_bytes)
     await measure_uplink(client, replica_id)
+    return min(paced_rates)
 
 
 async def measure_uplink(

@@ -50,7 +50,7 @@ class ReadinessCheck:
         parameters, overview = await client.get_parameters(), await client.get_overview()
         requirements = Requirements(await client.get_genesis(), parameters)
         link_requirements = await fetch_link_requirements(client)
-        await measure_link(client, overview.replica_id)
+        paced_bytes_per_s = await measure_link(client, overview.replica_id)
         self.is_link_measured = True
         disk_finding = findings.assess_disk(
             requirements.compute_disk_bytes(self._limits.disk_bytes),
@@ -59,7 +59,9 @@ class ReadinessCheck:
         )
         all_findings = [
             disk_finding,
-            findings.assess_download(client.link.downlink.bytes_per_s, link_requirements),
+            findings.assess_download(
+                client.link.downlink.bytes_per_s, link_requirements, paced_bytes_per_s
+            ),
             findings.assess_upload(client.link.uplink.bytes_per_s, link_requirements),
         ]
         if disk_finding.verdict is not Verdict.FAILED:

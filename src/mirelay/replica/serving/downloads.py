@@ -9,6 +9,7 @@ from pathlib import Path
 
 from aiohttp import hdrs, web
 
+from mirelay.protocol.api import PACED_RATE_HEADER
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.serving.channel import FileRange
 from mirelay.replica.serving.connections import Connection
@@ -38,6 +39,7 @@ class Download(web.StreamResponse):
             if (transport := request.transport) is None or transport.is_closing():
                 return
             transport.set_write_buffer_limits(_WRITE_BUFFER_BYTES)
+            self.headers[PACED_RATE_HEADER] = str(pacer.estimate_share_bytes_per_s())
             try:
                 await self.prepare(request)
                 while block and request.method != hdrs.METH_HEAD:

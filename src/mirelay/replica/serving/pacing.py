@@ -115,6 +115,12 @@ class BulkPacer(ctypes.Structure):
         self._sent_bytes = self._unpaced_bytes = 0
         self.bytes_per_s = bytes_per_s
 
+    def estimate_share_bytes_per_s(self) -> int:
+        """Return the rate of one more download. Each waiting one has reserved one block."""
+        backlog_bytes = max(self._reserved_offset - self._get_allowed_offset(), 0)
+        bulk_bytes_per_s = self.bytes_per_s - self._get_charged_bytes() / UPDATE_INTERVAL_S
+        return round(bulk_bytes_per_s / (1 + backlog_bytes / self._block_bytes))
+
     def record_unpaced_bytes(self, size_bytes: int) -> None:
         """Delay paced blocks at once. The controller would react only after a short transfer."""
         self._unpaced_bytes += size_bytes
