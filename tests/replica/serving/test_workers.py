@@ -73,7 +73,10 @@ async def test_worker_and_main_process_give_equal_responses(start_network):
             replies = [await connection.exchange(request) for connection in (relayed, direct)]
             assert replies[0].outcome == outcome
             assert replies[0].body == replies[1].body
-            heads = [set(re.sub(rb"Date: .*", b"", reply.head).splitlines()) for reply in replies]
+            heads = [
+                set(re.sub(rb"(Date|Mirelay-Paced-Rate): .*", rb"\1", reply.head).splitlines())
+                for reply in replies
+            ]
             assert heads[0] == heads[1]
 
 
