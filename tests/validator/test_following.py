@@ -234,9 +234,6 @@ async def test_new_examples_of_the_same_narrow_collection_are_paid(chain):
         )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F406: 32 refusals without a fee start the waiver"
-)
 async def test_free_refusals_do_not_waive_the_fee_of_a_replay(chain):
     deltas, follower = chain.append_versions(34, True), await chain.start_follower()
     for delta in deltas[:33]:

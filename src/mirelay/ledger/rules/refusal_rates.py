@@ -20,8 +20,16 @@ def is_refusal_fee_waived(state: LedgerState, turn: Turn) -> bool:
     """Verdicts follow the order of turn ids, so the result is final from the refusal of `turn`."""
     if turn.rules_version < 3 or turn.refusal is None:
         return False
-    if _is_counted_refusal(state, turn) and _exceeds_refusal_rate(state, turn.turn_id, 0):
-        return True
+    if _is_counted_refusal(state, turn):
+        # The limit on copies follows the submissions, so no calibration explains a copy. Free
+        # refusals therefore neither waive the fee of a copy, nor count if they are copies.
+        refusals = [
+            item
+            for item in _list_counted_refusals(state, turn.turn_id, 0)
+            if not (item.is_inconclusive and (_is_copy(item) or _is_copy(turn)))
+        ]
+        if _exceeds_refusal_rate(refusals):
+            return True
     # While no turn passes, an account that tries again is no more at fault than before.
     refusals = _list_consecutive_refusals(state, turn.turn_id, 0)
     counts = Counter(item.account_id for item in refusals if not item.is_inconclusive)
@@ -40,7 +48,7 @@ def has_excess_refusals(state: LedgerState, last_turn_id: int, min_recipe_revisi
     is_shared = account_count >= _MIN_CONSECUTIVE_ACCOUNT_COUNT
     if len(refusals) >= _MIN_CONSECUTIVE_COUNT and is_shared:
         return True
-    return _exceeds_refusal_rate(state, last_turn_id, min_recipe_revision)
+    return _exceeds_refusal_rate(_list_counted_refusals(state, last_turn_id, min_recipe_revision))
 
 
 def _iterate_latest_turns(
@@ -59,11 +67,20 @@ def _list_consecutive_refusals(
     return list(takewhile(lambda turn: turn.refusal is not None, turns))
 
 
-def _exceeds_refusal_rate(state: LedgerState, last_turn_id: int, min_recipe_revision: int) -> bool:
+def _list_counted_refusals(
+    state: LedgerState, last_turn_id: int, min_recipe_revision: int
+) -> list[Turn]:
     turns = _iterate_latest_turns(state, last_turn_id, min_recipe_revision)
-    window = islice(turns, _VERDICT_COUNT)
-    account_ids = [turn.account_id for turn in window if _is_counted_refusal(state, turn)]
-    return len(account_ids) >= _MIN_REFUSAL_COUNT and len(set(account_ids)) >= _MIN_ACCOUNT_COUNT
+    return [turn for turn in islice(turns, _VERDICT_COUNT) if _is_counted_refusal(state, turn)]
+
+
+def _exceeds_refusal_rate(refusals: list[Turn]) -> bool:
+    account_count = len({turn.account_id for turn in refusals})
+    return len(refusals) >= _MIN_REFUSAL_COUNT and account_count >= _MIN_ACCOUNT_COUNT
+
+
+def _is_copy(turn: Turn) -> bool:
+    return turn.refusal is not None and turn.refusal.finding.code == "copied_delta"
 
 
 def _is_counted_refusal(state: LedgerState, turn: Turn) -> bool:

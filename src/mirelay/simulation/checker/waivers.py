@@ -15,11 +15,15 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
     consecutive_counts: Counter[str] = Counter()
     verdicts: list[tuple[int, str | None]] = []  # With the account of a refusal that counts.
     refusals: list[tuple[int, str]] = []  # Since the last acceptance.
-    waived_ids = set()
+    waived_ids, free_ids, copy_ids = set(), set(), set()
     for event in ledger.merge_events("version_accepted", "turn_refused"):
-        values = event.fields.get("suspicion", {}).get("finding", {}).get("values", {})
-        if is_inconclusive_refusal(event) and "is_near_limit" not in values:
-            continue
+        finding = event.fields.get("suspicion", {}).get("finding", {})
+        if is_inconclusive_refusal(event):
+            if "is_near_limit" not in finding["values"]:
+                continue
+            free_ids.add(event["turn_id"])
+        if finding.get("code") == "copied_delta":
+            copy_ids.add(event["turn_id"])
         for assigned in ledger.get_turn_events("turn_assigned", turn_id := event["turn_id"]):
             account_id = assigned["account_id"]
             count = consecutive_counts[account_id] + 1 if event["type"] == "turn_refused" else 0
@@ -34,7 +38,13 @@ def list_waived_turn_ids(ledger: LedgerView) -> set[int]:
                 waived_ids.add(turn_id)
             if verdicts[-1][1] is None:
                 continue
-            ids = [item for key, item in verdicts[-128:] if item and key > turn_id - 512]
+            ids = [
+                item
+                for key, item in verdicts[-128:]
+                if item
+                and key > turn_id - 512
+                and not (key in free_ids and copy_ids & {key, turn_id})
+            ]
             if len(ids) >= 32 and len(set(ids)) >= 3:
                 waived_ids.add(turn_id)
     return waived_ids
