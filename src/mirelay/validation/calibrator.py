@@ -141,7 +141,7 @@ def calibrate_gate(
         if on_progress is not None:
             on_progress((index + 1) / len(plans))
     typical_turns, extreme_turns = turns[: len(_TYPICAL_PLANS)], turns[len(_TYPICAL_PLANS) :]
-    _check_benefit(typical_turns)
+    _check_benefit(typical_turns, initial_version)
     effect_size = compute_effect_size(typical_turns)
     max_step_count = max(
         _MAX_SPEED_RATIO * step_count,
@@ -240,8 +240,12 @@ def _round_example_count(count: float, min_count: int, max_count: int) -> int:
     return int(min(max(count, min_count), max_count)) // multiple * multiple
 
 
-def _check_benefit(turns: Sequence[MeasuredTurn]) -> None:
-    significance = compute_effect_size(turns) * math.sqrt(MAX_GATE_EXAMPLE_COUNT)
+def _check_benefit(turns: Sequence[MeasuredTurn], initial_version: int) -> None:
+    """Turns improve a later version more slowly, so only the best must be measurable there."""
+    effect_size = compute_effect_size(turns)
+    if initial_version > 0:
+        effect_size = max(compute_effect_size([turn]) for turn in turns)
+    significance = effect_size * math.sqrt(MAX_GATE_EXAMPLE_COUNT)
     if significance < _MIN_STANDARD_ERRORS or not any(turn.benefit for turn in turns):
         raise CalibrationError(
             "the task cannot be judged: most warm-up turns have no measurable benefit on "
