@@ -3,6 +3,7 @@
 import dataclasses
 import math
 from collections import Counter
+from collections.abc import Callable
 
 import numpy as np
 
@@ -12,12 +13,18 @@ from mirelay.contributor.work import (
     require_calibrated_steps,
 )
 from mirelay.operator.initial_model import InitialModel
-from mirelay.operator.offline_chain import OfflineChain
+from mirelay.operator.offline_chain import OfflineChain, TurnResult
 from mirelay.protocol.network import Parameters
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import Dataset
-from mirelay.validation.calibration import CalibrationError, decode_calibration, encode_calibration
+from mirelay.tasks.task import Dataset, Indices
+from mirelay.validation.calibration import (
+    MAX_GATE_EXAMPLE_COUNT,
+    CalibrationError,
+    decode_calibration,
+    encode_calibration,
+)
 from mirelay.validation.calibrator import TYPICAL_CONCENTRATION, compute_collection_size
+from mirelay.validation.output_cache import select_secret_indices
 from mirelay.validation.warmup import CollectionSampler, WarmupTrainer, count_timed_steps
 
 _STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)  # Of a full turn, in one round.
@@ -58,25 +65,41 @@ def run_trial_turns(
     timed_step_count = count_timed_steps(turn_seconds, step_seconds)
     step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
     chain = OfflineChain(runner, model, parameters, secret_data, seed=0, initial_version=version)
-    sampler, reasons = CollectionSampler(training_data, generator), Counter[str]()
-    for turn_count, planned_share in enumerate(_MAX_ROUND_COUNT * _STEP_SHARES, start=1):
-        # If the head accepts only short turns, contributors with large collections cannot pass it.
-        share = planned_share if chain.head_version > version else 1
+    sampler = CollectionSampler(training_data, generator)
+
+    def compute_size(share: float) -> int:
         max_size = int(share * _MAX_EXAMPLE_SHARE * len(training_data))
-        size = compute_collection_size(recipe, math.ceil(share * step_count), max_size)
+        return compute_collection_size(recipe, math.ceil(share * step_count), max_size)
+
+    def run_training_turn(planned_share: float, seed: int) -> TurnResult:
+        # If the head accepts only short turns, contributors with large collections cannot pass it.
+        size = compute_size(planned_share if chain.head_version > version else 1)
         indices = sampler.draw_collection(size, TYPICAL_CONCENTRATION)
-        # These turns may share examples, unlike contributors' turns, and would count as copies.
-        chain.cache.copy_detector = chain.cache.copy_detector.with_samples({})
-        child = chain.train_child(training_data, indices, step_count, seed=turn_count)
-        result = chain.submit_child(child)
-        if result.reason and result.outcome != "inconclusive":
-            reasons[result.reason] += 1
-        if reasons.total() > _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND or (
-            turn_count == len(_STEP_SHARES) and reasons.total() <= _MAX_FAILURES_PER_ROUND
-        ):
-            break
+        return _run_turn(chain, training_data, indices, step_count, seed)
+
+    reasons, turn_count = _count_failures(run_training_turn)
+    warnings: tuple[str, ...] = ()
+    if reasons.total() > turn_count / 4 and model.training and model.training.epoch_count > 1:
+        # Version 0 may have memorized `training_data`, and contributors' examples are new to it.
+        chain = OfflineChain(runner, model, parameters, secret_data, seed=0)
+        gate_indices = select_secret_indices(secret_data)[:MAX_GATE_EXAMPLE_COUNT]
+        size = min(compute_size(1), len(secret_data) - len(gate_indices))
+
+        def run_secret_turn(_: float, seed: int) -> TurnResult:
+            indices = CollectionSampler(secret_data, generator).draw_collection(
+                size + len(gate_indices), TYPICAL_CONCENTRATION
+            )
+            indices = indices[~np.isin(indices, gate_indices)][:size]
+            return _run_turn(chain, secret_data, indices, step_count, seed, is_probe=True)
+
+        reasons, turn_count = _count_failures(run_secret_turn)
+        if size < compute_size(1):
+            warnings += (
+                f"turns on more than {size} examples are untested, because version 0 has "
+                "overfitted training_data; add examples to training_data or secret_data",
+            )
     if not reasons:
-        return ()
+        return warnings
     causes = ", ".join(f"{count} as {reason}" for reason, count in reasons.most_common())
     message = (
         f"the gate would refuse {reasons.total()} of {turn_count} honest turns after "
@@ -85,7 +108,34 @@ def run_trial_turns(
     )
     if reasons.total() > turn_count / 4:
         raise CalibrationError(message)
-    return (message,)
+    return (*warnings, message)
+
+
+def _run_turn(
+    chain: OfflineChain,
+    dataset: Dataset,
+    indices: Indices,
+    step_count: int,
+    seed: int,
+    is_probe: bool = False,
+) -> TurnResult:
+    # These turns may share examples, unlike contributors' turns, and would count as copies.
+    chain.cache.copy_detector = chain.cache.copy_detector.with_samples({})
+    return chain.submit_child(chain.train_child(dataset, indices, step_count, seed), is_probe)
+
+
+def _count_failures(run_turn: Callable[[float, int], TurnResult]) -> tuple[Counter[str], int]:
+    """Return the failures by reason, and the turn count. `run_turn` gets a share and a seed."""
+    reasons = Counter[str]()
+    for turn_count, share in enumerate(_MAX_ROUND_COUNT * _STEP_SHARES, start=1):
+        result = run_turn(share, turn_count)
+        if result.reason and result.outcome != "inconclusive":
+            reasons[result.reason] += 1
+        if reasons.total() > _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND or (
+            turn_count == len(_STEP_SHARES) and reasons.total() <= _MAX_FAILURES_PER_ROUND
+        ):
+            break
+    return reasons, turn_count
 
 
 def _check_required_steps(step_count: int, step_ms: float, parameters: Parameters) -> None:
