@@ -26,7 +26,7 @@ from mirelay.tasks.trigger import Trigger, get_max_side, score_logits
 from mirelay.validation.calibration import adapt_calibration
 from mirelay.validation.calibrator import calibrate_gate
 from mirelay.validation.evidence import measure_attack
-from mirelay.validation.gate import check_submission, find_uphill_delta
+from mirelay.validation.gate import check_submission, find_export_harm
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 
 ATTACKED_VERSIONS = (0, 3, 10, 20)
@@ -71,8 +71,12 @@ class Chain:
         cache = OutputCache(self.runner, self.secret_data, self.seed)
         calibration = adapt_calibration(self.calibration, self.recipe, version)
         versions = [HashedWeights(item.compute_hash(), item) for item in (self.head, child)]
-        checks = check_submission, find_uphill_delta
-        return not any(check(cache, calibration, *versions) for check in checks)
+        if check_submission(cache, calibration, *versions):
+            return False
+        for item in versions:
+            cache.compute_outputs(item, range(calibration.gate_example_count))
+        parent_hash, child_hash = (item.weights_hash for item in versions)
+        return not find_export_harm(cache, calibration, [parent_hash], child_hash, 0)
 
     def run_attacks(self, list_attacks, convert_dataset=lambda dataset: dataset):
         for version in range(max(ATTACKED_VERSIONS) + 1):

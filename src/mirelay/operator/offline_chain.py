@@ -14,12 +14,7 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Indices
 from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.findings import Finding
-from mirelay.validation.gate import (
-    MEAN_VERSION_COUNT,
-    check_submission,
-    find_export_harm,
-    find_uphill_delta,
-)
+from mirelay.validation.gate import MEAN_VERSION_COUNT, check_submission, find_export_harm
 from mirelay.validation.output_cache import HashedWeights, OutputCache
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
@@ -120,7 +115,7 @@ class OfflineChain:
         cache, calibration, parameters = self.cache, self.calibration, self.parameters
         versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
         finding = check_submission(cache, calibration, versions[-1], child)
-        if finding := finding or self._find_inconclusive_harm(versions[-1], child):
+        if finding := finding or self._find_inconclusive_harm(child):
             if finding.is_exact or confirm_refusal(cache, versions[-1], child):
                 return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
             if finding.is_inconclusive:
@@ -134,12 +129,10 @@ class OfflineChain:
         reward = compute_reward(parameters, self.scores_micros[-PAY_HISTORY_LENGTH:], micros)
         return TurnResult("accepted", reward, score_micros=micros)
 
-    def _find_inconclusive_harm(
-        self, parent: HashedWeights, child: HashedWeights
-    ) -> Finding | None:
+    def _find_inconclusive_harm(self, child: HashedWeights) -> Finding | None:
         cache, calibration, hashes = self.cache, self.calibration, self.hashes[-MEAN_VERSION_COUNT:]
         cache.compute_outputs(child, range(calibration.gate_example_count))
-        return find_uphill_delta(cache, calibration, parent, child) or find_export_harm(
+        return find_export_harm(
             cache, calibration, hashes, child.weights_hash, self._inconclusive_count
         )
 

@@ -1,14 +1,16 @@
 """Paired differences between a parent and its child on secret examples."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from mirelay.tasks.runner import Losses
 from mirelay.tasks.task import Indices
+from mirelay.validation.blocks import Matrix
 from mirelay.validation.output_cache import HashedWeights, OutputCache
+from mirelay.weights.model_weights import FloatArray
 
 
 @dataclass(frozen=True)
@@ -67,21 +69,33 @@ def compare_outputs(
     )
 
 
-def compute_mean_slopes(
+def compute_centered_slopes(
     cache: OutputCache, ancestor_hashes: Sequence[str], child_hash: str, offsets: range
-) -> Losses:
-    """Return the slopes of the child's change at the mean gradient of its cached ancestors.
+) -> tuple[Losses, Losses]:
+    """Return the child's slopes at the last of its cached ancestors, and at their mean gradient.
 
-    The last of them is its parent. Unlike `Comparison.slopes`, these include the confidence.
+    Both omit the offset that the outputs of all examples share. It follows the class shares of the
+    newest collections, and says nothing about their labels. Only the second has the confidence.
     """
-    slopes = []
-    for *ancestors, child in zip(
-        *(cache.get_outputs(item, offsets) for item in (*ancestor_hashes, child_hash)), strict=True
-    ):
-        parent, gradients = ancestors[-1], np.mean([item.gradients for item in ancestors], axis=0)
-        change = (child.values.astype(np.float64) - parent.values) * parent.is_finite[:, None]
-        slopes.append(-(change * gradients).sum(axis=1))
-    return np.hstack(slopes)
+    ancestors = [cache.get_outputs(item, offsets) for item in ancestor_hashes]
+    parent, child = ancestors[-1], cache.get_outputs(child_hash, offsets)
+
+    def join_batches(arrays: Iterable[FloatArray | Matrix]) -> Matrix:
+        rows = np.vstack(list(arrays), dtype=np.float64)
+        return rows - rows.mean(axis=0) if parent[0].has_common_columns else rows
+
+    change = join_batches(
+        (after.values.astype(np.float64) - before.values) * before.is_finite[:, None]
+        for before, after in zip(parent, child, strict=True)
+    )
+    values = join_batches(item.values for item in parent)
+    gradients = join_batches(item.gradients for item in parent)
+    mean_gradients = join_batches(
+        np.mean([item.gradients for item in batch], axis=0)
+        for batch in zip(*ancestors, strict=True)
+    )
+    slopes = remove_scale_effect(*(-(item * gradients).sum(axis=1) for item in (change, values)))
+    return slopes, -(change * mean_gradients).sum(axis=1)
 
 
 def remove_scale_effect(slopes: Losses, scale_slopes: Losses) -> Losses:
@@ -101,3 +115,7 @@ def remove_scale_effect(slopes: Losses, scale_slopes: Losses) -> Losses:
 
 def compute_standard_error(values: Losses) -> float:
     return float(values.std(ddof=1)) / math.sqrt(len(values))
+
+
+def compute_z_score(values: Losses) -> float:
+    return float(values.mean()) / (compute_standard_error(values) or 1)

@@ -11,8 +11,9 @@ from mirelay.validation.comparison import (
     Comparison,
     compare_outputs,
     compare_versions,
-    compute_mean_slopes,
+    compute_centered_slopes,
     compute_standard_error,
+    compute_z_score,
 )
 from mirelay.validation.findings import NEAR_LIMIT_FACTOR, Finding, ReasonCode
 from mirelay.validation.harm import find_harm, is_harm_suspected
@@ -27,13 +28,10 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
-_UPHILL_STANDARD_ERRORS = 1
-_MEAN_SLOPE_STANDARD_ERRORS = 2
-_OVERSHOOT_STANDARD_ERRORS, _MAX_HARM_PER_SLOPE = 7, 2
-# Honest turns with more harm and no slope improve the export, but such small ones hardly change it.
-_SMALL_HARM_STANDARD_ERRORS, _SMALL_HARM_LIMIT_SHARE = 2, 0.1
+_MIN_Z_SCORE_SUM, _MIN_MEAN_SLOPE_Z_SCORE = -6, -4
 # After a harmful version, or on an unusually good one, `find_export_harm` can refuse every turn.
-_MAX_INCONCLUSIVE_COUNT = 3
+_LIMIT_GROWTH_PER_REFUSAL = 0.5
+_MAX_INCONCLUSIVE_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
 _MAX_NOISE_CURVATURE_RATIO = 2  # To the least sensitive warm-up turn, scaled to the same norm.
 _MIN_SLOPE_PER_CURVATURE = 0.5  # The lowest mean of a chain whose loss does not rise.
 _NEGATIVE_SLOPE_LIMIT_SHARE = 0.3  # Of the limit on harm.
@@ -61,24 +59,6 @@ def check_submission(
     return None
 
 
-def find_uphill_delta(
-    cache: OutputCache, calibration: Calibration, parent: HashedWeights, child: HashedWeights
-) -> Finding | None:
-    """Return a finding if `child` has a higher loss and a negative slope.
-
-    Some honest turns do, so it costs no fee (journal/bug-F68-poison-in-lineage.md).
-    """
-    for count in _list_example_counts(calibration):
-        comparison = compare_versions(cache, parent, child, range(count))
-        slope = float(comparison.slopes.mean())
-        margin = _UPHILL_STANDARD_ERRORS * compute_standard_error(comparison.slopes)
-        if slope > margin:
-            return None
-    if slope < -margin and comparison.harms.mean() > 0:
-        return Finding(ReasonCode.NO_BENEFIT, slope, -margin, is_inconclusive=True)
-    return None
-
-
 def find_export_harm(
     cache: OutputCache,
     calibration: Calibration,
@@ -86,27 +66,29 @@ def find_export_harm(
     child_hash: str,
     inconclusive_count: int,
 ) -> Finding | None:
-    """Return a finding if the delta is uphill at the ancestors' mean, or has more harm than slope.
+    """Return a finding if the delta is significantly uphill. Some honest ones are, so it is free.
 
-    Wrong labels have a positive slope at the parent, which is the last of `ancestor_hashes`.
-    `inconclusive_count` is the number of its children that were refused without a fee.
+    The parent is the last of `ancestor_hashes`, and `inconclusive_count` is the number of its
+    children that were refused without a fee (journal/bug-F601-uphill-refusals.md).
     """
-    # Version 0 is a mean of checkpoints, so most of its children have more harm than slope.
-    if len(ancestor_hashes) == 1 or inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
+    if inconclusive_count >= _MAX_INCONCLUSIVE_COUNT:
         return None
     offsets = range(calibration.gate_example_count)
-    slopes = compute_mean_slopes(cache, ancestor_hashes, child_hash, offsets)
-    min_slope = -_MEAN_SLOPE_STANDARD_ERRORS * compute_standard_error(slopes)
-    if slopes.mean() < min_slope:
-        return Finding(ReasonCode.NO_BENEFIT, float(slopes.mean()), min_slope, is_inconclusive=True)
-    comparison = compare_outputs(cache, ancestor_hashes[-1], child_hash, offsets)
-    harm, harm_error = float(comparison.harms.mean()), compute_standard_error(comparison.harms)
-    slope, slope_error = float(comparison.slopes.mean()), compute_standard_error(comparison.slopes)
-    if harm > (limit := max(_OVERSHOOT_STANDARD_ERRORS * harm_error, _MAX_HARM_PER_SLOPE * slope)):
-        return Finding(ReasonCode.HARM, harm, limit, is_inconclusive=True)
-    max_small_harm = _SMALL_HARM_LIMIT_SHARE * calibration.refusal_limits.overall
-    if _SMALL_HARM_STANDARD_ERRORS * harm_error < harm < max_small_harm and slope < slope_error:
-        return Finding(ReasonCode.NO_BENEFIT, slope, slope_error, is_inconclusive=True)
+    slope, mean_slope = map(
+        compute_z_score, compute_centered_slopes(cache, ancestor_hashes, child_hash, offsets)
+    )
+    harm = 0.0
+    if len(ancestor_hashes) > 1:  # Version 0 is a mean of checkpoints, which most children harm.
+        harm = compute_z_score(
+            compare_outputs(cache, ancestor_hashes[-1], child_hash, offsets).harms
+        )
+    factor = 1 + _LIMIT_GROWTH_PER_REFUSAL * inconclusive_count
+    for value, limit in (
+        (slope + mean_slope - harm, factor * _MIN_Z_SCORE_SUM),
+        (mean_slope, factor * _MIN_MEAN_SLOPE_Z_SCORE),  # Wrong labels can lower the parent's loss.
+    ):
+        if value < limit:
+            return Finding(ReasonCode.NO_BENEFIT, value, limit, is_inconclusive=True)
     return None
 
 

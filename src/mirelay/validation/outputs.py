@@ -41,6 +41,8 @@ class Outputs:
     gradients: FloatArray
     is_finite: NDArray[np.bool_]
     """Where this is False, the rows of the other arrays are zero."""
+    has_common_columns: bool = True
+    """False if the columns are sampled for each example, or are derived from its loss."""
 
 
 class _OutputSource(NamedTuple):
@@ -92,7 +94,12 @@ class OutputRecorder:
             results = self._runner.map_batches(
                 weights, (batch for _, batch in batch_items), record_batch
             )
-        return {key: _create_outputs(*result) for key, result in zip(keys, results, strict=True)}
+        return {
+            key: _create_outputs(
+                *result, self._source is not None and key not in self._column_samples
+            )
+            for key, result in zip(keys, results, strict=True)
+        }
 
     def _measure_losses(self, model: nn.Module, batch: Batch, seed: int) -> Tensor:
         copy = tree_map_only(Tensor, Tensor.clone, dict(batch))  # A task may modify it.
@@ -226,11 +233,14 @@ class OutputRecorder:
         return values.gather(1, columns), gradients.gather(1, columns) * factors
 
 
-def _create_outputs(losses: Tensor, values: Tensor, gradients: Tensor) -> Outputs:
+def _create_outputs(
+    losses: Tensor, values: Tensor, gradients: Tensor, has_common_columns: bool
+) -> Outputs:
     mask = losses.isfinite() & (values.isfinite() & gradients.isfinite()).all(dim=1)
     values, gradients = (tensor.where(mask[:, None], 0) for tensor in (values, gradients))
+    losses = losses.double().where(mask, 0)
     return Outputs(
-        *(item.numpy() for item in (losses.double().where(mask, 0), values, gradients, mask))
+        losses.numpy(), values.numpy(), gradients.numpy(), mask.numpy(), has_common_columns
     )
 
 

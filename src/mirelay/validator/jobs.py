@@ -28,7 +28,6 @@ from mirelay.validation.gate import (
     check_submission,
     confirm_harm,
     find_export_harm,
-    find_uphill_delta,
     recheck_harm,
 )
 from mirelay.validation.output_cache import (
@@ -122,9 +121,7 @@ class JobRunner:
         if turn.rules_version < 3:  # Those rules charge a fee for every refusal.
             finding = finding and dataclasses.replace(finding, is_near_limit=False)
         elif finding is None:
-            finding = await worker.run_function(
-                find_uphill_delta, worker.cache, calibration, parent, child
-            ) or await self._find_export_harm(turn, calibration, child)
+            finding = await self._find_export_harm(turn, calibration, child)
         if finding is None:
             self._reader.recent.add_weights(child)
         return convert_finding(worker.runner.task, finding)
