@@ -7,11 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from mirelay.contributor.work import (
-    REQUIRED_STEP_MARGIN,
-    count_required_steps,
-    require_calibrated_steps,
-)
+from mirelay.contributor.work import count_required_steps, require_calibrated_steps
 from mirelay.operator.initial_model import InitialModel
 from mirelay.operator.offline_chain import OfflineChain, TurnResult
 from mirelay.protocol.network import Parameters
@@ -60,7 +56,6 @@ def run_trial_turns(
         random_generator=generator,
     ).measure_step_seconds(model.weights, turn_seconds)
     required_step_count = count_required_steps(runner.task, recipe.batch_size)
-    _check_required_steps(required_step_count, 1000 * step_seconds, parameters)
     require_calibrated_steps(required_step_count, calibration.max_step_count)
     timed_step_count = count_timed_steps(turn_seconds, step_seconds)
     step_count = min(max(timed_step_count, calibration.step_count), calibration.max_step_count)
@@ -136,16 +131,3 @@ def _count_failures(run_turn: Callable[[float, int], TurnResult]) -> tuple[Count
         ):
             break
     return reasons, turn_count
-
-
-def _check_required_steps(step_count: int, step_ms: float, parameters: Parameters) -> None:
-    """A contributor takes no turn unless these steps fit the deadline of an empty pipeline."""
-    required_ms = REQUIRED_STEP_MARGIN * step_count * step_ms
-    if step_count > 1 and required_ms > (
-        deadline_ms := parameters.interval_ms + parameters.slack_ms
-    ):
-        raise CalibrationError(
-            f"the task's min_example_count needs {step_count} steps, for which a machine like this "
-            f"one reserves {required_ms:.0f} ms, but a turn may have only {deadline_ms} ms; raise "
-            "turn_seconds or turn_timeout_ms, or use a smaller model"
-        )
