@@ -3,6 +3,7 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.validation import gate
 from mirelay.validation.findings import Finding, ReasonCode
@@ -26,9 +27,8 @@ async def test_uphill_delta_that_passes_the_other_checks_is_refused_without_a_fe
 
 
 async def test_new_validator_refuses_a_delta_that_is_uphill_at_the_mean(tmp_path, monkeypatch):
-    """The fourth such turn passes, so that no head can make the test refuse every turn."""
-    for name in ("check_submission", "find_uphill_delta"):
-        monkeypatch.setattr(jobs, name, lambda *_: None)
+    """Each validator counts the same refusals, which relax the limits."""
+    monkeypatch.setattr(jobs, "check_submission", lambda *_: None)
     monkeypatch.setattr(jobs, "find_export_harm", lambda *_: None)
     async with run_network(tmp_path, has_validator=False, gate_timeout_ms=120_000) as network:
         account, turns = await network.create_account(balance=20 * BALANCE), []
@@ -40,8 +40,9 @@ async def test_new_validator_refuses_a_delta_that_is_uphill_at_the_mean(tmp_path
             async with network.run_validator():
                 turns.append(await submit_delta(network, account, -0.1 * delta))
         hashes = [version.weights_hash for version in await network.client.get_versions(2, 8)]
-    assert [call.args[2] for call in jobs.find_export_harm.call_args_list] == [hashes] * 4
-    assert [turn.version for turn in turns] == [None, None, None, 10]
+    calls = jobs.find_export_harm.call_args_list
+    assert [(call.args[2], call.args[4]) for call in calls] == [(hashes, item) for item in range(4)]
+    assert [turn.version for turn in turns] == [None] * 4
     assert [turn.settlement.forfeited for turn in turns] == [0] * 4
 
 
@@ -53,3 +54,15 @@ async def test_finding_near_its_limit_costs_no_fee(tmp_path, monkeypatch, is_nea
         await network.contribute(await network.create_account())
         turn = await network.wait_for_turn(1)
     assert (turn.version, turn.settlement.forfeited == 0) == (None, is_near_limit)
+
+
+async def test_rules_2_accept_what_rules_3_refuse_without_a_fee(tmp_path, monkeypatch):
+    async def run_gate(self, turn, calibration):
+        return await original_method(self, replace(turn, rules_version=2), calibration)
+
+    original_method, finding = jobs.JobRunner._run_gate, Finding(ReasonCode.NO_BENEFIT)
+    monkeypatch.setattr(jobs.JobRunner, "_run_gate", run_gate)
+    monkeypatch.setattr(jobs, "find_export_harm", lambda *_: finding)
+    async with run_network(tmp_path) as network:
+        await network.contribute(await network.create_account())
+        assert (await network.wait_for_turn(1)).version == 1
