@@ -14,4 +14,7 @@ instead of 288, and the tests for copies took 2.7 times as long. It was not kept
 Each old revert needs its own snapshot, rebuilt from up to 128 versions, and often from the archive. A validator's start would then wait for the archive for ever after, and with one validator so would the chain.
 The bound of 1,024 and the noisy sums would remain. A stricter limit would take the pay of more honest turns.
 
+**Tried: a sketch of each delta in the ledger,** which needs no replay. In a simulation with 1,024 random undone deltas, 256 signs of random projections found every copy and every sum of 4, but 37 of 100 sums of 12, and 7 of 100 sums of 32.
+A cheater chooses the sum, so the new field was not added.
+
 **Test.** `tests/validator/test_following.py::test_old_undone_delta_is_not_paid`, which is expected to fail.

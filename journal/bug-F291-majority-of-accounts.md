@@ -14,7 +14,7 @@ honest turns that earn 3 to 6 credits have a median of 0.9 to 30, so the cap wou
 
 **Why the ledger cannot fix it alone.** It sees only accounts and scores. When 32 contributors leave and one continues while the model converges, the scores can equal those of the test, and the scale must follow them:
 honest scores fall by a factor of 50 in 100 versions. A rule that waits for more accounts would hold that contributor at the minimum, and a cheater would add accounts.
-The bug as a whole is not shown to be unfixable. Not tried: a reference score from a turn that a validator trains on the current head, which needs training data on validators.
+The bug as a whole is not shown to be unfixable.
 
 **The validator's half.** A prototype left refused and unpaid turns out of the audit's sample. On a random walk, one of two accounts then got 0 of 64 reuses paid instead of 48.
 But when the cosines of all honest turns rose, as they do after poison, 1 of 64 was paid instead of 35. Both cases are the same sequence of cosines, and accounts are free, so it was not kept.
@@ -22,3 +22,7 @@ Negligible versions also [displace the history](bug-F403-displaced-history.md).
 
 **Tests.** `tests/ledger/test_pay_history.py::test_sole_account_of_256_versions_does_not_lower_the_scale` and
 `tests/validator/test_following.py::test_refusals_of_one_account_do_not_get_reused_examples_paid[False]` are expected to fail.
+
+**Tried: a reference turn.** A prototype trained on the 512 secret examples that the gate never reads, at every fourth version, and scored that turn on the others. On three chains of 192 turns of the tests' classifier,
+the upper quartile of 8 reference scores was 0.09 to 10 times that of the same 32 honest turns, with a median of 2.8. A floor that never cuts honest pay is therefore a tenth of the reference.
+It would have fully stopped the test's tenfold attack in 1 of 18 windows, and typically allow a fourfold one. It was not kept, because that gain needs a new verdict in the ledger and a quarter of all training on validators.
