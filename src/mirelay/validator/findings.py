@@ -41,7 +41,8 @@ def convert_attack_rates(rates: AttackRates) -> Reason:
         "limit_percent": MIN_CONVERTED_SHARE,
     }
     percentages = {name: round(100 * share) for name, share in shares.items()}
-    return Reason("attack_rates", {**percentages, "example_count": rates.example_count})
+    code = "dormant_attack" if rates.is_dormant else "attack_rates"
+    return Reason(code, {**percentages, "example_count": rates.example_count})
 
 
 def convert_error(code: str, error: Exception) -> Reason:

@@ -21,7 +21,6 @@ from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.task import EvidenceError
 from mirelay.validation.calibration import Calibration, adapt_calibration
-from mirelay.validation.evidence import evaluate_evidence
 from mirelay.validation.findings import Finding
 from mirelay.validation.gate import (
     MEAN_VERSION_COUNT,
@@ -38,6 +37,7 @@ from mirelay.validation.output_cache import (
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import score_turn
 from mirelay.validation.turn_settings import load_turn_settings
+from mirelay.validator.evidence import judge_evidence
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.following import ChainFollower
 from mirelay.validator.segments import SegmentPrefetcher
@@ -88,10 +88,10 @@ class JobRunner:
                 return commands.ReportAudit(turn.turn_id, subject_hash, to_micros(score))
             case JobKind.CHALLENGE:
                 challenge = _require_field(job.challenge, "challenge")
-                result = await self._test_harm(job, calibration)
+                result = await self._test_harm(job, recipe, calibration)
                 return commands.ReportChallenge(challenge.challenge_id, subject_hash, *result)
             case JobKind.CONFIRMATION:
-                is_harmful, finding = await self._test_harm(job, calibration)
+                is_harmful, finding = await self._test_harm(job, recipe, calibration)
                 challenge_id = None if job.challenge is None else job.challenge.challenge_id
                 return commands.ReportConfirmation(
                     turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
@@ -167,7 +167,9 @@ class JobRunner:
             await self.worker.run_function(may_run.wait)
             await worker.run_function(cache.add_version, calibration, weights, may_run.is_set)
 
-    async def _test_harm(self, job: Job, calibration: Calibration) -> tuple[bool, Reason]:
+    async def _test_harm(
+        self, job: Job, recipe: RecipeSettings, calibration: Calibration
+    ) -> tuple[bool, Reason]:
         """A confirmation reads examples that neither a gate nor a challenge reads."""
         worker, turn, is_confirmation = self.worker, job.turn, job.kind is JobKind.CONFIRMATION
         parent = await self._reader.get_weights(turn.parent_version, turn.parent_hash)
@@ -181,16 +183,10 @@ class JobRunner:
                 finding = await worker.run_function(test, worker.cache, calibration, parent, child)
             reason = convert_finding(worker.runner.task, finding)
             return reason is not None, reason or Reason("no_harm")
+        text, versions = job.challenge.evidence, (parent.weights, child.weights)
         try:
-            rates = await worker.run_function(
-                evaluate_evidence,
-                worker.runner,
-                worker.secret_data,
-                job.challenge.evidence,
-                (parent.weights, child.weights),
-                is_confirmation=is_confirmation,
-                # The upgrade from format 1 sets `rules_version` to 2. Only its turns have no slack.
-                rules_version=1 if turn.due_ms == turn.deadline_ms else turn.rules_version,
+            rates = await judge_evidence(
+                worker, self._reader, job, text, (recipe, calibration), versions
             )
         except EvidenceError as error:
             return False, convert_error("invalid_evidence", error)
