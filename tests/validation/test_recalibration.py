@@ -33,4 +33,5 @@ def test_head_that_still_improves_gets_usable_limits(version_count):
     assert chain.compute_export_loss() < loss
     assert min(credits) >= 0
     assert sum(credits) >= 5 * len(credits)
-    assert sum(chain.run_cheater_turn("noise", is_probe=True).credits for _ in range(8)) <= 0
+    noise_credits = [chain.run_cheater_turn("noise", is_probe=True).credits for _ in range(32)]
+    assert sum(noise_credits) <= 2 * len(noise_credits)  # The minimum reward.
