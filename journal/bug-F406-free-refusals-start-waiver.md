@@ -20,4 +20,4 @@ The limit on copies follows the submissions, so a wrong calibration does not exp
 
 **Still open.** After 32 free refusals for harm or a lack of benefit, noise and poison are free, and the report needs no fee. The last row would close that, and fine honest contributors for it. The third would not, because a cheater chooses the reason.
 
-**Tests.** `tests/validator/test_following.py::test_free_refusals_do_not_waive_the_fee_of_a_replay` and `tests/ledger/test_waived_cheats.py` fail without the fix. One case of the latter is expected to fail.
+**Tests.** `tests/validator/test_following.py::test_free_refusals_do_not_waive_the_fee_of_a_replay` and `tests/validator/test_waived_cheats.py` fail without the fix. One case of the latter is expected to fail.

@@ -8,14 +8,14 @@ from mirelay.protocol import commands
 from mirelay.protocol.reasons import Reason
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.ledger_view import LedgerView
-from tests.ledger.driver import VALIDATORS, WINDOW_MS
+from tests.ledger.driver import VALIDATORS, WINDOW_MS, LedgerDriver
 
 NEAR_LIMIT_VALUES = {"is_inconclusive": 1, "is_near_limit": 1}
 
 
-def list_refusal_fees(driver, findings):
+def list_refusal_fees(findings):
     """Refuse a turn of a new account for each of `findings`, after an accepted turn."""
-    fees = []
+    driver, fees = LedgerDriver.create_funded(), []
     for finding in findings:
         driver.report_audit(driver.complete_turn(driver.add_account()), score_micros=0)
         driver.advance_time(WINDOW_MS)
@@ -46,10 +46,10 @@ def list_refusal_fees(driver, findings):
         ),
     ],
 )
-def test_free_refusals_do_not_waive_the_fee_of_a_cheat(driver, free_code, cheat_code):
+def test_free_refusals_do_not_waive_the_fee_of_a_cheat(free_code, cheat_code):
     findings = [Reason(free_code, NEAR_LIMIT_VALUES)] * 40 + [Reason(cheat_code)]
-    assert list_refusal_fees(driver, findings)[-1] == 10
+    assert list_refusal_fees(findings)[-1] == 10
 
 
-def test_gate_that_charges_half_of_all_turns_as_copies_stops_charging(driver):
-    assert list_refusal_fees(driver, [Reason("copied_delta")] * 34) == [10] * 31 + [0] * 3
+def test_gate_that_charges_half_of_all_turns_as_copies_stops_charging():
+    assert list_refusal_fees([Reason("copied_delta")] * 34) == [10] * 31 + [0] * 3
