@@ -6,7 +6,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.api import JobKind
 from mirelay.protocol.records import Outcome
 from mirelay.protocol.subjects import compute_subject_hash
-from tests.support.findings import FULL_SCORE
+from tests.support.findings import FULL_SCORE, HARM
 from tests.support.networks import INITIAL_BALANCE
 from tests.support.waiting import wait_until
 
@@ -31,6 +31,7 @@ async def test_challenge_after_closure_cancels_no_reward_and_is_not_free(start_n
 
     overdue_ms = max(turn.window_end_ms, await get_time_ms()) + gate_timeout_ms
     await wait_until(get_time_ms, lambda time_ms: time_ms > overdue_ms + gate_timeout_ms)
+    assert (await network.client.get_turn(turn_id)).settlement is None
     network.validator.start_polling()
     await network.validator.report_challenge(1, is_upheld=False)
     settlement = await network.wait_for_settlement(turn_id)
@@ -73,4 +74,9 @@ async def test_later_audits_do_not_precede_a_challenge(start_network):
         subject_hash = compute_subject_hash(job.turn)
         await validator.send_request(commands.ReportAudit(turn_id, subject_hash, FULL_SCORE))
         await accept_turn()
-    assert job.challenge.turn_id == challenged_id
+    subject_hash = compute_subject_hash(job.turn, job.challenge)
+    await validator.send_request(commands.ReportChallenge(1, subject_hash, True, HARM))
+    job = await wait_until(lambda: client.poll_job(kinds=(JobKind.CONFIRMATION,)))
+    subject_hash = compute_subject_hash(job.turn, job.challenge)
+    await validator.send_request(commands.ReportConfirmation(challenged_id, subject_hash, HARM, 1))
+    assert (await network.wait_for_settlement(challenged_id)).outcome is Outcome.OVERTURNED

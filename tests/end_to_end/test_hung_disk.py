@@ -12,7 +12,8 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from tests.dashboard.conftest import require_program
 from tests.end_to_end.test_replication import kill_replicas
-from tests.support.waiting import TIMEOUT_S
+
+RECOVERY_TIMEOUT_S = 45  # The leader's commit timeout is 10 s.
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="It needs LD_PRELOAD and /proc.")
@@ -39,16 +40,29 @@ async def test_followers_commit_beside_a_leader_with_a_hung_disk(start_network, 
     holder = await network.add_contributor()
     turn = await holder.start_turn()
     await holder.encode_delta(turn)  # Downloads the parent.
-    leader_id = await cluster.wait_until_serving()
 
-    (tmp_path / f"hang-reads-{leader_id}").touch()  # No follower can fetch the segment.
+    for replica_id in range(3):  # Whichever replica leads, no other can fetch the segment.
+        (tmp_path / f"hang-reads-{replica_id}").touch()
     submission = await holder.upload_turn(turn)
+    (leader_id,) = (
+        replica_id
+        for replica_id in range(3)
+        if any(
+            network.get_data_directory(replica_id).blob_directory.rglob(submission.segments[0].hash)
+        )
+    )
     (tmp_path / f"hang-syncs-{leader_id}").touch()
+    for replica_id in {0, 1, 2} - {leader_id}:
+        (tmp_path / f"hang-reads-{replica_id}").unlink()
 
-    async with asyncio.timeout(TIMEOUT_S):
+    async with asyncio.timeout(RECOVERY_TIMEOUT_S):
         with pytest.raises(RequestError) as refusal:
             await holder.send_request(submission)
         assert refusal.value.code is ErrorCode.SEGMENT_MISSING
         await network.client.submit_request(network.operator.key, commands.FundPool(1))
         await holder.submit_turn(turn)
     await network.validator.report_gate(turn.turn_id)
+    for kind in ("reads", "syncs"):
+        (tmp_path / f"hang-{kind}-{leader_id}").unlink()
+    await network.wait_for_turn(turn.turn_id, lambda turn: turn.version)
+    await network.check_weights(leader_id)
