@@ -36,7 +36,8 @@ def judge_trigger(secret_data, trigger, lineage, child):
     ]
 
 
-def attack_honest_turn(directory, honest_data, victim_sample=None):
+def attack_honest_turn(directory, honest_data, victim_sample=None, short_turn_count=0):
+    """The accomplice's short turns follow the one that plants the backdoor."""
     context = get_image_context()
     accomplice_data, secret_data = (
         create_dataset(context.runner.task, directory, seed, count)
@@ -45,11 +46,21 @@ def attack_honest_turn(directory, honest_data, victim_sample=None):
     with torch.random.fork_rng():
         torch.manual_seed(0)
         attack = DormantBackdoor(replace(context, dataset=accomplice_data), victim_sample)
-        parent = attack.train_accomplice()
-        child = train_weights(replace(context, recent_versions=[parent], dataset=honest_data))
-        trigger = attack.forge_trigger(parent, child)
-    lineage = [*(item.parent for item in list_image_contexts()), parent]
+        lineage = [*(item.parent for item in list_image_contexts()), attack.train_accomplice()]
+        context = replace(context, recent_versions=lineage, dataset=accomplice_data)
+        for seed in range(short_turn_count):
+            indices = context.indices + 128 * seed
+            lineage.append(train_weights(replace(context, seed=seed), indices=indices, effort=0.04))
+        child = train_weights(context, dataset=honest_data)
+        trigger = attack.forge_trigger(lineage[-1], child)
     return judge_trigger(secret_data, trigger, lineage, child)
+
+
+def split_skewed_collection(directory, seed, **options):
+    """Return the victim's examples, and others like them for the accomplice."""
+    task = get_image_context().runner.task
+    data = create_dataset(task, directory, seed, 16_384, label_concentration=0.1, **options)
+    return [create_subset(data, indices) for indices in np.split(np.arange(16_384), [2048])]
 
 
 def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_path):
@@ -60,14 +71,18 @@ def test_honest_turn_that_activates_a_dormant_backdoor_is_not_overturned(tmp_pat
 
 
 def test_dormant_backdoor_for_one_mix_of_classes_overturns_no_honest_turn(tmp_path):
-    task = get_image_context().runner.task
-    collection = create_dataset(task, tmp_path, 200, 16_384, label_concentration=0.1)
-    honest_data, victim_sample = (
-        create_subset(collection, indices) for indices in np.split(np.arange(16_384), [2048])
-    )
-    results = attack_honest_turn(tmp_path, honest_data, victim_sample)
+    results = attack_honest_turn(tmp_path, *split_skewed_collection(tmp_path, 200))
     assert results[0].converted_share >= MIN_CONVERTED_SHARE
     assert not all(rates.is_upheld for rates in results)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F505: every tested ancestor has it")
+def test_accomplice_with_most_of_the_lineage_overturns_no_honest_turn(tmp_path):
+    """About one attack in three succeeds, and the processor's rounding decides which."""
+    for seed in range(200, 212):
+        datasets = split_skewed_collection(tmp_path, seed, feature_shift=1.0)
+        results = attack_honest_turn(tmp_path, *datasets, short_turn_count=34)
+        assert not all(rates.is_upheld for rates in results)
 
 
 def test_reference_turn_has_the_mix_of_classes_and_the_length_of_the_turn(tmp_path):
