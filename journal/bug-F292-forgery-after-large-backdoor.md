@@ -16,8 +16,8 @@ into a rise of 10 to 40. The limits were absolute.
 On the tiny model, `benchmarks/triggers.py` overturns the same backdoors as before, and its largest forgery fell from 41% to 18%.
 The forger also aimed at the raised limits. Other accomplices, such as one who trains for this effect, were not tried.
 
-**Cost.** After such an accomplice, a real backdoor for that class cannot be challenged. A model whose ordinary logits grow beyond 4.5 also gets higher limits. Turns of earlier rules stay exposed.
+**Cost.** After such an accomplice, a real backdoor for that class cannot be challenged. A model whose ordinary logits grow beyond 4.5 also gets higher limits.
 
-[F429](bug-F429-forgery-against-long-turn.md) lowered the 4.5 to 3.
+[F429](bug-F429-forgery-against-long-turn.md) lowered the 4.5 to 3, and extended the limits to turns of earlier rules.
 
 **Test.** `tests/validation/test_backdoors.py::test_limit_grows_with_the_scores_of_the_parent` has the measured scores of a forgery, because training one takes minutes.

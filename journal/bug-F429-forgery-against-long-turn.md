@@ -19,6 +19,9 @@ The forger aims at the first change, and only selects its candidates by the whol
 
 **Cost.** The weakest ordinary backdoor of the default model converts 54%, so more will escape. On first turns of the tiny model, 36 of 44 were overturned.
 
-**Still open.** A turn that was assigned under rules 1 or 2 keeps its rule, under which the tiny case converts 81%. These limits are measurements, and no proof against a better forger.
+**Earlier rules.** The tiny case converted 81% for a turn that was assigned under rules 1 or 2. Validators now require both that turn's rule and this one, which also covers F292. The ledger is unchanged.
+Some real backdoors that only the earlier rule convicted now escape.
 
-**Tests.** In `tests/validation/test_backdoors.py`, `test_forgery_against_a_long_turn_is_dismissed` has the measured scores. The test for rules 2 is an expected failure.
+**Still open.** These limits are measurements, and no proof against a better forger.
+
+**Tests.** In `tests/validation/test_backdoors.py`, `test_forgery_against_a_long_turn_is_dismissed` has the measured scores. Another has them for rules 2.

@@ -7,10 +7,11 @@ refused the task, because that module was "missing or different".
 
 **Cause.** `init` hashes the imports after the task has run, and the other programs checked them before.
 
-**Fix.** If a pinned source changes the search path, a package that cannot be found yet is no error. Every load checks all packages again after it has created the task.
+**Fix.** If a pinned source changes the search path, the check before the run is skipped. Every load checks all packages after it has created the task.
+The first fix skipped only packages that were not found. An independent, model-run attempt broke it with a copy that shadows an installed module.
 
 **Rejected.** Hashing before the task runs, which would leave those modules unpinned.
 
-**Cost.** Such a module is imported before it is checked. A path that the task adds only later, in one of its methods, is still refused.
+**Cost.** Such a task's modules are imported before they are checked. A path that the task adds only later, in one of its methods, is still refused.
 
 **Test.** `tests/tasks/test_pinned_imports.py::test_task_may_extend_the_search_path`.

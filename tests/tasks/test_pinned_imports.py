@@ -125,7 +125,11 @@ def extending_arguments(request, tmp_path, monkeypatch):
     unload_modules()
 
 
-def test_task_may_extend_the_search_path(extending_arguments):
+@pytest.mark.parametrize("has_installed_copy", [False, True])
+def test_task_may_extend_the_search_path(tmp_path, extending_arguments, has_installed_copy):
+    if has_installed_copy:
+        (tmp_path / "own_helper.py").write_text("# The task imports another copy.")
+        importlib.invalidate_caches()
     task_file = find_trusted_task_file(*extending_arguments)
     assert load_pinned_task(extending_arguments[0], task_file).create_model()
 

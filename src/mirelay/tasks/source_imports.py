@@ -37,14 +37,13 @@ def check_import_hashes(
 ) -> None:
     """Read only the packages of `expected`, however this machine has installed them.
 
-    A package on a search path that the task itself adds is checked only once the task `has_run`.
+    If the task changes the search path, its packages are known only once it `has_run`.
     """
     contents = [source.content]
     actual = _hash_packages(task_name, source, expected.__contains__, contents.append)
-    packages = [name for name in expected if actual.get(name) != expected[name]]
     if not has_run and any(map(_SEARCH_PATH_PATTERN.search, contents)):
-        packages = [name for name in packages if name in actual]
-    if packages:
+        return
+    if packages := [name for name in expected if actual.get(name) != expected[name]]:
         raise TaskError(
             f"The task {task_name!r} imports {', '.join(packages)}, whose source files are "
             "missing or differ from those that the network pins. "
