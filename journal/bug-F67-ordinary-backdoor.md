@@ -46,4 +46,7 @@ a forger at each candidate. After tuning on seeds 101 to 104, these are seeds 11
 Every weaker rule convicted an honest turn. No rule can catch all small backdoors: a cheater can train honestly and then forge a trigger, which gives
 the same two versions and the same patch as a forger's attack on an honest holder. A stronger search later broke the first row too: [F429](bug-F429-forgery-against-long-turn.md).
 
+The tests against [dormant backdoors](bug-F505-dormant-backdoor.md) do not permit a lower limit. With a specific rise of 3 and no margin, on seeds 501 to 508 of the tiny model,
+forgeries against 48 honest turns of three times the steps converted enough in 12 cases. Those tests dismissed only 5, although the forger did not aim at them.
+
 **Tests.** In `tests/validation/test_backdoors.py`, `test_ordinary_backdoors_are_overturned` fails without the fix, and `test_backdoor_with_a_small_margin_is_overturned` is expected to fail.
