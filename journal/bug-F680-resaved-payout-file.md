@@ -16,3 +16,6 @@ is computed from the payments, and still verifies them.
 **Cost.** An output that holds another network's batch is refused too, where it was overwritten. If the output has ids, the command reads every stored file once more.
 
 **Test.** `tests/operator/test_resaved_payout_files.py`.
+
+**An independent, model-run attempt to break the fix** found that a payout reference in the form of a payment id was reported as a lost batch (the reproduction
+`payout_reference_read_as_payment_id`). Only the first id of a row counts now. `test_reference_is_no_payment_id` shows it.

@@ -11,6 +11,8 @@ the status named no conflict, so nothing told the operator to keep that disk. Wh
 `accept-restore` makes that check without its stored revocations, which the restore may have undone. Only a serving replica answers `member_replaced`. Any other still refuses
 the connection, with `unauthorized`.
 
+[F692](bug-F692-fenced-leader-keeps-leading.md) corrects the report's remedy.
+
 **Cost.** A replaced process whose peers are all recovering exits only once one of them serves. It has no vote meanwhile.
 
 **Test.** `test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replica` in `tests/end_to_end/test_history_conflicts.py`.

@@ -100,6 +100,12 @@ async def test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replic
     async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
         assert response.status == ErrorCode.UNAUTHORIZED.http_status
 
+    # Only the entries of another leader let the replica compare the logs itself.
+    async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
+        await wait_until(
+            lambda: client.get_replica_status(1), lambda item: item.has_history_conflict
+        )
+
 
 async def test_replica_with_a_longer_second_history_can_be_replaced(start_network, tmp_path):
     network = await start_network(3)

@@ -4,7 +4,8 @@ import pytest
 
 from mirelay.operator.payout_files import PayoutError, encode_payments
 from mirelay.operator.payouts import export_payouts
-from tests.ledger.driver import LedgerDriver
+from mirelay.protocol.commands import WithdrawCredits
+from tests.ledger.driver import HOLDER, LedgerDriver
 from tests.operator.test_edited_payout_files import lose_first_batch
 from tests.operator.test_payouts import MockMachine, withdraw_credits
 
@@ -59,3 +60,12 @@ async def test_resaved_output_of_a_recorded_batch_is_overwritten(tmp_path):
     machine = MockMachine(driver, tmp_path / "other")
     assert not (await export_payouts(machine, 1, output_path=path)).is_new
     assert (await export_payouts(machine, 3, output_path=path)).is_new
+
+
+async def test_reference_is_no_payment_id(tmp_path):
+    driver, path = LedgerDriver.create_funded(), tmp_path / "batch.csv"
+    driver.send(HOLDER, WithdrawCredits(70, "pay-" + "a" * 32))
+    export = await export_payouts(MockMachine(driver, tmp_path / "exporter"), 1)
+    path.write_bytes(encode_payments(1, export.payments))
+    machine = MockMachine(driver, tmp_path / "other")
+    assert (await export_payouts(machine, 1, output_path=path)).payments == export.payments

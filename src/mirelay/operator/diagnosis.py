@@ -121,6 +121,16 @@ def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Findi
                 yield Finding("replacement_lost", False, cause, remedy)
             if health.network is not None:
                 yield from _check_disk(name, replica.status.free_disk_bytes, health.network)
+        elif replica.has_lost_successor:
+            cause = (
+                f"{name}'s peers refuse it, because they have met a successor whose replacement is "
+                "not in the ledger. That machine's disk may hold a history that a restore lost."
+            )
+            remedy = (
+                "Keep that disk, and run `mirelay network accept-restore`, which looks for the "
+                f"successor. Then repeat `mirelay network replace replica {replica.replica_id}`."
+            )
+            yield Finding("replacement_lost", False, cause, remedy)
         elif "certificate has expired" in (replica.error or ""):
             yield Finding("certificate_expired", False, f"{name}'s certificate expired.", _RENEWAL)
         else:

@@ -14,7 +14,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.api import NetworkStatus, RecoveryState, ReplicaStatus, SchedulerStatus
 from mirelay.protocol.entries import compute_entry_hash
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.history_conflicts import describe_history_conflict
+from mirelay.protocol.network import Member, Role
 from mirelay.protocol.tokens import Invite
 
 _LEDGER_TIMEOUT_S = 5.0
@@ -34,6 +34,7 @@ class ReplicaHealth(msgspec.Struct, frozen=True):
     status: ReplicaStatus | None
     error: str | None = None  # Why `status` is None.
     lag: ReplicaLag | None = None
+    has_lost_successor: bool = False  # Whether its peers know a generation that the ledger lacks.
 
     @property
     def is_lagging(self) -> bool:
@@ -97,6 +98,10 @@ async def fetch_network_health(
         replicas = add_lags(await fetch_replica_health(client, range(client.replica_count)))
         statuses = [item.status for item in replicas if item.status and item.status.is_serving]
         divergence = await find_divergence(client, statuses)
+        if statuses and not all(item.status for item in replicas):
+            with contextlib.suppress(NetworkUnavailableError, RequestError):
+                members = (await client.get_network()).members
+                replicas = mark_lost_successors(replicas, members)
         network = scheduler = None
         with contextlib.suppress(NetworkUnavailableError, RequestError):
             if leaders := [status for status in statuses if status.is_leader]:
@@ -239,13 +244,34 @@ def mark_revoking_logs(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
             or {*status.logged_keys} <= {*newest.logged_keys}
         ):
             return status
-        cause = f"only this one has replaced replica {leader_id}"
-        conflict = describe_history_conflict(status.last_index, leader_id, cause)
+        conflict = (
+            f"Only this log has replaced replica {leader_id}, so it refuses that leader's entries. "
+            "Under another leader it catches up, or reports different histories. If none takes "
+            f"over within seconds, restart replica {leader_id}."
+        )
         return msgspec.structs.replace(status, has_history_conflict=True, repair_error=conflict)
 
     return [
         msgspec.structs.replace(replica, status=replica.status and mark_status(replica.status))
         for replica in replicas
+    ]
+
+
+def mark_lost_successors(
+    replicas: list[ReplicaHealth], members: Iterable[Member]
+) -> list[ReplicaHealth]:
+    """One connection of a lost replacement's successor makes its peers refuse the predecessor."""
+    generations = {item.index: item.generation for item in members if item.role is Role.REPLICA}
+    successor_ids = {
+        replica_id
+        for item in replicas
+        if item.status and item.status.is_serving and item.status.leader_id is not None
+        for replica_id, generation in item.status.replica_generations.items()
+        if generation > generations[replica_id]
+    }
+    return [
+        msgspec.structs.replace(item, has_lost_successor=item.replica_id in successor_ids)
+        for item in replicas
     ]
 
 

@@ -338,7 +338,9 @@ class _Exporter:
 def _load_payment_ids(path: Path) -> dict[str, int]:
     """Return the batch number, or 0, by `payment_id`, even if the file is no longer valid CSV."""
     data = path.read_bytes().replace(b"\0", b"") if path.is_file() else b""  # NUL is from UTF-16.
-    return {match[2].decode(): int(match[1] or 0) for match in _PAYMENT_PATTERN.finditer(data)}
+    # A later match in a row is from its `payout_reference`, which a contributor chooses.
+    matches = filter(None, map(_PAYMENT_PATTERN.search, data.splitlines()))
+    return {match[2].decode(): int(match[1] or 0) for match in matches}
 
 
 async def _read_pages(read_page: Callable[[int], Awaitable[list[T]]]) -> list[T]:

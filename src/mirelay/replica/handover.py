@@ -26,6 +26,7 @@ _RETRY_DELAY_MS = 30_000  # Until a replica that did not take over is selected a
 class Cause(StrEnum):
     SLOW = "this replica's link or disk is slow"
     VALIDATORS = "validators cannot reach this replica"
+    REJECTED = "a peer whose log has replaced this replica refuses its entries"
     STOP = "this replica is stopping"
 
 
@@ -62,6 +63,7 @@ class HandoverPolicy:
         for cause, successors, is_allowed in (
             (Cause.VALIDATORS, connected, is_past_min_term or not validator_count),
             (Cause.SLOW, faster, is_past_min_term),
+            (Cause.REJECTED, candidates if self._health.is_rejected else [], is_past_min_term),
         ):
             if self._confirm_cause(cause, bool(successors), now_ms) and is_allowed:
                 return self._start_handover(Handover(successors[0].source, cause), now_ms)

@@ -25,6 +25,7 @@ class HealthMonitor:
     """Measures this replica, and keeps each peer's newest report."""
 
     def __init__(self, node: RaftNode) -> None:
+        self.is_rejected = False  # Whether a peer refuses this replica's certificate.
         self._node = node
         self._peers: dict[int, _Peer] = {}
         self._validator_contacts_ms: dict[int, int] = {}

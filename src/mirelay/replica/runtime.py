@@ -15,7 +15,6 @@ from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.history_conflicts import describe_history_conflict
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tls import NodeIdentity
@@ -86,8 +85,12 @@ class ReplicaRuntime:
     async def _report_history_conflict(self, error: HistoryConflictError) -> None:
         """Keep the disk and the status route until the operator has selected one history."""
         node = self.core.node
-        self.history_conflict = describe_history_conflict(
-            node.last_index, node.leader_id, str(error)
+        self.history_conflict = (
+            f"This log, which ends at index {node.last_index}, and that of replica "
+            f"{node.leader_id} are different histories, as after a disaster recovery: {error}. "
+            "To keep that replica's history, stop this one and move its data directory aside. To "
+            "keep this history, stop all replicas and move every other data directory aside, "
+            "which loses their later entries. Then start the stopped replicas."
         )
         _logger.error("%s", self.history_conflict)
         self.core.is_serving, self.core.proposer = False, None
@@ -183,6 +186,7 @@ class ReplicaRuntime:
             self._write.result()
             self._write = None
             self.core.node.complete_write()
+        self.core.health.is_rejected = bool(self.transport.rejecting_ids)
         while self._inbox:
             identity, message = self._inbox.popleft()
             if self.core.peers.is_current(identity):
