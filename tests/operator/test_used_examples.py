@@ -122,3 +122,15 @@ def test_overlap_of_datasets_without_ids_is_refused():
     require_disjoint_datasets(training_data, IntegerDataset(range(4000, 5024)))
     with pytest.raises(ConfigError, match="also in training_data"):
         require_disjoint_datasets(training_data, IntegerDataset(range(3900, 4924)))
+
+
+def test_sparse_examples_are_recognized(tmp_path):
+    class SparseDataset(IntegerDataset):
+        def load_batch(self, indices):
+            return {"values": super().load_batch(indices)["values"].to_sparse()}
+
+    used = UsedExamples(tmp_path)
+    used.save_record("first", SparseDataset(range(200)))
+    used.require_unused(SparseDataset(range(200, 400)), "second")
+    with pytest.raises(ConfigError, match="already used"):
+        used.require_unused(SparseDataset(range(100, 300)), "second")

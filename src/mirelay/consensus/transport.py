@@ -60,6 +60,7 @@ class PeerTransport:
         self._open_channels: set[_Channel] = set()
         self._accepted_time = 0.0  # When the last of them closed, or `run` started.
         self._refusing_ids: set[int] = set()
+        self.rejecting_ids: set[int] = set()  # Their logs revoke this process, committed or not.
         self._outboxes: dict[_Channel, deque[Message]] = {
             _Channel(peer_id, is_expedited): deque(maxlen=_MAX_OUTBOX_LENGTH)
             for peer_id in peers.peer_ids
@@ -160,6 +161,7 @@ class PeerTransport:
                         timeout=aiohttp.ClientWSTimeout(ws_close=_RECONNECT_DELAY_S),
                     )
                 self._refusing_ids.discard(peer_id)
+                self.rejecting_ids.discard(peer_id)
                 async with socket:
                     await self._use_connection(socket, channel, peer)
             except (aiohttp.ClientError, OSError) as error:
@@ -174,6 +176,10 @@ class PeerTransport:
         whose revocation is not in this log yet.
         """
         code = ErrorCode.MEMBER_REPLACED
+        self.rejecting_ids.discard(peer_id)
+        statuses = (code.http_status, ErrorCode.UNAUTHORIZED.http_status)
+        if isinstance(error, aiohttp.WSServerHandshakeError) and error.status in statuses:
+            self.rejecting_ids.add(peer_id)
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
             self._refusing_ids.add(peer_id)
             may_be_accepted = time.monotonic() < self._accepted_time + _CONNECT_TIMEOUT_S

@@ -184,6 +184,7 @@ def _identify_examples(dataset: Dataset) -> ExampleIds:
         hasher = blake3()
         for leaf in tree_leaves([item for _, item in sorted(dataset.load_batch(indices).items())]):
             if isinstance(leaf, Tensor):
+                leaf = leaf.to_dense()
                 leaf = (leaf.double() if leaf.is_floating_point() else leaf).numpy(force=True)
             if (array := np.asarray(leaf)).dtype != object:  # Its bytes would be an address.
                 hasher.update(array.tobytes())
