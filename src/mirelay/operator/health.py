@@ -232,22 +232,23 @@ def mark_revoking_logs(replicas: list[ReplicaHealth]) -> list[ReplicaHealth]:
     """A replica whose log revokes the leader gets no entries, so it cannot detect the conflict."""
     statuses = [item.status for item in replicas if item.status and item.status.is_serving]
     # It can be a follower, because the client may refuse the leader's certificate too.
-    newest = max(statuses, key=lambda status: status.term, default=None)
-    if newest is None or (leader_id := newest.leader_id) is None:
+    if (newest := max(statuses, key=lambda status: status.last_index, default=None)) is None:
         return replicas
 
     def mark_status(status: ReplicaStatus) -> ReplicaStatus:
-        generation = status.replica_generations.get(leader_id, 0)
-        if (
-            status.is_serving
-            or generation <= newest.replica_generations.get(leader_id, generation)
-            or {*status.logged_keys} <= {*newest.logged_keys}
-        ):
+        if status.is_serving or status.has_history_conflict:
+            return status
+        replaced_ids = [
+            replica_id
+            for replica_id, generation in newest.replica_generations.items()
+            if status.replica_generations.get(replica_id, 0) > generation
+        ]
+        if not replaced_ids or {*status.logged_keys} <= {*newest.logged_keys}:
             return status
         conflict = (
-            f"Only this log has replaced replica {leader_id}, so it refuses that leader's entries. "
+            f"Only this log has replaced replicas {replaced_ids}, so it refuses their entries. "
             "Under another leader it catches up, or reports different histories. If none takes "
-            f"over within seconds, restart replica {leader_id}."
+            "over within seconds, restart the leader."
         )
         return msgspec.structs.replace(status, has_history_conflict=True, repair_error=conflict)
 
