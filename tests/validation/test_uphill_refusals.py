@@ -52,6 +52,7 @@ def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client():
     ("harm", "slope", "mean_slope", "ancestor_count", "refusal_count", "is_refusal_expected"),
     [
         pytest.param(3, -2, -2, 8, 0, True, id="ascent"),
+        pytest.param(4, -1, 1, 8, 0, True, id="small-ascent"),
         pytest.param(2, -1.5, -1, 8, 0, False, id="ordinary-noise"),
         pytest.param(12, 4, 0, 8, 0, True, id="harm-above-slope"),
         pytest.param(12, 8, 0, 8, 0, False, id="overshoot"),

@@ -28,7 +28,7 @@ _EXAMPLE_COUNTS = (128, 256, MAX_GATE_EXAMPLE_COUNT)
 _ROUNDING_TOLERANCE = 0.005
 _ERROR_RATE = 1e-4  # Of the tests for harm. With plain SGD, many honest turns are near the limit.
 _REFUSAL_STANDARD_ERRORS = 2.5
-_MIN_Z_SCORE_SUM, _MIN_MEAN_SLOPE_Z_SCORE = -6, -3
+_MIN_Z_SCORE_SUM, _MIN_MEAN_SLOPE_Z_SCORE, _MAX_UPHILL_HARM_Z_SCORE = -6, -3, 3
 # After a harmful version, or on an unusually good one, `find_export_harm` can refuse every turn.
 _LIMIT_GROWTH_PER_REFUSAL = 0.5
 _MAX_INCONCLUSIVE_COUNT = 11  # The stock client stops at its twelfth consecutive refusal.
@@ -83,6 +83,8 @@ def find_export_harm(
             compare_outputs(cache, ancestor_hashes[-1], child_hash, offsets).harms
         )
     factor = 1 + _LIMIT_GROWTH_PER_REFUSAL * inconclusive_count
+    if slope < 0 and harm > factor * _MAX_UPHILL_HARM_Z_SCORE:  # Such as a small gradient ascent.
+        return Finding(ReasonCode.NO_BENEFIT, slope, 0, is_inconclusive=True)
     for value, limit in (
         (slope + mean_slope - harm, factor * _MIN_Z_SCORE_SUM),
         (mean_slope, factor * _MIN_MEAN_SLOPE_Z_SCORE),  # Wrong labels can lower the parent's loss.
