@@ -14,3 +14,6 @@ redundancy, and the repeated command refused. Since F684, the status also advise
 **Cost.** If that log has replaced every other replica, the leadership alternates, with the backoff of other handovers.
 
 **Test.** The end of `test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replica` in `tests/end_to_end/test_history_conflicts.py` needs the handover.
+
+The same attempt suspected that a former leader that still serves could end the new one with `member_replaced`, for its uncommitted entry. It now gives that answer only once the entry is applied.
+`tests/replica/test_uncommitted_revocation.py` shows the answers, without a real partition.

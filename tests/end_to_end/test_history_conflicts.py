@@ -112,4 +112,5 @@ async def test_replica_with_a_longer_second_history_can_be_replaced(start_networ
     await restore_older_then_newer_backup(network, tmp_path, funding_count=30)
     (network.operator.directory / "index.json").unlink()  # As in a copy that saw no lost entry.
     member = await replace_replica(network.operator, 0, tmp_path / "successor", {})
+    network.cluster.kill_node(Role.REPLICA, 0)  # It would exit with an error.
     assert member.generation > 0

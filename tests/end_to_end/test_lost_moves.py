@@ -39,6 +39,7 @@ async def test_repeated_replacement_keeps_the_running_address(start_network):
         await restore_network(network)
         await network.operator.accept_restore()
         member = await replace_replica(network.operator, 0, network.directory / "repeated", {})
+        network.cluster.kill_node(Role.REPLICA, 0)  # It would exit with an error.
     assert (member.url, member.internal_url) == (moved.url, moved.internal_url)
 
 

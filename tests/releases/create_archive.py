@@ -138,7 +138,7 @@ async def _store_single_replica(directory):
 
 
 async def _store_replaced_members(directory):
-    """Replica 2 and validator 0 are of generation 1."""
+    """Replica 2 and validator 0 are of generation 1, and the operator has accepted a restore."""
     directory.mkdir()
     layout, new_directory = NetworkLayout(directory / "network"), directory / "successor"
 
@@ -161,6 +161,8 @@ async def _store_replaced_members(directory):
         async with network.run_validator():
             (turn,) = await _contribute(network, await network.create_account())
             await network.wait_for_turn(turn.turn_id)
+        await network.operator.accept_restore()
+        await network.client.get_head(min_index=(await network.operator.fund_pool(1)).ledger_index)
         await export_ledger(network.client, directory / "ledger.jsonl")
 
 

@@ -52,12 +52,25 @@ class InternalApi:
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
         if identity.generation < generation:
-            # MEMBER_REPLACED ends the caller, but a log that is not served may be another history.
             raise RequestError(
-                ErrorCode.MEMBER_REPLACED if self._core.is_serving else ErrorCode.UNAUTHORIZED,
+                ErrorCode.MEMBER_REPLACED
+                if self._is_revocation_final(identity)
+                else ErrorCode.UNAUTHORIZED,
                 f"Generation {identity.generation} of {identity.role} {identity.index} was "
                 f"replaced by generation {generation}. Do not start it again.",
             )
+
+    def _is_revocation_final(self, identity: NodeIdentity) -> bool:
+        """MEMBER_REPLACED ends the caller, so an entry of another history must not cause it.
+
+        Neither must an uncommitted one, which a later leader can replace.
+        """
+        if not self._core.is_serving:
+            return False
+        members = self._core.get_ledger().state.members
+        is_committed = identity.generation < members[Role(identity.role), identity.index].generation
+        committed_keys = {member.public_key for member in members.values()}
+        return is_committed or committed_keys.issuperset(self._core.peers.list_logged_keys())
 
     def _require_ledger_generation(self, identity: NodeIdentity) -> None:
         """Only a leader can refuse a higher generation, since a follower may lack its entry."""
