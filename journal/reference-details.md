@@ -341,6 +341,8 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | The [write counter](../docs/consensus.md#recovery) | 1 | The first array item |
 | A contributor's [state files](../docs/client.md#state-directory); `used-examples.msgpack` | 1; 2 | `format_version` |
 | A contributor's photo signatures | 1 | The file name |
+| A replica's record of polls, `cut-off-polls.json` | 1 | `format_version`. An unreadable one is reported and ignored. |
+| The duration of a task's shortest turn, `operator/minimum-turn.json`, which is optional | 1 | `format_version` |
 | JSON logs | 1 | `format_version` of each line |
 | Simulation reports | 3 | `format_version` |
 | Text packs | 1 | The metadata key `mirelay_text_format_version` |
