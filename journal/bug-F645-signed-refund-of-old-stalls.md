@@ -7,6 +7,7 @@
 **Cause.** The signed refund bounded the poll's arrival by the follower's last entry, which is the start of the downtime. The refunds after an [overflow](bug-F640-full-poll-record.md) had no bound at all.
 
 **Fix.** The follower estimates the ledger time from its last 32 entries and its monotonic clock, and signs the highest estimate. A process that has not served yet signs nothing.
+No refund is signed in the first half of a lease without a leader, and a starting process records no poll in that time, so an ordinary restart refunds nothing new.
 An overflow has the arrival of its first poll, with the same bounds as any recorded poll.
 
 **Cost.** The estimate is too high by the time for which the ledger has stood still since those entries. Beyond a lease or two, the ledger refuses an honest client's refund.

@@ -10,6 +10,6 @@
 
 **Rejected.** Applying the limit without a restart. The estimate of a follower that lagged before the partition is too low, which would deny refunds that honest holders get today.
 
-**Cost.** Such a follower can deny one after a restart. A process that never served has no estimate, so polls during its start can still select up to eight turns per account if it stops again before it has sent their refunds.
+**Cost.** Such a follower can deny one after a restart. A process that never served has no estimate, so polls during a recovery of over half a lease can still select up to eight turns per account if it stops again before it has sent their refunds.
 
 **Test.** `tests/replica/test_poll_arrivals.py::test_poll_from_before_a_restart_selects_no_turn_of_the_downtime` fails without the fix.

@@ -153,6 +153,7 @@ async def test_fee_returns_after_restarts_of_the_follower(start_network):
             await lose_turn(network, first)  # So that more than a lease passes.
             turns = [await lose_turn(network, first, follower_id)]
             await restart_follower(network, follower_id)
+            await lose_turn(network, first)  # So that more than half a lease passes.
             turns.append(
                 await lose_turn(network, second, follower_id, ErrorCode.REPLICA_RECOVERING)
             )
@@ -241,9 +242,10 @@ async def test_refund_for_the_client_needs_its_own_token_and_has_that_time(start
     )
 
     headers = {PRIORITY_HEADER: holder.reply.priority_token}
+    refund = await wait_until(lambda: fetch_refund(network, follower_id, holder, headers))
     assert await fetch_refund(network, follower_id, holder, {}) is None
     assert await fetch_refund(network, follower_id, other, headers) is None
-    payload = json.loads((await fetch_refund(network, follower_id, holder, headers)).payload)
+    payload = json.loads(refund.payload)
     assert payload["account_id"] == holder.account_id
     assert payload["seen_time_ms"] == holder.reply.time_ms
     start_replicas(network, {0, 1, 2} - {follower_id})
@@ -261,10 +263,10 @@ async def test_late_polls_refund_no_earlier_stall(start_network, is_restarted):
         with ExitStack() as partition:
             follower_id = await cut_off_follower(network, links, partition)
             lost_turn = await lose_turn(network, staller)
-            for _ in range(2):  # So that more than a lease passes.
-                await lose_turn(network, holder)
             if is_restarted:
                 await restart_follower(network, follower_id)
+            for _ in range(2):  # So that more than a lease passes.
+                await lose_turn(network, holder)
             headers = {PRIORITY_HEADER: staller.reply.priority_token}
             if refund := await fetch_refund(network, follower_id, staller, headers):
                 with pytest.raises(RequestError, match="paid no fee for time"):

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, MagicMock
 import msgspec
 import pytest
 
+from mirelay.protocol.errors import RequestError
 from mirelay.replica.disk.poll_record import PollRecord
 from mirelay.replica.routes import cut_off_polls
 
@@ -65,3 +66,24 @@ async def test_poll_from_before_a_restart_selects_no_turn_of_the_downtime(
     monkeypatch.setattr(polls, "_send_request", send_request := AsyncMock(return_value=True))
     await polls._request_refunds()
     assert send_request.call_args.args[1].seen_time_ms == expected_ms
+
+
+@pytest.mark.parametrize(
+    ("is_serving", "duration_ms", "expected_counts"),
+    [(False, 1499, (0, 0)), (True, 1499, (1, 0)), (False, 1500, (1, 1)), (True, 1500, (1, 1))],
+    ids=["start", "election", "long-recovery", "partition"],
+)
+async def test_short_start_or_election_gives_a_staller_no_lasting_refund(
+    monkeypatch, is_serving, duration_ms, expected_counts
+):
+    core, clock = MagicMock(is_serving=is_serving), MagicMock(return_value=500_000)
+    core.node.leader_id, core.get_applied_state().ledger_state.parameters.lease_ms = None, LEASE_MS
+    monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
+    monkeypatch.setattr(cut_off_polls, "read_body", AsyncMock())
+    monkeypatch.setattr(cut_off_polls, "admit_message", lambda *_: (MagicMock(), MagicMock()))
+    polls = cut_off_polls.CutOffPolls(core, *(MagicMock() for _ in range(4)))
+    polls._record_poll, polls._attach_refund = MagicMock(), MagicMock()
+    clock.return_value += duration_ms
+    with pytest.raises(RequestError):
+        await polls.refuse_poll(MagicMock(method="POST", path="/v1/presence"))
+    assert (polls._record_poll.call_count, polls._attach_refund.call_count) == expected_counts

@@ -59,6 +59,7 @@ class CutOffPolls:
         self._key = key
         self._record = record
         self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
+        self._connected_ms = self._cut_off_ms  # The last one without it, or the start.
         # Of recent entries: the ledger time less the monotonic time at which they were applied.
         self._offsets_ms: deque[int] = deque(maxlen=_OFFSET_COUNT)
         self._observed_index = 0
@@ -89,8 +90,13 @@ class CutOffPolls:
         message, presence = admit_message(core, body, Purpose.PRESENCE, PRESENCE_DECODER)
         # A called device may get a turn of which it never learns.
         if presence.turn_id is not None or presence.weights_hash is not None:
-            self._record_poll(message.signer, presence.seen_time_ms)
-            self._attach_refund(request, message.signer)
+            # An ordinary start or election ends sooner, and a device that needs more polls again.
+            min_duration_ms = self._applied_state.parameters.lease_ms // 2
+            is_lasting = get_monotonic_ms() - self._connected_ms >= min_duration_ms
+            if is_lasting or core.is_serving:
+                self._record_poll(message.signer, presence.seen_time_ms)
+            if is_lasting:
+                self._attach_refund(request, message.signer)
         core.get_ledger()  # It raises `replica_recovering`.
         raise RequestError(
             ErrorCode.NOT_LEADER, "This replica is not the leader.", leader_id=core.node.leader_id
@@ -135,7 +141,9 @@ class CutOffPolls:
         """A late entry, as after a pause, has too low an offset. So several are kept."""
         if self._is_cut_off:
             self._cut_off_ms = get_monotonic_ms()
-        elif (state := self._applied_state).index != self._observed_index:
+            return
+        self._connected_ms = get_monotonic_ms()
+        if (state := self._applied_state).index != self._observed_index:
             self._observed_index = state.index
             self._offsets_ms.append(state.time_ms - get_monotonic_ms())
 
