@@ -1,9 +1,11 @@
 """A peer with a lost, longer history claims that the blobs of the running one are released."""
 
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from mirelay.protocol.errors import RequestError
+from mirelay.replica.routes.reads import ReadApi
 from tests.deterministic import disasters, simulator
 from tests.replica.test_core import HOLDER, SEGMENT, SUBMISSION, Network
 from tests.replica.test_log_loss import require_recovery, void_submission
@@ -83,3 +85,13 @@ def test_running_survivor_recovers_after_discarding_the_releases_of_lost_entries
     for machine in (network.leader, other):
         network.start_machine(machine)
     assert not require_recovery(network, entries[last_index - 1]).pending_turns
+
+
+@pytest.mark.parametrize(("conflict", "expected_index"), [(None, LOST_HISTORY_LENGTH), ("Yes.", 0)])
+async def test_replica_that_knows_of_its_conflict_releases_nothing(conflict, expected_index):
+    runtime, files = Mock(history_conflict=conflict), AsyncMock()
+    runtime.core.is_serving, files.find_blob_path.return_value = False, None
+    runtime.core.inventory.get_release_index.return_value = LOST_HISTORY_LENGTH
+    with pytest.raises(RequestError) as error:
+        await ReadApi(runtime, files, Mock()).get_any_blob(Mock(match_info={"hash": SEGMENT.hash}))
+    assert error.value.body.ledger_index == expected_index

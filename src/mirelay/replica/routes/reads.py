@@ -147,10 +147,14 @@ class ReadApi:
             quota_key = _get_quota_key(request)
             path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
         if path is None:
+            # A follower of release 0.2.0 would believe the releases of another history.
+            has_conflict = self._runtime.history_conflict is not None
             raise RequestError(
                 ErrorCode.STORAGE_UNAVAILABLE,
                 f"This replica has no intact copy of {blob_hash}.",
-                ledger_index=self._core.inventory.get_release_index(blob_hash),
+                ledger_index=0
+                if has_conflict
+                else self._core.inventory.get_release_index(blob_hash),
             )
         return create_file_download(request, path)
 
