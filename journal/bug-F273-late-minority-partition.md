@@ -28,9 +28,9 @@ By reading, so is a turn without a submission that ends within a lease before th
 Narrower limits would deny honest refunds.
 
 **Restarts.** The record was in memory, so the fee stood if the follower restarted first, and a restarted follower recorded nothing until it had caught up.
-The record is now a file, written within 0.25 s of a change, and a recovering replica records too. After a restart, only the time of the last applied entry bounds a poll's arrival.
-That can refund an earlier stall of the same partition, which a timely poll would have refunded as well. A staller who polls a recovering replica is now refunded too.
-`test_fee_returns_after_restarts_of_the_follower` fails without the change.
+The record is now a file, written within 0.25 s of a change, and a recovering replica records too. After a restart, [an estimate](bug-F646-recorded-poll-of-the-future.md) dates each poll.
+A staller who polls a replica during a long recovery is now refunded too, for the turn of that time.
+`test_fee_returns_after_a_restart_of_the_follower` fails without the change.
 
 **A follower that never returns.** This was thought impossible to fix, because the rest of the network has the inputs of a dead follower and a dropout. But the holder has one more: the follower's answer.
 It now carries the signed `refund_fee` in the header `Mirelay-Refund`, and `contribute` submits that before it prints a receipt with a fee for time.
@@ -44,7 +44,7 @@ or a turn assigned within a lease of the token. A replica that stays cut off fro
 Two stock contributors reached only that follower, for 40 s in each case: its connections were reset every 1 or 0.3 s, delayed by 0.15 or 0.4 s for each read, delayed and reset,
 or refused for new connections. No turn paid a fee for time or was voided, and each case accepted 2 to 9 versions, against 4 without a fault, on a busy machine. Three leader changes cost no turn either.
 
-**Still open.** The fee stands if the follower never returns with its disk, and the holder submits no refund: her client is of an earlier release or exits first, the operator has replaced the follower by then,
+**Still open.** The fee stands if a follower that has not served since its start receives the poll, and restarts again. It also stands if the follower never returns with its disk, and the holder submits no refund: her client is of an earlier release or exits first, the operator has replaced the follower by then,
 or the follower [could not estimate the ledger time](bug-F645-signed-refund-of-old-stalls.md).
 
 **Tests.** `tests/end_to_end/test_cut_off_follower.py` fails without the record, or with the first version, and shows that a dropout in the same partition still pays, despite a late poll. Its two tests of the client's refund fail without the header.

@@ -6,10 +6,14 @@
 
 **Cause.** Nothing bounded `seen_time_ms` from above, and the file kept the polls for the whole downtime.
 
-**Fix.** A recorded poll has the follower's [estimate of the ledger time](bug-F645-signed-refund-of-old-stalls.md). After a restart, that limits its `seen_time_ms`.
+A second attempt found the same in the other direction (`flood_during_catch_up_refunds_history --restart`): polls of a follower that was replaying the log, and then restarted, refunded the fees of the whole history.
+
+**Fix.** A recorded poll has the follower's [estimate of the ledger time](bug-F645-signed-refund-of-old-stalls.md). After a restart, that is its arrival and the limit of its `seen_time_ms`.
+A process that has applied no new entry while serving has no estimate, and a restart drops its polls. So every refund concerns a turn that was open within about a lease of a poll.
+The same estimate limits a token's time, which can be ahead after a restore.
 
 **Rejected.** Applying the limit without a restart. The estimate of a follower that lagged before the partition is too low, which would deny refunds that honest holders get today.
 
-**Cost.** Such a follower can deny one after a restart. A process that never served has no estimate, so polls during a recovery of over half a lease can still select up to eight turns per account if it stops again before it has sent their refunds.
+**Cost.** A wrong or missing estimate can deny an honest refund after a restart, which used to lose the whole record.
 
-**Test.** `tests/replica/test_poll_arrivals.py::test_poll_from_before_a_restart_selects_no_turn_of_the_downtime` fails without the fix.
+**Tests.** `tests/replica/test_poll_arrivals.py` and `test_poll_record.py` beside it have a case for each part, which fails without it.

@@ -142,12 +142,13 @@ async def test_fee_returns_after_unknown_keys_have_filled_the_record(start_netwo
 
 
 @pytest.mark.timeout(300)
-async def test_fee_returns_after_restarts_of_the_follower(start_network):
+async def test_fee_returns_after_a_restart_of_the_follower(start_network):
     network = await start_network(3, lease_ms=LEASE_MS)
     async with AsyncExitStack() as stack:
         links = await restart_with_links(network, stack)
         first, second, bystander = [await network.add_contributor() for _ in range(3)]
         bystander.start_polling()
+        await lose_turn(network, first)  # So that the follower can estimate ledger time.
         with ExitStack() as partition:
             follower_id = await cut_off_follower(network, links, partition)
             await lose_turn(network, first)  # So that more than a lease passes.
@@ -157,8 +158,6 @@ async def test_fee_returns_after_restarts_of_the_follower(start_network):
             turns.append(
                 await lose_turn(network, second, follower_id, ErrorCode.REPLICA_RECOVERING)
             )
-            kill_replicas(network, [follower_id])
-        start_replicas(network, [follower_id])
         for turn in turns:
             await require_refund(network, turn)
 
@@ -198,6 +197,7 @@ async def test_client_claims_the_fee_if_the_follower_never_returns(start_network
         holder, client_links = await add_linked_contributor(network, stack)
         bystander = await network.add_contributor()
         bystander.start_polling()
+        await lose_turn(network, holder)  # So that the follower can estimate ledger time.
         follower_id = await cut_off_follower(network, links, stack)
         await lose_turn(network, holder)  # So that more than a lease passes.
         settlement = None

@@ -52,7 +52,8 @@ async def test_poll_from_before_a_restart_selects_no_turn_of_the_downtime(
     monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
     record = PollRecord(path := tmp_path / "polls.json")
     polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), record)
-    polls._observe_ledger()
+    for state.index in (7, 8):
+        polls._observe_ledger()
     clock.return_value += 5000
     polls._record_poll("account", seen_time_ms)
     await record.save_changes()
@@ -87,3 +88,19 @@ async def test_short_start_or_election_gives_a_staller_no_lasting_refund(
     with pytest.raises(RequestError):
         await polls.refuse_poll(MagicMock(method="POST", path="/v1/presence"))
     assert (polls._record_poll.call_count, polls._attach_refund.call_count) == expected_counts
+
+
+def test_signed_refund_needs_a_new_entry_and_names_no_future_time(monkeypatch):
+    core, request = MagicMock(), MagicMock()
+    state = core.get_applied_state().ledger_state
+    state.time_ms, state.rules_version = APPLIED_MS, 3
+    monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", lambda: 500_000)
+    monkeypatch.setattr(cut_off_polls, "find_token_time_ms", lambda *_: 900_000)
+    polls = cut_off_polls.CutOffPolls(core, *(MagicMock() for _ in range(4)))
+    polls._sign_request = MagicMock()
+    for state.index in (7, 8):
+        polls._observe_ledger()
+        polls._attach_refund(request, "account")
+    assert [call.args[0].seen_time_ms for call in polls._sign_request.mock_calls if call.args] == [
+        APPLIED_MS
+    ]

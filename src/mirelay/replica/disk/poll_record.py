@@ -36,7 +36,7 @@ class RecordedPoll(msgspec.Struct, frozen=True):
         Ledger time never runs faster than that clock, but an outage since the poll has stopped it.
         """
         if self.monotonic_ms is None:
-            return self.applied_ms
+            return self.estimated_ms or self.applied_ms
         return max(self.monotonic_ms + offset_ms, self.applied_ms)
 
 
@@ -117,9 +117,14 @@ def _load_content(path: Path) -> _Content:
     except (OSError, ValueError) as error:
         _logger.warning("Cannot read %s, so its polls get no refund: %s", path, error)
         return _Content()
-    for polls in content.polls.values():
+    restored = _Content(overflow=content.overflow and _restore_poll(content.overflow))
+    for account_id, polls in content.polls.items():
         for seen_time_ms, poll in polls.items():
-            polls[seen_time_ms] = msgspec.structs.replace(poll, monotonic_ms=None)
-    if content.overflow is not None:
-        content.overflow = msgspec.structs.replace(content.overflow, monotonic_ms=None)
-    return content
+            if restored_poll := _restore_poll(poll):
+                restored.polls.setdefault(account_id, {})[seen_time_ms] = restored_poll
+    return restored
+
+
+def _restore_poll(poll: RecordedPoll) -> RecordedPoll | None:
+    """Only the estimate dates a poll after a restart. Without it, any stall could be refunded."""
+    return None if poll.estimated_ms is None else msgspec.structs.replace(poll, monotonic_ms=None)

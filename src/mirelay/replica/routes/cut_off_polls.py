@@ -12,6 +12,7 @@ from typing import NoReturn
 import aiohttp
 import msgspec
 from aiohttp import hdrs, web
+from msgspec.structs import replace
 
 from mirelay.ledger.rules.turns import has_refundable_fee
 from mirelay.ledger.state import LedgerState
@@ -111,14 +112,12 @@ class CutOffPolls:
 
     def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
         state, self._cut_off_ms = self._applied_state, get_monotonic_ms()
+        min_turn_id, estimated_ms = self._get_min_turn_id(account_id), self._estimate_time_ms()
+        poll = RecordedPoll(state.time_ms, min_turn_id, self._cut_off_ms, estimated_ms)
         if self._record.has_capacity(account_id) or account_id in state.account_turn_ids:
-            min_turn_id, estimated_ms = self._get_min_turn_id(account_id), self._estimate_time_ms()
-            poll = RecordedPoll(state.time_ms, min_turn_id, self._cut_off_ms, estimated_ms)
             self._record.add_poll(account_id, seen_time_ms, poll)
         else:
-            self._record.record_overflow(
-                RecordedPoll(state.time_ms, len(state.turns) + 1, self._cut_off_ms)
-            )
+            self._record.record_overflow(replace(poll, min_turn_id=len(state.turns) + 1))
 
     def _attach_refund(self, request: web.Request, account_id: str) -> None:
         """The client keeps the refund, in case this replica never returns.
@@ -130,6 +129,7 @@ class CutOffPolls:
         if token is None or arrival_ms is None or self._applied_state.rules_version < 3:
             return
         if (time_ms := find_token_time_ms(self._applied_state, token, account_id)) is not None:
+            time_ms = min(time_ms, arrival_ms)  # A token of a lost history can be ahead.
             refund = RefundFee(account_id, time_ms, arrival_ms, self._get_min_turn_id(account_id))
             request[SIGNED_REFUND] = self._sign_request(refund).decode()
 
@@ -144,8 +144,9 @@ class CutOffPolls:
             return
         self._connected_ms = get_monotonic_ms()
         if (state := self._applied_state).index != self._observed_index:
+            if self._observed_index:  # The last entry at the start can have any age.
+                self._offsets_ms.append(state.time_ms - get_monotonic_ms())
             self._observed_index = state.index
-            self._offsets_ms.append(state.time_ms - get_monotonic_ms())
 
     def _get_min_turn_id(self, account_id: str) -> int:
         if self._core.node.leader_id is not None:
