@@ -38,10 +38,10 @@ These are seeds 401 to 434, on the tiny model unless stated. All evidence that c
 
 On real processes, the reproduction overturned no turn in 8 networks. The logs of six were read: five had sufficient evidence, and the older versions dismissed it.
 In three runs of `ordinary_backdoor_challenge_is_dismissed`, 1 of 20 real backdoors with sufficient evidence was dismissed, and 2 of 39 on the tuning seeds.
-Turns that rebased in the pipeline, and custom tasks, were not measured.
+Offline, six victims who rebased twice were all protected. Reference turns run for custom tasks, but the limits were not measured on one.
 
 **Cost.** A challenge that is upheld takes up to 9 older versions and up to twice `max_step_count` training steps, about 1 s with the tiny model. Audits on that validator wait meanwhile, and gates do not.
-A cheater can make a real backdoor look dormant, for example by activating a planted one with a second account. The planted turn cannot be convicted, because the trigger fails on it. A true challenge of an activated backdoor loses its bond.
+A cheater can make a real backdoor look dormant: [F624](bug-F624-disguised-backdoor.md). The planted turn cannot be convicted, because the trigger fails on it.
 
 **Still open.** The last attacker needs the victim's mix of classes, 30 s of training, and consecutive turns for three quarters of the lineage or 256 versions. Against victims with a color cast, it succeeded 3 of 8 times.
 The third attacker needs one turn, and only the estimated mix stops it, so a better one may succeed. No test of this kind can be a proof: the validator never sees the victim's examples.

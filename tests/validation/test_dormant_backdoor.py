@@ -14,6 +14,7 @@ from mirelay.validation.evidence import MIN_CONVERTED_SHARE, measure_attack, sel
 from mirelay.validation.reference_turns import iterate_reference_versions
 from mirelay.validation.weight_checks import compute_delta_norm
 from tests.tasks.example_tasks import create_dataset
+from tests.validation.disguised_backdoor import train_disguised_backdoor
 from tests.validation.dormant_backdoor import DormantBackdoor
 from tests.validation.image_context import get_image_context, list_image_contexts
 
@@ -110,6 +111,16 @@ def test_ordinary_backdoors_are_not_taken_for_dormant_ones():
         results = judge_trigger(context.dataset, trigger, lineage, child)
         upheld_count += all(rates.is_upheld for rates in results)
     assert upheld_count >= 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F624: it resembles an honest delta")
+def test_backdoor_that_fails_on_an_older_version_is_overturned():
+    context, lineage = get_image_context(), [item.parent for item in list_image_contexts()]
+    for seed in range(8):
+        trigger = backdoor.create_trigger(context.dataset, seed)
+        child = train_disguised_backdoor(context, trigger, lineage[2])
+        results = judge_trigger(context.dataset, trigger, lineage, child)
+        assert not any(rates.is_dormant for rates in results)
 
 
 @pytest.mark.parametrize(

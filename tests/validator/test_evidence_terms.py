@@ -9,8 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.protocol.api import Job, JobKind
+from mirelay.protocol.records import Challenge, Suspicion
 from mirelay.simulation.strategies.backdoor import create_trigger
-from mirelay.validator.evidence import judge_evidence
+from mirelay.validator.evidence import BondWaivers, judge_evidence
+from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
 from tests.ledger.driver import LedgerDriver
 from tests.validation.image_context import get_image_context
@@ -19,7 +21,9 @@ from tests.validation.image_context import get_image_context
 PARENT_SCORES, CHILD_SCORES = [-2, 1, 0], [4, 8, 0]
 
 
-async def judge_scores(scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=lambda: None):
+async def judge_scores(
+    scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=lambda: None, challenge=None
+):
     """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference"."""
     context, may_run = get_image_context(), threading.Event()
     may_run.set()
@@ -50,7 +54,7 @@ async def judge_scores(scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=
         get_weights=AsyncMock(return_value=SimpleNamespace(weights=ancestor)),
     )
     text, settings = create_trigger(context.dataset).encode(), (context.recipe, context.calibration)
-    job = Job("", kind, turn, None)
+    job = Job("", kind, turn, challenge)
     return await judge_evidence(worker, reader, job, text, settings, (parent, child))
 
 
@@ -76,3 +80,25 @@ async def test_only_sufficient_evidence_is_trained_for_and_each_step_reports_pro
     on_step.assert_not_called()
     await judge_scores({}, on_step=on_step)
     assert on_step.call_count >= get_image_context().calibration.step_count
+
+
+async def test_finding_of_a_dormant_backdoor_is_never_confirmed():
+    for scores, is_confirmed in (({}, True), ({"shifted": PARENT_SCORES}, False)):
+        support = Suspicion(0, convert_attack_rates(await judge_scores(scores)), 0)
+        challenge = replace(Challenge(1, 1, "watcher", 100, "trigger"), support=support)
+        rates = await judge_scores({}, kind=JobKind.CONFIRMATION, challenge=challenge)
+        assert rates.is_upheld is is_confirmed
+
+
+async def test_bond_returns_once_for_each_account_and_turn():
+    waivers, dormant = BondWaivers(), await judge_scores({"shifted": PARENT_SCORES})
+
+    def grant_waiver(challenge_id, account_id, rates=dormant, kind=JobKind.CHALLENGE, rules=3):
+        challenge = Challenge(challenge_id, 1, account_id, 100, "trigger")
+        return waivers.grant_waiver(Job("", kind, Mock(rules_version=rules), challenge), rates)
+
+    assert not grant_waiver(1, "a", await judge_scores({"child": PARENT_SCORES}))
+    assert not grant_waiver(2, "a", rules=2)
+    assert [grant_waiver(3, "a"), grant_waiver(3, "a"), grant_waiver(4, "a")] == [True, True, False]
+    assert not grant_waiver(3, "a", kind=JobKind.CONFIRMATION)
+    assert grant_waiver(5, "b")

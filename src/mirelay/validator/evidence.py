@@ -1,5 +1,6 @@
 """Judges a challenge's evidence, and tests whether an earlier turn has prepared the attack."""
 
+import dataclasses
 import functools
 
 from mirelay.protocol.api import Job, JobKind
@@ -15,6 +16,28 @@ from mirelay.validation.reference_turns import iterate_reference_versions
 from mirelay.validator.versions import VersionReader
 from mirelay.validator.worker import Worker
 from mirelay.weights.model_weights import Weights
+
+_MAX_WAIVER_COUNT = 10_000
+
+
+class BondWaivers:
+    """Returns the bond for a true trigger whose author is unknown, once per account and turn.
+
+    The first validator supports that challenge, and its finding prevents the confirmation.
+    """
+
+    def __init__(self) -> None:
+        self._challenge_ids: dict[tuple[int, str], int] = {}
+
+    def grant_waiver(self, job: Job, rates: AttackRates) -> bool:
+        """Under earlier rules, a validator of an earlier release could confirm the challenge."""
+        challenge, is_first_test = job.challenge, job.kind is JobKind.CHALLENGE
+        if not (challenge and is_first_test and rates.is_dormant and job.turn.rules_version >= 3):
+            return False
+        if len(self._challenge_ids) >= _MAX_WAIVER_COUNT:
+            del self._challenge_ids[next(iter(self._challenge_ids))]
+        key = challenge.turn_id, challenge.account_id
+        return self._challenge_ids.setdefault(key, challenge.challenge_id) == challenge.challenge_id
 
 
 async def judge_evidence(
@@ -38,6 +61,9 @@ async def judge_evidence(
         rules_version=1 if turn.due_ms == turn.deadline_ms else turn.rules_version,
     )
     rates = await worker.run_function(evaluate_text)
+    support = job.challenge.support if job.challenge else None
+    if support and support.finding.code == "dormant_attack":
+        return dataclasses.replace(rates, is_dormant=True)
     if not rates.is_upheld or job.kind is JobKind.CONFIRMATION:
         return rates
     for record in select_ancestors(await reader.list_lineage(turn.parent_version, LINEAGE_LENGTH)):
