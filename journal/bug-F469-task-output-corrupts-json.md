@@ -8,7 +8,7 @@
 
 **Fix.** While they do, `sys.stdout` is standard error, and only the receipts use the original stream.
 
-**Cost.** Native code that writes to descriptor 1 is not redirected.
+**Cost.** Native code that writes to descriptor 1 was not redirected, until [F662](bug-F662-child-process-corrupts-json.md).
 
 **Test.** `contributor/test_task_output.py`.
 

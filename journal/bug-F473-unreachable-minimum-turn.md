@@ -12,4 +12,6 @@ Before F460, such a network ran, and published turns below the minimum for priva
 **Cost.** An existing network of this kind needs a higher `turn_timeout_ms`. The comparison omits a turn's start-up and encoding, so a network just above the limit still needs faster contributors.
 A step of `scenarios/real/text.toml` took 34 ms on one core, which reserves 1.6 of its 2.25 s, so its slower devices now take no turn. That scenario was not run again.
 
+[F663](bug-F663-minimum-turn-becomes-unreachable.md) replaced the refusal of a default timeout with a longer one.
+
 **Test.** `tests/contributor/test_unreachable_minimum.py`.

@@ -12,7 +12,7 @@ The other requests of that session have short limits of their own, or carry smal
 
 **Result.** In the reproduction, the replica was current after 844 s. It still downloads a later checkpoint that it could rebuild, while its timeout for the base grows.
 
-**Limit.** An attempt that adds nothing still discards the file. An independent, model-run attempt to break the fix lost half of a download to an outage of 28 s; the next one completed.
+**Limit.** An attempt that adds nothing still discards the file. An independent, model-run attempt to break the fix lost half of a download to an outage of 28 s; the next one completed. [F660](bug-F660-outage-discards-checkpoint.md) fixed that.
 
 **Cost.** A slow source that keeps delivering is no longer left for another one.
 

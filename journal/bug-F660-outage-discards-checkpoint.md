@@ -11,6 +11,9 @@ On a link that fails more often than one download takes, it would never get the 
 If the hash of a resumed file is wrong, the same source is asked for the whole file. Otherwise it would count as having no copy, and the replica could become active without its base.
 A source that is shorter than the kept bytes has no copy. The file is deleted once the checkpoint is stored or no longer needed.
 
+**Result.** With real processes and an outage of 45 s halfway through 34 MB, the replica discarded 49% and was current after 222 s. It now discards nothing, and took 194 s.
+In both runs it also downloaded a later checkpoint that it could have rebuilt.
+
 **Cost.** A kept file occupies at most the space of its checkpoint. A restart of the replica still discards it. A contributor's downloads already survived both.
 
 **Test.** `test_outage_keeps_a_partly_downloaded_base_checkpoint` in `tests/end_to_end/test_long_downloads.py`.
