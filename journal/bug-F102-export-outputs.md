@@ -13,3 +13,5 @@ nothing. With `umask 077`, a payout file had mode 644.
 **Cost.** An interrupted export into a pipe leaves its reader a prefix; the exit code says so.
 
 **Test.** `tests/contributor/test_export_outputs.py`.
+
+`model export` also called the trainable count "parameters", which misled with LoRA. Its message now says "trainable parameters".

@@ -17,3 +17,6 @@ In both runs it also downloaded a later checkpoint that it could have rebuilt.
 **Cost.** A kept file occupies at most the space of its checkpoint. A restart of the replica still discards it. A contributor's downloads already survived both.
 
 **Test.** `test_outage_keeps_a_partly_downloaded_base_checkpoint` in `tests/end_to_end/test_long_downloads.py`.
+
+**A later lead:** a failure discarded the incomplete chunk of up to 4 MiB, so a link that always failed sooner made no progress. Those bytes are now kept (`test_bytes_of_an_incomplete_chunk_are_kept`).
+A source that times out with less than 4 MiB is still left for the next one.

@@ -80,7 +80,8 @@ async def test_contributor_joins_trains_exports_and_withdraws(network, run_mirel
     exported = load_weights(tmp_path / "model.safetensors")
     assert exported.compute_hash() == turn.submission.weights_hash
     anonymous = ("--invite", invite, "--directory", tmp_path / "absent")
-    assert "mean of versions 0, 1" in await run_mirelay("model", "export", *anonymous)
+    output = await run_mirelay("model", "export", *anonymous)
+    assert "mean of versions 0, 1" in output and "trainable parameters" in output
     await run_mirelay("ledger", "export", *anonymous)
     assert not (tmp_path / "absent").exists()
     assert "Valid" in await run_mirelay("ledger", "verify", "ledger.jsonl")

@@ -37,6 +37,17 @@ async def trainer(network):
     return trainer
 
 
+@pytest.mark.parametrize(("step_ms", "expected"), [(1000, 26), (100, 0)])
+def test_successor_postpones_only_required_steps_that_fit_the_shortest_slack(step_ms, expected):
+    device = Device(step_ms, max_step_count=32)
+    budget = device.results[effects.StartSession]
+    device.results[effects.StartSession] = dataclasses.replace(
+        budget, required_step_count=32, min_slack_ms=10_000
+    )
+    device.follow_version(0, position=3)
+    assert len(device.step_versions) == expected
+
+
 def test_late_holder_runs_the_required_steps():
     device = create_holder(due_in_ms=5000)
     device.run_effects()

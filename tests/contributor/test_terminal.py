@@ -48,6 +48,14 @@ def signal_and_echo(*arguments, **keywords):
 click.echo = signal_and_echo
 main.main()
 """
+INTERRUPTED_COMMAND = """
+import click, signal
+from mirelay.cli import main, sessions
+signal.signal(signal.SIGINT, signal.default_int_handler)
+click.echo = lambda *_, **__: None
+sessions.index_with_progress = lambda *_, **__: signal.raise_signal(signal.SIGINT)
+main.main()
+"""
 
 
 async def test_blocked_output_delays_no_caller_and_keeps_its_order():
@@ -65,10 +73,18 @@ async def test_blocked_output_delays_no_caller_and_keeps_its_order():
             try:
                 click.echo("receipt")
                 click.echo("activity", err=True)
+                sys.stdout.buffer.write(b"bytes\n")
+                print("wrapped", file=io.TextIOWrapper(sys.stdout.buffer, "utf-8"), flush=True)
                 Console(stderr=True).print("warning")
             finally:
                 can_write.set()
-    assert stream.buffer.getvalue().split() == [b"receipt", b"activity", b"warning"]
+    assert stream.buffer.getvalue().split() == [
+        b"receipt",
+        b"activity",
+        b"bytes",
+        b"wrapped",
+        b"warning",
+    ]
 
 
 @pytest.mark.parametrize(
@@ -86,7 +102,14 @@ def test_stop_signal_ends_a_process_whose_output_is_blocked(state, signal_name):
 
 
 @pytest.mark.parametrize("command", ["check", "contribute"])
-async def test_stop_signal_ends_a_command_whose_first_message_is_blocked(network, command):
+@pytest.mark.parametrize(
+    ("program", "number"),
+    [(SIGNALLED_COMMAND, signal.SIGTERM), (INTERRUPTED_COMMAND, signal.SIGINT)],
+    ids=["loop", "indexing"],
+)
+async def test_stop_signal_ends_a_command_whose_first_message_is_blocked(
+    network, command, program, number
+):
     state, data_path = await network.create_account(), network.create_options().data_path
     read_descriptor, write_descriptor = os.pipe()
     os.set_blocking(write_descriptor, False)
@@ -96,10 +119,10 @@ async def test_stop_signal_ends_a_command_whose_first_message_is_blocked(network
     os.set_blocking(write_descriptor, True)
     arguments = (command, data_path, "--directory", state.path)
     process = await asyncio.create_subprocess_exec(
-        sys.executable, "-c", SIGNALLED_COMMAND, *arguments, stderr=write_descriptor
+        sys.executable, "-c", program, *arguments, stderr=write_descriptor
     )
     try:
-        assert await asyncio.wait_for(process.wait(), 60) == -signal.SIGTERM
+        assert await asyncio.wait_for(process.wait(), 60) == -number
     finally:
         os.close(read_descriptor)
         os.close(write_descriptor)

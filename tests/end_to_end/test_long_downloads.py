@@ -33,6 +33,21 @@ async def test_total_timeout_of_the_session_does_not_end_a_download(tmp_path):
     assert path.read_bytes() == b"weights"
 
 
+async def test_bytes_of_an_incomplete_chunk_are_kept(tmp_path):
+    async def send_prefix(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(b"wei")
+        await asyncio.Event().wait()
+
+    app, path = web.Application(), tmp_path / "weights"
+    app.router.add_get("/", send_prefix)
+    async with TestServer(app, host="127.0.0.1") as server, aiohttp.ClientSession() as session:
+        with pytest.raises(mirrors.MirrorError, match="too slow"):
+            await mirrors.append_from_url(session, str(server.make_url("/")), path, 7, timeout_s=3)
+    assert path.read_bytes() == b"wei"
+
+
 @pytest.mark.parametrize("network", [3], indirect=True)
 async def test_base_checkpoint_arrives_over_a_link_that_interrupts_every_download(
     network, tmp_path, monkeypatch

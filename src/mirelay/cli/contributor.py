@@ -6,6 +6,7 @@ from typing import Any
 import click
 
 from mirelay.cli.common import print_result, run_command
+from mirelay.cli.terminal import end_on_interrupt
 from mirelay.cli.work_options import add_work_options
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.types import MAX_INTEGER
@@ -13,6 +14,7 @@ from mirelay.protocol.types import MAX_INTEGER
 
 @click.command()
 @add_work_options
+@end_on_interrupt()
 def check(
     data: Path, task: str | None, directory: StateDirectory, as_json: bool, **limits: Any
 ) -> None:
@@ -44,6 +46,7 @@ def check(
     help="Agree to deposits up to this. Default: what you last agreed to, or at first the current.",
 )
 @add_work_options
+@end_on_interrupt()
 def contribute(
     data: Path,
     once: bool,

@@ -1,15 +1,16 @@
 """Keeps a closed or blocked terminal, a closed pipe and Ctrl-Z from letting a turn expire."""
 
 import asyncio
+import io
 import logging
 import os
 import signal
 import sys
 import threading
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
-from contextlib import asynccontextmanager, redirect_stderr, redirect_stdout
-from typing import Any, TextIO, cast
+from contextlib import asynccontextmanager, contextmanager, redirect_stderr, redirect_stdout
+from typing import IO, Any, TextIO, cast
 
 from mirelay.cli.common import get_reserved_output
 from mirelay.cli.signals import HANGUP_SIGNAL
@@ -21,30 +22,34 @@ _logger = logging.getLogger(__name__)
 
 
 class _QueuedStream:
-    def __init__(self, stream: TextIO, writer: Executor) -> None:
+    def __init__(self, stream: IO[Any], writer: Executor) -> None:
         self._stream = stream
         self._writer = writer
         self._capacity = threading.Semaphore(_MAX_QUEUED_WRITE_COUNT)
 
     def __getattr__(self, name: str) -> Any:
-        if name == "buffer":  # click would write to it directly.
-            raise AttributeError(name)
-        return getattr(self._stream, name)
+        value = getattr(self._stream, name)
+        return _QueuedStream(value, self._writer) if name == "buffer" else value
 
-    def write(self, text: str) -> int:
-        if not isinstance(text, str):  # click detects a binary stream by writing bytes.
-            raise TypeError(f"write() argument must be str, not {type(text).__name__}")
-        if text and self._capacity.acquire(blocking=False):
-            self._writer.submit(self._write_through, text)
-        return len(text)
+    def write(self, data: Any) -> int:
+        if isinstance(self._stream, io.BufferedIOBase | io.RawIOBase):
+            data = bytes(memoryview(data))
+        elif not isinstance(data, str):  # click detects a binary stream by writing bytes.
+            raise TypeError(f"write() argument must be str, not {type(data).__name__}")
+        if data and self._capacity.acquire(blocking=False):
+            self._writer.submit(self._write_through, data)
+        return len(data)
+
+    def close(self) -> None:
+        """A task's own wrapper of `buffer` closes it when it is collected."""
 
     def flush(self) -> None:
         """The writer flushes after each write."""
 
-    def _write_through(self, text: str) -> None:
+    def _write_through(self, data: str | bytes) -> None:
         self._capacity.release()
         try:
-            self._stream.write(text)
+            self._stream.write(data)
             self._stream.flush()
         except OSError:
             null_descriptor = os.open(os.devnull, os.O_WRONLY)
@@ -85,6 +90,16 @@ async def _wait_for_output(writer: Executor) -> None:
             if not last_write.done():  # The interpreter cannot exit while a thread is blocked.
                 signal.signal(signal.SIGTERM, signal.SIG_DFL)
                 signal.raise_signal(signal.SIGTERM)
+
+
+@contextmanager
+def end_on_interrupt() -> Iterator[None]:
+    """Outside an event loop, end by SIGINT, since click's message and the last flush can block."""
+    try:
+        yield
+    except KeyboardInterrupt:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGINT)
 
 
 def restrict_suspension(can_suspend: Callable[[], bool]) -> None:

@@ -84,8 +84,13 @@ async def append_from_url(
                 while offset < max_bytes and not response.content.at_eof():
                     byte_count = downlink.limit_chunk_bytes(min(_CHUNK_BYTES, max_bytes - offset))
                     start_time = await downlink.wait_for_allowance()
-                    async with asyncio.timeout(timeout_s + byte_count / MIN_MIRROR_BYTES_PER_S):
-                        chunk = await _read_chunk(response, byte_count)
+                    chunk = bytearray()
+                    try:
+                        async with asyncio.timeout(timeout_s + byte_count / MIN_MIRROR_BYTES_PER_S):
+                            await _read_chunk(response, byte_count, chunk)
+                    except (TimeoutError, aiohttp.ClientError):
+                        await asyncio.to_thread(file.write, chunk)  # The next attempt resumes.
+                        raise
                     downlink.charge_allowance(len(chunk), start_time)
                     downlink.record_transfer(len(chunk), time.monotonic() - start_time)
                     offset += await asyncio.to_thread(file.write, chunk)
@@ -109,11 +114,11 @@ def _check_status(url: str, status: int) -> None:
         raise MirrorError(f"{url} answered with status {status}")
 
 
-async def _read_chunk(response: aiohttp.ClientResponse, byte_count: int) -> bytes:
-    try:
-        return await response.content.readexactly(byte_count)
-    except asyncio.IncompleteReadError as error:
-        return error.partial
+async def _read_chunk(response: aiohttp.ClientResponse, byte_count: int, chunk: bytearray) -> None:
+    while len(chunk) < byte_count and (
+        block := await response.content.read(byte_count - len(chunk))
+    ):
+        chunk += block
 
 
 class MirrorSet:

@@ -28,6 +28,7 @@ class TurnBudget:
 
     interval_ms: int = 1
     pipeline_depth: int = 1
+    min_slack_ms: int = 0  # To which the ledger can shorten the slack after failed turns.
     max_step_count: int = 1
     required_step_count: int = 1  # Fewer would publish a delta of too few private examples.
     byte_count: int = 1
@@ -106,6 +107,9 @@ class Pacer:
     def should_successor_train(self, position: int) -> bool:
         """Each rebase shrinks earlier steps, so run only those that later intervals cannot hold."""
         budget = self.budget
+        # Predecessors can leave at any time, and the latency promises only one further step.
+        if (self.missing_step_count - 1) * self.step_ms > LATE_TRAINING_SHARE * budget.min_slack_ms:
+            return True
         hold_ms = _MIN_HOLD_SHARE * budget.interval_ms
         if position == 1 and self.step_ms > hold_ms:  # It would delay the step on the head.
             return False

@@ -181,6 +181,7 @@ class Trainer:
         return TurnBudget(
             pipeline_depth=terms.parameters.pipeline_depth,
             interval_ms=terms.parameters.interval_ms,
+            min_slack_ms=min(terms.parameters.lease_ms, terms.parameters.slack_ms),
             max_step_count=step_count,
             required_step_count=required_step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),

@@ -26,6 +26,7 @@ from mirelay.storage.snapshots import SnapshotCache, get_snapshot_path
 # `ValueError` means that an input changed after its verification, or that memory is faulty.
 REBUILD_ERRORS = (BlobUnavailableError, MemoryError, OSError, ValueError)
 _DOWNLOAD_TIMEOUT_S = 10.0
+_MIN_SLOW_ATTEMPT_BYTES = 4 * 1024 * 1024  # A source that times out with fewer is left for another.
 _SCAN_BATCH_LENGTH = 64
 
 
@@ -308,15 +309,16 @@ class VersionRebuilder:
 async def _complete_file(
     session: aiohttp.ClientSession, url: str, path: Path, max_bytes: int, timeout_s: float
 ) -> None:
-    """Resume an interrupted download for as long as it makes progress."""
+    """Resume an interrupted download for as long as it makes progress, but leave a trickle."""
     await asyncio.to_thread(recreate_directory, path.parent)
     await asyncio.to_thread(path.touch)
     while True:
         offset = count_stored_bytes(path)
         try:
             return await mirrors.append_from_url(session, url, path, max_bytes, timeout_s=timeout_s)
-        except mirrors.MirrorError:
-            if count_stored_bytes(path) <= offset:
+        except mirrors.MirrorError as error:
+            min_bytes = _MIN_SLOW_ATTEMPT_BYTES if isinstance(error.__cause__, TimeoutError) else 1
+            if count_stored_bytes(path) < offset + min_bytes:
                 raise
 
 
