@@ -15,3 +15,6 @@ to its latency and to the test of the deadline. If that does not fit, it announc
 A single change in the seconds before a turn can still make that turn late, because training on a removed file is worse.
 
 **Tests.** `tests/contributor/test_recurring_changes.py`.
+
+**An independent, model-run attempt to break the fix** used a reload of 6.5 s and a deadline of 10 s. The periodic check reloaded as the turn was assigned, the turn reloaded again, and six of six expired.
+The periodic check now starts no reload once a turn exists. An assignment can still be in flight, so the estimates count two reloads, which otherwise are a margin.

@@ -61,7 +61,32 @@ async def test_check_counts_a_reload_only_if_changes_recur(
     writer.change_count = change_count
     with (await network.create_account()).lock_device() as device:
         result = await PracticeTurn(network.client, device, network.create_options()).run()
-    assert (result.shortest_turn_s > RELOAD_S) is has_reload
+    assert result.shortest_turn_s // RELOAD_S == 2 * has_reload
+
+
+async def test_periodic_scan_starts_no_reload_during_a_turn(network, writer):
+    load_counts, is_scanning, has_turn = [], asyncio.Event(), asyncio.Event()
+
+    class RacingContributor(ScriptedContributor):
+        async def _scan_data(self):
+            if self.core.needs_heartbeats and self.core.turn is None:
+                is_scanning.set()
+                await network.operator.set_paused(False)
+                await has_turn.wait()
+                writer.change_count = 1000
+            return await super()._scan_data()
+
+        async def start_session(self, turn):
+            load_counts.append(writer.load_count)
+            has_turn.set()
+            budget = await super().start_session(turn)
+            load_counts.append(writer.load_count)
+            return budget
+
+    state = await network.create_account()
+    await network.operator.set_paused(True)
+    await network.contribute(state, contributor_type=RacingContributor)
+    assert is_scanning.is_set() and load_counts == [1, 2]
 
 
 def test_only_text_files_of_a_text_task_have_stamps(tmp_path):

@@ -132,8 +132,9 @@ class Contributor(Worker):
         )
         if self.is_reload_too_slow and not was_too_slow:
             _logger.warning(
-                "Files in DATA keep changing, and a turn has no time for the %.1f s of a reload. "
-                "It takes no turn, at no cost, until they stop. Move such files out of DATA.",
+                "Files in DATA keep changing, and a turn has no time for the %.1f s of two "
+                "reloads. It takes no turn, at no cost, until they stop. Move such files out of "
+                "DATA.",
                 self.expected_reload_ms / 1000,
             )
         self.core.is_loading_data = is_outdated or self.is_reload_too_slow
@@ -254,7 +255,8 @@ class Contributor(Worker):
             await asyncio.sleep(delay_s)
             start_time = time.monotonic()
             if self.has_trainer and (reply := self.core.reply) and reply.state is QueueState.CALLED:
-                await self.refresh_dataset()
+                # A turn that has started during the scan runs its own reload.
+                await self.refresh_dataset(should_reload=lambda: self.core.turn is None)
             delay_s = max(_DATA_CHECK_INTERVAL_S, 10 * (time.monotonic() - start_time))
 
     async def _fetch_unseen_turn_ids(self, max_turn_id: float = math.inf) -> list[int]:

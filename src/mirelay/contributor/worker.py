@@ -30,6 +30,9 @@ from mirelay.tasks.task import TaskError
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
 
+# A turn can be assigned just as a periodic reload starts. Otherwise the second is a margin.
+_STARTUP_RELOAD_COUNT = 2
+
 _logger = logging.getLogger(__name__)
 
 
@@ -80,10 +83,14 @@ class Worker:
         await self.measure_practice_budget()
         self.has_trainer = True
 
-    async def refresh_dataset(self, *, ignores_new_files: bool = False) -> None:
+    async def refresh_dataset(
+        self, *, ignores_new_files: bool = False, should_reload: Callable[[], bool] = lambda: True
+    ) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
         async with self._dataset_lock:
             stamps = await self._scan_data()
+            if not should_reload():
+                return
             if ignores_new_files:
                 stamps &= self.trainer.data_stamps
             if self.is_dataset_outdated or stamps != self.trainer.data_stamps:
@@ -107,7 +114,9 @@ class Worker:
     @property
     def expected_reload_ms(self) -> float:
         """While files keep changing, a turn must expect to start with a reload."""
-        return self._reload_ms if self._changes.has_recurring_changes else 0.0
+        return (
+            _STARTUP_RELOAD_COUNT * self._reload_ms if self._changes.has_recurring_changes else 0.0
+        )
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
         self.is_dataset_outdated = is_outdated
