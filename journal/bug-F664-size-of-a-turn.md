@@ -15,3 +15,5 @@ A device takes a turn only if 1.5 times that upload fits, which is the margin th
 **Cost.** Two small requests in `check`, and in a `contribute` with a link limit. Uplinks far below the documented minimum get fewer turns.
 
 **Tests.** `tests/contributor/test_turn_size.py`.
+
+**Refuted:** a lead said that the memory requirement overstates frozen tensors too. With a frozen table of 205 MB, the requirement was 1.3 GB, and the peak of `check` 1.4 GB. Other sizes were not tried.

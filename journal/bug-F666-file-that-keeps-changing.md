@@ -18,3 +18,4 @@ A single change in the seconds before a turn can still make that turn late, beca
 
 **An independent, model-run attempt to break the fix** used a reload of 6.5 s and a deadline of 10 s. The periodic check reloaded as the turn was assigned, the turn reloaded again, and six of six expired.
 The periodic check now starts no reload once a turn exists. An assignment can still be in flight, so the estimates count two reloads, which otherwise are a margin.
+In that case the client now waits without a turn. With a reload of 4 s, three turns paid no fee.
