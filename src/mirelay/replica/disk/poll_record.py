@@ -56,7 +56,7 @@ class PollRecord:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._content = _load_content(path)
-        self._is_saved = True
+        self._is_saved = not path.exists()  # Loading may have dropped polls.
         self._has_warned = False
 
     @property
