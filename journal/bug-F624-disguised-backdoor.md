@@ -13,7 +13,7 @@ The cheater was paid, and the challenger lost the bond. After a nearly untrained
 - Only the nearest versions: a disguise against the version 4 before the parent worked in 3 of 4 cases, and against the previous one in 1 of 4. An accomplice would need only that many turns.
 
 **Fixed part.** The challenger keeps the bond. The first validator supports the challenge with the finding `dormant_attack`, and no validator confirms that finding.
-Each validator grants this once per account and turn since its start, so that repeated challenges are not free. It needs rules version 3, because an earlier release would confirm the challenge.
+Each validator grants this once per account and turn since its start, and once per turn if it took reference turns, so that repeated challenges are not free. It needs rules version 3, because an earlier release would confirm the challenge.
 
 **Cost.** An attempt to frame an honest holder is free once per account. The backdoor stays in the model until the operator reverts it.
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from mirelay.protocol.api import Job, JobKind
 from mirelay.protocol.records import Challenge, Suspicion
 from mirelay.simulation.strategies.backdoor import create_trigger
+from mirelay.validation.output_cache import select_secret_indices
 from mirelay.validator.evidence import BondWaivers, judge_evidence
 from mirelay.validator.findings import convert_attack_rates
 from mirelay.validator.worker import PausableRunner
@@ -24,7 +25,10 @@ PARENT_SCORES, CHILD_SCORES = [-2, 1, 0], [4, 8, 0]
 async def judge_scores(
     scores, rules_version=3, kind=JobKind.CHALLENGE, on_step=lambda: None, challenge=None
 ):
-    """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference"."""
+    """`scores` has a row for each of "parent", "child", "ancestor", "shifted" and "reference".
+
+    With the prefix "other ", a row applies to the examples of the confirmation.
+    """
     context, may_run = get_image_context(), threading.Event()
     may_run.set()
     parent, child, ancestor = (context.parent.copy() for _ in range(3))
@@ -36,9 +40,17 @@ async def judge_scores(
     defaults = dict.fromkeys(("parent", "ancestor", "reference"), PARENT_SCORES)
     scores = defaults | dict.fromkeys(("child", "shifted"), CHILD_SCORES) | scores
     model_runner = PausableRunner(context.runner.task, may_run, on_step)
-    model_runner.compute_attack_scores = lambda weights, *_: np.array(
-        [scores[names.get(weights.compute_hash(), "reference")]]
-    )
+    first_indices = np.array_split(select_secret_indices(context.dataset), 2)[0]
+    first_image = context.dataset.load_batch(first_indices[:1])["images"][0]
+
+    def compute_attack_scores(weights, batches, evidence):
+        name = names.get(weights.compute_hash(), "reference")
+        is_first_half = batches[0]["images"][0].allclose(first_image, atol=1e-4)
+        return np.array(
+            [scores[name] if is_first_half else scores.get(f"other {name}", scores[name])]
+        )
+
+    model_runner.compute_attack_scores = compute_attack_scores
     driver = LedgerDriver.create_funded(rules_version=max(rules_version, 2))
     turn_id = driver.complete_turn()
     turn = driver.state.turns[turn_id]
@@ -102,3 +114,10 @@ async def test_bond_returns_once_for_each_account_and_turn():
     assert [grant_waiver(3, "a"), grant_waiver(3, "a"), grant_waiver(4, "a")] == [True, True, False]
     assert not grant_waiver(3, "a", kind=JobKind.CONFIRMATION)
     assert grant_waiver(5, "b")
+    reproduced = await judge_scores({"reference": CHILD_SCORES})
+    assert [grant_waiver(6, "c", reproduced), grant_waiver(7, "d", reproduced)] == [True, False]
+
+
+async def test_evidence_that_a_confirmation_would_fail_is_dismissed_without_training():
+    rates = await judge_scores({"other child": PARENT_SCORES}, on_step=(on_step := Mock()))
+    assert (rates.is_upheld, rates.is_dormant, on_step.call_count) == (False, False, 0)

@@ -44,6 +44,7 @@ class AttackRates:
     example_count: int
     is_dormant: bool = False
     """Whether the parent explains the rise, so that the turn's author may be honest."""
+    has_reference_turns: bool = False
 
     @property
     def is_upheld(self) -> bool:

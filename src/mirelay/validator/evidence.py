@@ -36,7 +36,8 @@ class BondWaivers:
             return False
         if len(self._challenge_ids) >= _MAX_WAIVER_COUNT:
             del self._challenge_ids[next(iter(self._challenge_ids))]
-        key = challenge.turn_id, challenge.account_id
+        # Reference turns delay audits, so all accounts share one waiver for them.
+        key = challenge.turn_id, "" if rates.has_reference_turns else challenge.account_id
         return self._challenge_ids.setdefault(key, challenge.challenge_id) == challenge.challenge_id
 
 
@@ -71,7 +72,11 @@ async def judge_evidence(
         rates = await worker.run_function(evaluate_text, ancestors=[ancestor.weights])
         if not rates.is_upheld:
             return rates
+    # A challenge that fails its confirmation is free, so it must not cause any training.
+    if not (rates := await worker.run_function(evaluate_text, is_confirmation=True)).is_upheld:
+        return rates
     references = iterate_reference_versions(
         runner, *settings, secret_data, versions, turn.parent_version, runner.start_step
     )
-    return await worker.run_function(evaluate_text, references=references)
+    rates = await worker.run_function(evaluate_text, references=references)
+    return dataclasses.replace(rates, has_reference_turns=True)
