@@ -37,7 +37,7 @@ from mirelay.validation.output_cache import (
 from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import score_turn
 from mirelay.validation.turn_settings import load_turn_settings
-from mirelay.validator.evidence import judge_evidence
+from mirelay.validator.evidence import BondWaivers, judge_evidence
 from mirelay.validator.findings import convert_attack_rates, convert_error, convert_finding
 from mirelay.validator.following import ChainFollower
 from mirelay.validator.segments import SegmentPrefetcher
@@ -65,6 +65,7 @@ class JobRunner:
         self._reader = reader
         self._segments = segments
         self._follower = follower
+        self._waivers = BondWaivers()
 
     async def prepare_worker(self, version: int, head: HashedWeights) -> None:
         """Select the backend and run the slow first batch, so that no gate waits for them."""
@@ -190,7 +191,8 @@ class JobRunner:
             )
         except EvidenceError as error:
             return False, convert_error("invalid_evidence", error)
-        return rates.is_upheld, convert_attack_rates(rates)
+        is_supported = rates.is_upheld or self._waivers.grant_waiver(job, rates)
+        return is_supported, convert_attack_rates(rates)
 
     async def _evaluate_export(self, turn: Turn, recipe: RecipeSettings) -> Evaluation:
         worker, version = self.worker, _require_field(turn.version, "version")
