@@ -8,6 +8,8 @@
 
 **Fix.** Before it trains, the first validator also measures the confirmation's examples, and dismisses evidence that fails there. Training now ends in an overturn or a lost bond, except [once per turn](bug-F624-disguised-backdoor.md).
 
+**Result.** On real processes, with a trigger that converted 51% and 44% of the two halves, six copies took 0.3 to 0.4 s each and lost their bonds. The longest interval without a version was 1 s.
+
 **Rejected.** Training in the confirmation, whose failure always returns the bond.
 
 **Cost.** Evidence near the threshold loses its bond more often. A true challenge still pauses a chain with one validator, by two turn durations in that test. The overturn would discard those versions anyway.
