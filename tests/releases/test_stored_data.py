@@ -33,7 +33,6 @@ from mirelay.protocol.entries import (
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.records import Outcome
-from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.simulation.cluster.local import reserve_replicas
@@ -123,10 +122,7 @@ def test_archives_have_every_command_event_and_outcome(tmp_path):
     stored |= {item.outcome for item in items if isinstance(item, events.TurnClosed)}
     unions = (commands.Command, commands.Request, events.Event)
     tags = {member.__struct_config__.tag for union in unions for member in union.__args__}
-    # These tags need rules version 3, which no release has stored. Its release needs an archive.
-    unreleased_tags = {"accept_restore", "activate_rules", "rules_activated"}
-    unreleased_tags |= {"refund_fee", "fee_refunded"}
-    assert {*Outcome, *tags} - stored == (unreleased_tags if MAX_RULES_VERSION == 3 else set())
+    assert {*Outcome, *tags} - stored == set()
 
 
 def test_backup_restores(directory):
