@@ -9,7 +9,7 @@ the status named no conflict, so nothing told the operator to keep that disk. Wh
 
 **Fix.** The operator's commands report the conflict for a replica that does not serve, and whose log has a replacement of the leader that a serving one lacks.
 `accept-restore` makes that check without its stored revocations, which the restore may have undone. Only a serving replica answers `member_replaced`. Any other still refuses
-the connection, with `unauthorized`.
+the connection, with `replica_recovering`.
 
 [F692](bug-F692-fenced-leader-keeps-leading.md) corrects the report's remedy.
 

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_replica_with_a_longer_second_history_can_be_replaced` in `tests/end_to_end/test_history_conflicts.py`.
+
+**An independent, model-run attempt to break the fix** found that the replaced replica never exited (the reproduction `replaced_second_history_keeps_running`). It sends no
+frame, so its peers never checked its open connections. They now do so with each pong, and the same test requires the exit.

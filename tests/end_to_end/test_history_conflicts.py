@@ -1,5 +1,6 @@
 """A newer backup appears after a disaster recovery from an older one."""
 
+import asyncio
 import shutil
 
 import aiohttp
@@ -98,7 +99,7 @@ async def test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replic
     )
     url = config.replicas[1].internal_url + CONSENSUS_PATH
     async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
-        assert response.status == ErrorCode.UNAUTHORIZED.http_status
+        assert response.status == ErrorCode.REPLICA_RECOVERING.http_status
 
     # Only the entries of another leader let the replica compare the logs itself.
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
@@ -112,5 +113,9 @@ async def test_replica_with_a_longer_second_history_can_be_replaced(start_networ
     await restore_older_then_newer_backup(network, tmp_path, funding_count=30)
     (network.operator.directory / "index.json").unlink()  # As in a copy that saw no lost entry.
     member = await replace_replica(network.operator, 0, tmp_path / "successor", {})
-    network.cluster.kill_node(Role.REPLICA, 0)  # It would exit with an error.
-    assert member.generation > 0
+    process = network.cluster.processes.pop((Role.REPLICA, 0))
+    try:
+        assert member.generation > 0
+        assert await asyncio.to_thread(process.wait, TIMEOUT_S) == 1
+    finally:
+        process.kill()

@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,8 @@ from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import record_log_replacement
+from mirelay.replica.proposer import Proposer
+from mirelay.replica.routes import writes
 from tests.releases.create_archive import REPLICA_COUNT
 from tests.releases.test_stored_data import (
     ARCHIVE_PATHS,
@@ -77,3 +80,17 @@ def test_restart_after_the_first_write_still_reports_the_restore(tmp_path):
         assert record_log_replacement(directory, log, is_overridden=False)
         log.write(LogWrite(replace(log.load_hard_state(), write_id=WriteId(1, 1)), ()))
         assert record_log_replacement(directory, log, is_overridden=False)
+
+
+async def test_voucher_that_arrives_before_the_upgrade_entry_is_refused(tmp_path, monkeypatch):
+    advance, admission = Proposer.advance, Mock(wraps=writes.refuse_lost_request)
+
+    def advance_after_the_request(*arguments, **options):
+        return advance(*arguments, **options) if admission.called else []
+
+    monkeypatch.setattr(writes, "refuse_lost_request", admission)
+    monkeypatch.setattr(Proposer, "advance", advance_after_the_request)
+    replace_disks(tmp_path, ["restored"] * REPLICA_COUNT)
+    async with start_stored_network(tmp_path) as network:
+        with pytest.raises(RequestError, match="has no key"):
+            await redeem_stored_voucher(network)

@@ -15,7 +15,7 @@ from mirelay.replica.routes.internal import InternalApi
 @pytest.mark.parametrize(
     ("member", "expected_code"),
     [
-        (Mock(generation=0, public_key="old"), ErrorCode.UNAUTHORIZED),
+        (Mock(generation=0, public_key="old"), ErrorCode.REPLICA_RECOVERING),
         (Mock(generation=1, public_key="new"), ErrorCode.MEMBER_REPLACED),
     ],
 )

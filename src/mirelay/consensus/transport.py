@@ -114,7 +114,9 @@ class PeerTransport:
         )
         try:
             await socket.prepare(request)
-            pongs = asyncio.create_task(_send_pongs(socket))
+            pongs = asyncio.create_task(
+                _send_pongs(socket, lambda: self._peers.is_current(identity))
+            )
             try:
                 await self._receive_frames(socket, identity)
             finally:
@@ -177,7 +179,7 @@ class PeerTransport:
         """
         code = ErrorCode.MEMBER_REPLACED
         self.rejecting_ids.discard(peer_id)
-        statuses = (code.http_status, ErrorCode.UNAUTHORIZED.http_status)
+        statuses = (code.http_status, ErrorCode.REPLICA_RECOVERING.http_status)
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status in statuses:
             self.rejecting_ids.add(peer_id)
         if isinstance(error, aiohttp.WSServerHandshakeError) and error.status == code.http_status:
@@ -219,9 +221,10 @@ class PeerTransport:
         await socket.close()
 
 
-async def _send_pongs(socket: web.WebSocketResponse) -> None:
+async def _send_pongs(socket: web.WebSocketResponse, is_current: Callable[[], bool]) -> None:
     """Reset the sender's heartbeat. On a slow link, its pings wait behind batches of entries."""
     with contextlib.suppress(ConnectionError):
-        while True:
+        while is_current():
             await asyncio.sleep(_PING_INTERVAL_S / 2)
             await socket.pong()
+        await socket.close()  # A replaced peer that sends no frame must be refused too.

@@ -21,6 +21,11 @@ def refuse_lost_request(
     state: LedgerState, message: SignedMessage, request: commands.Request
 ) -> None:
     """Only a leader may call this, because a follower's `state` can lack the last cold start."""
+    if state.rules_version == 1:
+        raise RequestError(
+            ErrorCode.REPLICA_RECOVERING,
+            "The upgrade from rules_version=1, which can record a restore, is not committed yet.",
+        )
     if not state.cold_start_index or message.compute_id() in state.receipts:
         return
     if isinstance(request, commands.RedeemVoucher) and state.are_keyless_vouchers_suspended:

@@ -81,6 +81,8 @@ class Forwarder:
             async with self._session.request(
                 request.method, url, params=params, headers=headers, data=body
             ) as reply:
+                if reply.status == ErrorCode.MEMBER_REPLACED.http_status:
+                    return None  # It refuses this replica, and not the client.
                 response = web.Response(
                     body=await reply.read(), status=reply.status, content_type=reply.content_type
                 )

@@ -52,10 +52,13 @@ class InternalApi:
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
         if identity.generation < generation:
+            if not self._is_revocation_final(identity):
+                raise RequestError(
+                    ErrorCode.REPLICA_RECOVERING,
+                    f"This log has replaced {identity}, but that entry is not applied yet.",
+                )
             raise RequestError(
-                ErrorCode.MEMBER_REPLACED
-                if self._is_revocation_final(identity)
-                else ErrorCode.UNAUTHORIZED,
+                ErrorCode.MEMBER_REPLACED,
                 f"Generation {identity.generation} of {identity.role} {identity.index} was "
                 f"replaced by generation {generation}. Do not start it again.",
             )
