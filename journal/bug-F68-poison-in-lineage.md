@@ -69,3 +69,5 @@ The same attempt noted that a network with only such refusals reported no stall.
 
 **Tests.** In `tests/validation/test_incentives.py`, `test_poison_does_not_raise_the_loss_of_the_export[negate_training]` has +20% without the fix and 0% with it. Its case
 `train_on_wrong_labels` has +32% and -2%. `test_wrong_labels_do_not_raise_the_loss_of_any_chain` is expected to fail. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.
+
+**Third fix.** [F601](bug-F601-uphill-refusals.md) replaced these tests, and the case `train_on_wrong_labels`. Wrong labels among narrow collections and some small ascents still pass.

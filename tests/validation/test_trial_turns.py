@@ -48,3 +48,36 @@ def test_overfitted_training_data_does_not_refuse_a_usable_version_0(monkeypatch
 def test_failures_that_overfitting_does_not_explain_are_refused(epoch_count, weight_factor):
     with pytest.raises(CalibrationError, match="the gate would refuse 5 of"):
         run_harmful_trial(epoch_count, weight_factor)
+
+
+@pytest.mark.parametrize(
+    "secret_count",
+    [
+        8192,
+        pytest.param(
+            1024,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="F604: no dataset of the operator has the examples for a full turn",
+            ),
+        ),
+    ],
+)
+def test_version_0_that_fails_only_full_turns_is_refused(monkeypatch, secret_count):
+    def train_child(self, dataset, indices, *arguments):
+        child, parent = original_method(self, dataset, indices, *arguments), self.versions[-1]
+        if len(indices) > 1000:  # Such a turn diverges.
+            child = dataclasses.replace(child, parameters=2 * parent.parameters - child.parameters)
+        return self.apply_codec(child)
+
+    chain, original_method = GrowingChain(0), OfflineChain.train_child
+    monkeypatch.setattr(OfflineChain, "train_child", train_child)
+    with pytest.raises(CalibrationError, match="the gate would refuse 5 of 5"):
+        run_trial_turns(
+            chain.runner,
+            chain.model,
+            chain.parameters,
+            training_data=ClusterDataset(1, 2048),
+            secret_data=ClusterDataset(2, secret_count),
+        )

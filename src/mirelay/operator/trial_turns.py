@@ -26,6 +26,7 @@ from mirelay.validation.warmup import CollectionSampler, WarmupTrainer, count_ti
 _STEP_SHARES = (1, 1, 1, 0.25, 0.5, 0.1, 0.25, 0.5)  # Of a full turn, in one round.
 _MAX_FAILURES_PER_ROUND = len(_STEP_SHARES) // 4
 _MAX_ROUND_COUNT = 2  # The second runs only if the first exceeds that limit.
+_MAX_FAILURE_COUNT = _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND + 1  # The trial ends with it.
 # Of a full turn. Consecutive turns on the same examples overfit, which contributors' do not.
 _MAX_EXAMPLE_SHARE = 0.25
 
@@ -72,27 +73,33 @@ def run_trial_turns(
         indices = sampler.draw_collection(size, TYPICAL_CONCENTRATION)
         return _run_turn(chain, training_data, indices, step_count, seed)
 
-    reasons, turn_count = _count_failures(run_training_turn)
+    gate_indices = select_secret_indices(secret_data)[:MAX_GATE_EXAMPLE_COUNT]
+    secret_size = compute_collection_size(recipe, step_count, len(secret_data) - len(gate_indices))
+
+    def run_secret_turn(_: float, seed: int) -> TurnResult:
+        """Train a child of `model.weights` on examples that the gate never reads."""
+        indices = CollectionSampler(secret_data, generator).draw_collection(
+            secret_size + len(gate_indices), TYPICAL_CONCENTRATION
+        )
+        indices = indices[~np.isin(indices, gate_indices)][:secret_size]
+        return _run_turn(chain, secret_data, indices, step_count, seed, is_probe=True)
+
+    # `training_data` can be too small for a full turn. As in the relay, one of those must pass.
+    reasons, turn_count = Counter[str](), 0
+    if secret_size > compute_size(1):
+        reasons, turn_count = _count_failures(run_secret_turn, stops_at_success=True)
     warnings: tuple[str, ...] = ()
-    if reasons.total() > turn_count / 4 and model.training and model.training.epoch_count > 1:
-        # Version 0 may have memorized `training_data`, and contributors' examples are new to it.
-        chain = OfflineChain(runner, model, parameters, secret_data, seed=0)
-        gate_indices = select_secret_indices(secret_data)[:MAX_GATE_EXAMPLE_COUNT]
-        size = min(compute_size(1), len(secret_data) - len(gate_indices))
-
-        def run_secret_turn(_: float, seed: int) -> TurnResult:
-            indices = CollectionSampler(secret_data, generator).draw_collection(
-                size + len(gate_indices), TYPICAL_CONCENTRATION
-            )
-            indices = indices[~np.isin(indices, gate_indices)][:size]
-            return _run_turn(chain, secret_data, indices, step_count, seed, is_probe=True)
-
-        reasons, turn_count = _count_failures(run_secret_turn)
-        if size < compute_size(1):
-            warnings += (
-                f"turns on more than {size} examples are untested, because version 0 has "
-                "overfitted training_data; add examples to training_data or secret_data",
-            )
+    if reasons.total() < _MAX_FAILURE_COUNT:
+        reasons, turn_count = _count_failures(run_training_turn)
+        if reasons.total() > turn_count / 4 and model.training and model.training.epoch_count > 1:
+            # Version 0 may have memorized `training_data`, unlike contributors' examples.
+            chain = OfflineChain(runner, model, parameters, secret_data, seed=0)
+            reasons, turn_count = _count_failures(run_secret_turn)
+            if secret_size < compute_size(1):
+                warnings += (
+                    f"turns on more than {secret_size} examples are untested, because version 0 "
+                    "has overfitted training_data; add examples to training_data or secret_data",
+                )
     if not reasons:
         return warnings
     causes = ", ".join(f"{count} as {reason}" for reason, count in reasons.most_common())
@@ -119,14 +126,18 @@ def _run_turn(
     return chain.submit_child(chain.train_child(dataset, indices, step_count, seed), is_probe)
 
 
-def _count_failures(run_turn: Callable[[float, int], TurnResult]) -> tuple[Counter[str], int]:
+def _count_failures(
+    run_turn: Callable[[float, int], TurnResult], stops_at_success: bool = False
+) -> tuple[Counter[str], int]:
     """Return the failures by reason, and the turn count. `run_turn` gets a share and a seed."""
     reasons = Counter[str]()
     for turn_count, share in enumerate(_MAX_ROUND_COUNT * _STEP_SHARES, start=1):
         result = run_turn(share, turn_count)
         if result.reason and result.outcome != "inconclusive":
             reasons[result.reason] += 1
-        if reasons.total() > _MAX_ROUND_COUNT * _MAX_FAILURES_PER_ROUND or (
+        elif stops_at_success:
+            break
+        if reasons.total() == _MAX_FAILURE_COUNT or (
             turn_count == len(_STEP_SHARES) and reasons.total() <= _MAX_FAILURES_PER_ROUND
         ):
             break
