@@ -64,7 +64,8 @@ def test_random_fault_schedules_keep_every_promise():
     expected_names = [
         *(name.replace("inject_", "fault.") for name in faults),
         *(f"moment.{moment}" for moment in MOMENTS),
-        *(f"handover.{cause.name.lower()}" for cause in Cause),
+        # The simulation has no certificates. end_to_end/test_history_conflicts.py covers REJECTED.
+        *(f"handover.{cause.name.lower()}" for cause in Cause if cause is not Cause.REJECTED),
         *(f"outcome.{outcome}" for outcome in Outcome),
         *(f"role.{role}" for role in TurnRole),
         *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),

@@ -12,7 +12,7 @@ from mirelay.validation.comparison import Comparison, compute_centered_slopes
 from mirelay.validation.outputs import OutputRecorder, Outputs
 from tests.validation.growing_chain import GrowingChain
 from tests.validation.offline_chain import STEP_COUNT, ClusterDataset, hash_weights
-from tests.validation.test_incentives import negate_training
+from tests.validation.test_incentives import expect_failure, negate_training
 from tests.validation.test_outputs import BATCH, create_runner
 
 
@@ -53,6 +53,11 @@ def test_repeated_poison_is_refused_four_times_but_cannot_stop_a_client():
     [
         pytest.param(3, -2, -2, 8, 0, True, id="ascent"),
         pytest.param(4, -1, 1, 8, 0, True, id="small-ascent"),
+        pytest.param(
+            *(2.5, 0, 0, 8, 0, True),
+            id="ascent-without-slope",
+            marks=expect_failure("F68: a small gradient ascent can pass the gate"),
+        ),
         pytest.param(2, -1.5, -1, 8, 0, False, id="ordinary-noise"),
         pytest.param(12, 4, 0, 8, 0, True, id="harm-above-slope"),
         pytest.param(12, 8, 0, 8, 0, False, id="overshoot"),
