@@ -1,4 +1,4 @@
-# F661: blocked output still made `check` and `contribute` ignore some stop signals
+# F661: blocked output still made `check` and `contribute` ignore some stop signals (partly fixed)
 
 **Found by** a developer, from a lead of an independent, model-run attempt to break the fix of [F471](bug-F471-blocked-output-ignores-stop.md).
 
@@ -17,7 +17,7 @@ The lead itself, SIGTERM some time after the end, already ended the process.
 **Cost.** A finished process with blocked output ends 10 s after the signal instead of at once, unless a second one arrives.
 Commands that hold no turn and print one result, such as `withdraw`, still write from the event loop. If that write blocks, only SIGKILL ends them.
 
-**Tests.** The two `test_stop_signal_ends_*` in `tests/contributor/test_terminal.py`. Six of their first eight cases fail without the fix.
+**Tests.** The two `test_stop_signal_ends_*` in `tests/contributor/test_terminal.py`. Six of their first eight cases fail without the fix. A third one, of `withdraw`, is an expected failure.
 
 **An independent, model-run attempt to break the fix** found two more faults. Both reproductions now pass, and the same file tests them.
 - Outside the event loop, during indexing or the report of `check`, SIGINT led to a message or a flush that blocked too. Both commands now end by that signal after their cleanup, so a shell sees 130 instead of 1.

@@ -1,4 +1,4 @@
-# F666: one file that kept changing made every turn expire
+# F666: one file that kept changing made every turn expire (partly fixed)
 
 **Found by** an independent, model-run test of the clients (promises T8 and K2).
 
@@ -14,7 +14,7 @@ to its latency and to the test of the deadline. If that does not fit, it announc
 **Cost.** One more scan after each reload. A collection whose reload exceeds the deadline takes no turn for up to 10 minutes after two edits.
 A single change in the seconds before a turn can still make that turn late, because training on a removed file is worse.
 
-**Tests.** `tests/contributor/test_recurring_changes.py`.
+**Tests.** `tests/contributor/test_recurring_changes.py`, where the single change is an expected failure.
 
 **An independent, model-run attempt to break the fix** used a reload of 6.5 s and a deadline of 10 s. The periodic check reloaded as the turn was assigned, the turn reloaded again, and six of six expired.
 The periodic check now starts no reload once a turn exists. An assignment can still be in flight, so the estimates count two reloads, which otherwise are a margin.

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import time
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -87,6 +88,31 @@ async def test_periodic_scan_starts_no_reload_during_a_turn(network, writer):
     await network.operator.set_paused(True)
     await network.contribute(state, contributor_type=RacingContributor)
     assert is_scanning.is_set() and load_counts == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F666: no estimate has one reload")
+async def test_single_change_before_a_turn_costs_no_fee(network, writer, monkeypatch):
+    timeout_ms = 62_000
+    values = {"turn_timeout_ms": timeout_ms, "window_ms": timeout_ms}
+    await network.operator.change_parameters(values, "A short deadline")
+    load_dataset = Trainer.load_dataset
+
+    def load_slowly(*arguments):
+        if writer.load_count == 1:  # The first load is slow only on the worker's clock.
+            time.sleep(timeout_ms / 1000 + 1)
+        load_dataset(*arguments)
+
+    class EditedContributor(ScriptedContributor):
+        async def start_session(self, turn):
+            writer.change_count = int(turn.turn_id == 1)
+            return await super().start_session(turn)
+
+    monkeypatch.setattr(Trainer, "load_dataset", load_slowly)
+    state = await network.create_account()
+    with suppress(TimeoutError):  # The client may wait without a turn.
+        await network.contribute(state, contributor_type=EditedContributor)
+    turn_ids = (await network.get_account(state)).turn_ids
+    assert not turn_ids or (await network.wait_for_turn(1)).settlement.forfeited == 0
 
 
 def test_only_text_files_of_a_text_task_have_stamps(tmp_path):

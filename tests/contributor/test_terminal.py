@@ -12,6 +12,7 @@ import pytest
 from rich.console import Console
 
 from mirelay.cli.terminal import convert_output_errors
+from tests.support.waiting import wait_until
 
 BLOCKED_PROGRAM = """
 import asyncio, os, signal, sys, threading, time
@@ -101,6 +102,38 @@ def test_stop_signal_ends_a_process_whose_output_is_blocked(state, signal_name):
         assert process.wait(30) == -signal.SIGTERM
 
 
+def create_full_pipe():
+    read_descriptor, write_descriptor = os.pipe()
+    os.set_blocking(write_descriptor, False)
+    with suppress(BlockingIOError):
+        while True:
+            os.write(write_descriptor, b"x")
+    os.set_blocking(write_descriptor, True)
+    return read_descriptor, write_descriptor
+
+
+@pytest.mark.xfail(raises=TimeoutError, reason="F661: a race of the signal with the write")
+async def test_stop_signal_ends_a_withdrawal_whose_output_is_blocked(network):
+    state = await network.create_account()
+    balance = (await network.get_account(state)).balance
+    read_descriptor, write_descriptor = create_full_pipe()
+    arguments = ("withdraw", "1", "--payout-reference", "payee", "--directory", state.path)
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "mirelay", *arguments, stdout=write_descriptor
+    )
+    try:
+        await wait_until(lambda: network.get_account(state), lambda item: item.balance < balance)
+        await asyncio.sleep(2)  # The process has no observable state between reply and write.
+        process.terminate()
+        await asyncio.wait_for(process.wait(), 20)
+    finally:
+        os.close(read_descriptor)
+        os.close(write_descriptor)
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+
+
 @pytest.mark.parametrize("command", ["check", "contribute"])
 @pytest.mark.parametrize(
     ("program", "number"),
@@ -111,12 +144,7 @@ async def test_stop_signal_ends_a_command_whose_first_message_is_blocked(
     network, command, program, number
 ):
     state, data_path = await network.create_account(), network.create_options().data_path
-    read_descriptor, write_descriptor = os.pipe()
-    os.set_blocking(write_descriptor, False)
-    with suppress(BlockingIOError):
-        while True:
-            os.write(write_descriptor, b"x")
-    os.set_blocking(write_descriptor, True)
+    read_descriptor, write_descriptor = create_full_pipe()
     arguments = (command, data_path, "--directory", state.path)
     process = await asyncio.create_subprocess_exec(
         sys.executable, "-c", program, *arguments, stderr=write_descriptor
