@@ -69,6 +69,9 @@ continues. Otherwise it stops and asks for `--accept-data-loss`, as [F09](bug-F0
 | `scenarios/protocol-cheaters.toml` | 78b3722 | Every kind of staller lost credits, and no honest turn paid. In an earlier run on shared cores, 18 cheaters got no turn. |
 | The changelog's upgrades of live networks, from 4cd41ba and 6b06b76, each with a custom task and with photos | 9c1d673 to 698156a | **Failed** at first: [F683](bug-F683-upgrade-omits-operator-machine.md) and [F602](bug-F602-recalibrate-refuses-slow-head.md). All four then reached paid turns under rules version 3. |
 | F102 to F105, by their steps | After 9c1d673 | Passed |
+| Promise check | 7941849 | Passed |
+| `scenarios/faults.toml` | 7941849 | **Failed:** it stalled at 172 of 800 turns, through [F701](bug-F701-fault-injection-fails-self-test.md). No complete run follows yet. |
+| The five reproductions of verdicts, and `slow_archive_blocks_newcomers` | 7941849 | Passed |
 | CI | 698156a | **Failed** one test, which expected the simulator to cover the handover of [F692](bug-F692-fenced-leader-keeps-leading.md). It has no certificates, so that cause is exempt. |
 
 The fix of F601 relaxed two tests, and an independent reader judged their replacements less strict. The former limits remain as expected failures of F68: 2% for wrong labels on seed 0, which now has 3.6%, and an ascent without a slope.

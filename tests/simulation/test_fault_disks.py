@@ -14,7 +14,7 @@ from mirelay.simulation.faults.settings import NodeRole
 
 CONTENT = b"x" * 1000
 PROGRAM = """
-import sys, time
+import os, sys, tempfile, time
 from pathlib import Path
 from mirelay.consensus.log import create_genesis_write
 from mirelay.consensus.log_store import SqliteLogStore
@@ -108,3 +108,9 @@ def test_flip_changes_the_requested_number_of_bits(tmp_path):
     assert disks.flip_bits(path, 7, random.Random(0))
     assert int.from_bytes(path.read_bytes()).bit_count() == 7
     assert not disks.flip_bits(tmp_path / "missing", 7, random.Random(0))
+
+
+def test_file_without_a_name_can_be_synced(node):
+    """The self-test of a validator does that after a full disk."""
+    expression = "os.fsync((file := tempfile.TemporaryFile(dir=root)).fileno())"
+    assert evaluate_expression(node, expression) == "None"

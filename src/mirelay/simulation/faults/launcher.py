@@ -43,7 +43,8 @@ def _wrap_fsync(control: LauncherControl, journal: SyncJournal, data_directory: 
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         _wait_for_disk(control)
         real_fsync(descriptor)
-        journal.record_fsync(path)
+        if os.fstat(descriptor).st_nlink:  # A file without a name survives no power loss.
+            journal.record_fsync(path)
 
     os.fsync = run_fsync  # type: ignore[assignment]
 
