@@ -271,6 +271,7 @@ class BaseClient:
 
     async def _poll_file(self, path: str, replica_id: int) -> None:
         call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
+        has_read_error = False
         while True:
             await self._call_replica(REPLICA_STATUS_CALL, replica_id)  # A paused one is silent too.
             try:
@@ -279,7 +280,9 @@ class BaseClient:
                 if not isinstance(error.__cause__, TimeoutError):
                     raise
             except RequestError as error:
-                if error.code not in (ErrorCode.RATE_LIMITED, ErrorCode.OVERLOADED):
+                if error.code is ErrorCode.STORAGE_UNAVAILABLE and not has_read_error:
+                    has_read_error = True  # The replica may have just deleted its checkpoint.
+                elif error.code not in (ErrorCode.RATE_LIMITED, ErrorCode.OVERLOADED):
                     raise
                 await asyncio.sleep(_BUSY_RETRY_DELAY_S)
 
