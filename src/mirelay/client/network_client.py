@@ -65,7 +65,6 @@ _CONTENT_RANGE_PATTERN = re.compile(r"bytes (\d+)-(\d+)/(\d+)")
 _JOB_DECODER: LenientDecoder[Job | None] = LenientDecoder(Job | None)
 # No reply has it. Unlike None, it lets the leader detect a poll that an outage has delayed.
 _UNKNOWN_REVISION = "unknown"
-_REFUND_TIMEOUT_S = 10.0
 
 
 class ByteRange(msgspec.Struct, frozen=True):
@@ -222,10 +221,10 @@ class NetworkClient(BaseClient):
                 break
             if seen_time_ms > turn.settlement.time_ms:  # It and the others are of later turns.
                 break
-            refunds.pop(seen_time_ms, None)
             # The ledger refuses one of another turn, and one that its replica has claimed.
-            with contextlib.suppress(RequestError, NetworkUnavailableError):
-                await self.submit_signed(message, timeout_s=_REFUND_TIMEOUT_S)
+            with contextlib.suppress(RequestError):
+                await self.submit_signed(message)
+            refunds.pop(seen_time_ms, None)  # After a timeout, the next call submits it again.
             turn = await self.get_turn(turn_id)
         return turn
 

@@ -375,9 +375,8 @@ class Contributor(Worker):
         self.device.directory.submission_path.unlink(missing_ok=True)
         self.upload_progress = None
         # The ledger gives a voided turn its next ticket, so `_request_ticket` does not find it.
-        for unseen_id in await self._fetch_unseen_turn_ids(turn_id):
-            self._on_receipt(await self.client.get_turn_after_refund(unseen_id))
-        self._on_receipt(turn := await self.client.get_turn_after_refund(turn_id))
+        for reported_id in (*await self._fetch_unseen_turn_ids(turn_id), turn_id):
+            self._on_receipt(turn := await self.client.get_turn_after_refund(reported_id))
         return turn
 
     async def _report_settlement(self, turn_id: int) -> Turn:
