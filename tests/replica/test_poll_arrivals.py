@@ -37,36 +37,98 @@ async def test_arrival_is_the_higher_of_two_lower_bounds(
     assert send_request.call_args.args[1].min_arrival_ms == expected_ms
 
 
-@pytest.mark.parametrize(
-    ("is_restarted", "seen_time_ms", "expected_ms"),
-    [(True, 900_000, APPLIED_MS + 5000), (True, 80_000, 80_000), (False, 900_000, 900_000)],
-    ids=["future", "past", "possibly-lagging-follower"],
-)
-async def test_poll_from_before_a_restart_selects_no_turn_of_the_downtime(
-    monkeypatch, tmp_path, is_restarted, seen_time_ms, expected_ms
-):
-    core, session, clock = MagicMock(), MagicMock(), MagicMock(return_value=500_000)
-    state = core.get_applied_state().ledger_state = core.get_ledger().state
-    state.time_ms, state.rules_version, state.parameters.lease_ms = APPLIED_MS, 3, LEASE_MS
-    state.find_pending_turn.return_value = None
-    monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
-    record = PollRecord(path := tmp_path / "polls.json")
-    polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), record)
-    for state.index in (7, 8):
-        polls._observe_ledger()
-    clock.return_value += 5000
-    polls._record_poll("account", seen_time_ms)
-    await record.save_changes()
-    if is_restarted:
-        polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), PollRecord(path))
+class Follower:
+    """A `CutOffPolls` with a scripted clock and leader."""
 
-    clock.return_value += 1_000_000
-    status = msgspec.defstruct("Status", ["time_ms"])(APPLIED_MS + 1_005_000)
-    monkeypatch.setattr(cut_off_polls, "_SCHEDULER_DECODER", MagicMock(decode=lambda _: status))
-    session.get.return_value.__aenter__.return_value = AsyncMock()
-    monkeypatch.setattr(polls, "_send_request", send_request := AsyncMock(return_value=True))
-    await polls._request_refunds()
-    assert send_request.call_args.args[1].seen_time_ms == expected_ms
+    def __init__(self, monkeypatch, tmp_path):
+        self.core, self.clock = MagicMock(proposer=None), MagicMock(return_value=500_000)
+        self.state = self.core.get_applied_state().ledger_state = self.core.get_ledger().state
+        self.state.time_ms, self.state.rules_version = APPLIED_MS, 3
+        self.state.parameters.lease_ms, self.state.find_pending_turn.return_value = LEASE_MS, None
+        self.core.node.is_leader, self.path = False, tmp_path / "polls.json"
+        monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", self.clock)
+        monkeypatch.setattr(cut_off_polls, "require_index", MagicMock())
+        self.start_process()
+
+    def start_process(self):
+        self.record = PollRecord(self.path)
+        self.polls = cut_off_polls.CutOffPolls(
+            self.core, MagicMock(), MagicMock(), MagicMock(), self.record
+        )
+        self.polls._send_request = AsyncMock(return_value=True)
+
+    async def measure_offset(self, leader_time_ms):
+        self.polls._fetch_leader_time = AsyncMock(return_value=(leader_time_ms, 1))
+        await self.polls._measure_offset()
+
+    async def request_refunds(self, is_restarted):
+        await self.record.save_changes()
+        if is_restarted:
+            self.start_process()
+        self.clock.return_value += 1_000_000
+        self.polls._fetch_leader_time = AsyncMock(return_value=(APPLIED_MS + 1_005_000, 1))
+        await self.polls._request_refunds()
+        return [call.args[1] for call in self.polls._send_request.call_args_list]
+
+
+@pytest.fixture
+def follower(monkeypatch, tmp_path):
+    return Follower(monkeypatch, tmp_path)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("lag_ms", "seen_time_ms", "expected_ms"),
+    [(0, 900_000, APPLIED_MS + 5000), (0, 80_000, 80_000), (800_000, 900_000, 900_000)],
+    ids=["future", "past", "lagging-follower"],
+)
+async def test_poll_selects_no_turn_of_the_downtime(
+    follower, is_restarted, lag_ms, seen_time_ms, expected_ms
+):
+    await follower.measure_offset(APPLIED_MS + lag_ms)
+    follower.clock.return_value += 5000
+    follower.polls._record_poll("account", seen_time_ms)
+    (request,) = await follower.request_refunds(is_restarted)
+    assert request.seen_time_ms == expected_ms
+
+
+async def test_leader_change_does_not_delay_the_arrival_of_a_restarted_followers_poll(follower):
+    await follower.measure_offset(APPLIED_MS + 60_000)  # The next leader resumes at APPLIED_MS.
+    follower.clock.return_value += 5000
+    follower.polls._record_poll("account", APPLIED_MS + 4000)
+    (request,) = await follower.request_refunds(is_restarted=True)
+    assert APPLIED_MS <= request.min_arrival_ms <= APPLIED_MS + 5000
+
+
+async def test_estimate_follows_a_leader_that_resumed_from_the_last_entry(follower):
+    await follower.measure_offset(APPLIED_MS + 60_000)
+    await follower.measure_offset(APPLIED_MS)
+    assert follower.polls._estimate_time_ms() == APPLIED_MS
+
+
+async def test_estimate_of_a_paused_leader_includes_the_pause(follower):
+    follower.core.proposer = MagicMock(**{"scheduler.clock.time_ms": APPLIED_MS})
+    follower.core.node.quorum_contact_ms = follower.clock()
+    follower.clock.return_value += 60_000
+    await follower.polls._measure_offset()
+    assert follower.polls._estimate_time_ms() == APPLIED_MS + 60_000
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_overflow_selects_no_time_after_its_last_poll(follower, is_restarted):
+    follower.state.turns, follower.state.account_turn_ids = {}, {}
+    follower.record.has_capacity = lambda _: False
+    await follower.measure_offset(APPLIED_MS)
+    for _ in range(2):
+        follower.clock.return_value += 2500
+        follower.polls._record_poll("unknown", 0)
+    for turn_id, elapsed_ms in ((1, 4000), (2, 500_000)):
+        turn = MagicMock(turn_id=turn_id, assigned_ms=APPLIED_MS + elapsed_ms, submission=None)
+        turn.settlement.forfeited = 100
+        follower.state.turns[turn_id] = turn
+        follower.state.account_turn_ids[turn.account_id] = [turn_id]
+    requests = await follower.request_refunds(is_restarted)
+    assert [item.seen_time_ms - APPLIED_MS for item in requests] == [4000, 5000]
 
 
 @pytest.mark.parametrize(
@@ -90,17 +152,10 @@ async def test_short_start_or_election_gives_a_staller_no_lasting_refund(
     assert (polls._record_poll.call_count, polls._attach_refund.call_count) == expected_counts
 
 
-def test_signed_refund_needs_a_new_entry_and_names_no_future_time(monkeypatch):
-    core, request = MagicMock(), MagicMock()
-    state = core.get_applied_state().ledger_state
-    state.time_ms, state.rules_version = APPLIED_MS, 3
-    monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", lambda: 500_000)
+async def test_signed_refund_needs_the_leaders_time_and_names_no_future_time(monkeypatch, follower):
     monkeypatch.setattr(cut_off_polls, "find_token_time_ms", lambda *_: 900_000)
-    polls = cut_off_polls.CutOffPolls(core, *(MagicMock() for _ in range(4)))
-    polls._sign_request = MagicMock()
-    for state.index in (7, 8):
-        polls._observe_ledger()
-        polls._attach_refund(request, "account")
-    assert [call.args[0].seen_time_ms for call in polls._sign_request.mock_calls if call.args] == [
-        APPLIED_MS
-    ]
+    sign_request = follower.polls._sign_request = MagicMock()
+    follower.polls._attach_refund(MagicMock(), "account")
+    await follower.measure_offset(APPLIED_MS)
+    follower.polls._attach_refund(MagicMock(), "account")
+    assert [call.args[0].seen_time_ms for call in sign_request.call_args_list] == [APPLIED_MS]

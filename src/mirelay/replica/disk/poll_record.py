@@ -19,16 +19,11 @@ class RecordedPoll(msgspec.Struct, frozen=True):
     applied_ms: int  # The time of this replica's last entry at the poll's first arrival.
     min_turn_id: int
     monotonic_ms: int | None  # Of that arrival. None after a restart, which can reset that clock.
-    estimated_ms: int | None = None  # The ledger time of that arrival, if the process had served.
+    estimated_ms: int | None = None  # An upper bound on its ledger time, if the process had served.
 
     def limit_seen_time_ms(self, seen_time_ms: int) -> int:
-        """A future time would select a turn of the downtime.
-
-        Without a restart there is no limit, since a lagging replica's estimate is too low.
-        """
-        if self.monotonic_ms is not None or self.estimated_ms is None:
-            return seen_time_ms
-        return min(seen_time_ms, self.estimated_ms)
+        """A future time would select a turn of this replica's downtime."""
+        return seen_time_ms if self.estimated_ms is None else min(seen_time_ms, self.estimated_ms)
 
     def compute_min_arrival_ms(self, offset_ms: int) -> int:
         """`offset_ms` is the present ledger time less the monotonic time.
@@ -36,21 +31,21 @@ class RecordedPoll(msgspec.Struct, frozen=True):
         Ledger time never runs faster than that clock, but an outage since the poll has stopped it.
         """
         if self.monotonic_ms is None:
-            return self.estimated_ms or self.applied_ms
+            return self.applied_ms
         return max(self.monotonic_ms + offset_ms, self.applied_ms)
 
 
 class _Content(msgspec.Struct):
     format_version: Literal[1] = 1
     polls: dict[str, dict[int, RecordedPoll]] = {}  # By account id and `seen_time_ms`.
-    overflow: RecordedPoll | None = None  # The first poll that found no capacity.
+    overflow: RecordedPoll | None = None  # The first poll without capacity, and the last estimate.
 
 
 class PollRecord:
     """Anyone can sign polls with new keys, which look like accounts that registered meanwhile.
 
     So after an overflow, any account whose first turn is at least `overflow.min_turn_id` may have
-    polled. A flood gains nothing by that, since each of its accounts could have polled instead.
+    polled until `overflow.estimated_ms`. Each account of a flood could have polled instead.
     """
 
     def __init__(self, path: Path) -> None:
@@ -89,8 +84,8 @@ class PollRecord:
             del self._content.polls[account_id]
 
     def record_overflow(self, poll: RecordedPoll) -> None:
-        if self.overflow is None:
-            self._content.overflow, self._is_saved = poll, False
+        overflow = msgspec.structs.replace(self.overflow or poll, estimated_ms=poll.estimated_ms)
+        self._content.overflow, self._is_saved = overflow, False
 
     def clear_polls(self) -> None:
         self._content, self._is_saved = _Content(), False

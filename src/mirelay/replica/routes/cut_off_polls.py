@@ -5,7 +5,6 @@ The leader cannot tell such a turn from a dropout (journal/bug-F273-late-minorit
 
 import asyncio
 import contextlib
-from collections import deque
 from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
@@ -39,7 +38,7 @@ from mirelay.replica.signed_messages import (
 SIGNED_REFUND: web.RequestKey[str] = web.RequestKey("signed_refund")  # For `REFUND_HEADER`.
 
 _INTERVAL_S = 0.25
-_OFFSET_COUNT = 32
+_OFFSET_INTERVAL_S = 1
 _TIMEOUT = aiohttp.ClientTimeout(total=2 * api.MAX_WAIT_MS / 1000)
 _ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
 _SCHEDULER_DECODER = LenientDecoder(api.SchedulerStatus)
@@ -61,9 +60,7 @@ class CutOffPolls:
         self._record = record
         self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
         self._connected_ms = self._cut_off_ms  # The last one without it, or the start.
-        # Of recent entries: the ledger time less the monotonic time at which they were applied.
-        self._offsets_ms: deque[int] = deque(maxlen=_OFFSET_COUNT)
-        self._observed_index = 0
+        self._max_offset_ms: int | None = None  # The ledger time less the monotonic time.
 
     @property
     def _is_cut_off(self) -> bool:
@@ -105,10 +102,12 @@ class CutOffPolls:
 
     async def run_in_background(self, app: web.Application) -> AsyncIterator[None]:
         """An item of `app.cleanup_ctx`."""
-        task = asyncio.create_task(self._request_refunds_forever())
+        loops = self._request_refunds_forever(), self._measure_offset_forever()
+        tasks = [asyncio.create_task(loop) for loop in loops]
         yield
-        task.cancel()
-        await asyncio.wait([task])
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
 
     def _record_poll(self, account_id: str, seen_time_ms: int) -> None:
         state, self._cut_off_ms = self._applied_state, get_monotonic_ms()
@@ -134,19 +133,31 @@ class CutOffPolls:
             request[SIGNED_REFUND] = self._sign_request(refund).decode()
 
     def _estimate_time_ms(self) -> int | None:
-        """Return the ledger time if it has never stopped, or None before this process serves."""
-        return get_monotonic_ms() + max(self._offsets_ms) if self._offsets_ms else None
+        """Return an upper bound on the ledger time, or None before this process serves."""
+        return None if self._max_offset_ms is None else get_monotonic_ms() + self._max_offset_ms
 
-    def _observe_ledger(self) -> None:
-        """A late entry, as after a pause, has too low an offset. So several are kept."""
-        if self._is_cut_off:
-            self._cut_off_ms = get_monotonic_ms()
-            return
-        self._connected_ms = get_monotonic_ms()
-        if (state := self._applied_state).index != self._observed_index:
-            if self._observed_index:  # The last entry at the start can have any age.
-                self._offsets_ms.append(state.time_ms - get_monotonic_ms())
-            self._observed_index = state.index
+    async def _measure_offset(self) -> None:
+        """The times of entries give no bound, because an entry can be applied at any age."""
+        core, start_ms = self._core, get_monotonic_ms()
+        if (proposer := core.proposer) is not None:  # After a pause, both times are outdated.
+            self._max_offset_ms = proposer.scheduler.clock.time_ms - core.node.quorum_contact_ms
+        elif (leader_id := core.node.leader_id) is not None and not self._is_cut_off:
+            time_ms, _ = await self._fetch_leader_time(core.peers.get_peer(leader_id).internal_url)
+            self._max_offset_ms = time_ms - start_ms
+
+    async def _measure_offset_forever(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_OFFSET_INTERVAL_S)
+            with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
+                await self._measure_offset()
+
+    async def _fetch_leader_time(self, url: str) -> tuple[int, int]:
+        """Return the leader's ledger time and its index."""
+        async with self._session.get(
+            f"{url}/v1/scheduler", timeout=_TIMEOUT, raise_for_status=True
+        ) as response:
+            time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
+            return time_ms, int(response.headers[api.INDEX_HEADER])
 
     def _get_min_turn_id(self, account_id: str) -> int:
         if self._core.node.leader_id is not None:
@@ -164,7 +175,10 @@ class CutOffPolls:
         while True:
             await asyncio.sleep(_INTERVAL_S)
             await self._record.save_changes()
-            self._observe_ledger()
+            if self._is_cut_off:
+                self._cut_off_ms = get_monotonic_ms()
+            else:
+                self._connected_ms = get_monotonic_ms()
             with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
                 await self._request_refunds()
 
@@ -179,10 +193,7 @@ class CutOffPolls:
             record.clear_polls()
             return
         url = core.peers.get_peer(leader_id).internal_url
-        async with self._session.get(
-            f"{url}/v1/scheduler", timeout=_TIMEOUT, raise_for_status=True
-        ) as response:
-            time_ms = _SCHEDULER_DECODER.decode(await response.read()).time_ms
+        time_ms, leader_index = await self._fetch_leader_time(url)
         offset_ms = time_ms - get_monotonic_ms()
         for account_id, seen_time_ms, poll in record.list_polls():
             min_arrival_ms = poll.compute_min_arrival_ms(offset_ms)
@@ -193,7 +204,7 @@ class CutOffPolls:
             record.remove_poll(account_id, seen_time_ms)
         if (overflow := record.overflow) is not None:
             await asyncio.sleep(_INTERVAL_S)  # For the commit index of the leader's next heartbeat.
-            require_index(core, int(response.headers[api.INDEX_HEADER]))
+            require_index(core, leader_index)
             for request in _create_overflow_requests(state, overflow, offset_ms):
                 if not await self._send_request(url, request):
                     return
@@ -216,7 +227,12 @@ def _create_overflow_requests(
     min_turn_id, min_arrival_ms = overflow.min_turn_id, overflow.compute_min_arrival_ms(offset_ms)
     turns = (state.turns[turn_id] for turn_id in range(min_turn_id, len(state.turns) + 1))
     return [
-        RefundFee(turn.account_id, turn.assigned_ms, min_arrival_ms, turn.turn_id)
+        RefundFee(
+            turn.account_id,
+            overflow.limit_seen_time_ms(turn.assigned_ms),
+            min_arrival_ms,
+            turn.turn_id,
+        )
         for turn in turns
         if has_refundable_fee(turn) and state.account_turn_ids[turn.account_id][0] >= min_turn_id
     ]
