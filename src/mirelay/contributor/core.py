@@ -199,6 +199,9 @@ class ContributorCore:
                     "The call has ended without a turn, at no cost. If this repeats, run "
                     "`mirelay check`: the machine or its link may be too slow."
                 )
+        if self.reply and self.reply.terms_revision != reply.terms_revision and turn is None:
+            self._running.cancel_effects(effects.PrepareTraining)
+            self._is_prepared = False  # The device may not meet the new deadline.
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping

@@ -19,7 +19,7 @@ from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
-from mirelay.contributor.work import WorkOptions, fetch_terms
+from mirelay.contributor.work import TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
 from mirelay.tasks.example_ids import resolve_aliases
@@ -52,6 +52,7 @@ class Worker:
         )
         self.has_trainer = False
         self.practice_budget = TurnBudget()  # Timed by `load_trainer`.
+        self.practice_terms: TurnTerms | None = None  # Under which `practice_budget` was timed.
         # One thread, so that a cancelled computation ends before the next one starts.
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
@@ -130,12 +131,12 @@ class Worker:
 
     async def measure_practice_budget(self) -> None:
         terms = await fetch_terms(self.client)
+        self.practice_budget, self.practice_terms = await self._run_practice(terms), terms
+
+    async def _run_practice(self, terms: TurnTerms) -> TurnBudget:
         if not self._has_placeholder_weights:
             try:
-                self.practice_budget = await self.run_computation(
-                    lambda: self.trainer.warm_up(terms)
-                )
-                return
+                return await self.run_computation(lambda: self.trainer.warm_up(terms))
             except MemoryError:
                 raise
             except Exception as error:  # noqa: BLE001 - A task's code can raise anything.
@@ -146,9 +147,7 @@ class Worker:
         version = (await self.client.get_head()).version
         weights = await self.follower.synchronizer.get_weights(version)
         try:
-            self.practice_budget = await self.run_computation(
-                lambda: self.trainer.warm_up(terms, weights)
-            )
+            return await self.run_computation(lambda: self.trainer.warm_up(terms, weights))
         except SelfCheckError as error:
             raise TaskError(
                 f"Two practice steps on {self.options.data_path} fail at version {version}. {error}"

@@ -219,6 +219,7 @@ class PresenceReply(Message, frozen=True):
     # Changes with every field but `time_ms` and `priority_token`.
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
+    terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
 
 
 class UploadDeclaration(Message, frozen=True):

@@ -121,7 +121,14 @@ class Scheduler:
         self.leases.record_reply(account_id)
         head = state.head
         reply = PresenceReply(
-            queue_state, interval_ms, 0, head.version, head.weights_hash, position, turn
+            queue_state,
+            interval_ms,
+            0,
+            head.version,
+            head.weights_hash,
+            position,
+            turn,
+            terms_revision=state.parameters_revision + state.recipe_revision,
         )
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
