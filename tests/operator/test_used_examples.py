@@ -124,10 +124,30 @@ def test_overlap_of_datasets_without_ids_is_refused():
         require_disjoint_datasets(training_data, IntegerDataset(range(3900, 4924)))
 
 
-def test_sparse_examples_are_recognized(tmp_path):
+def create_wide_tensor(values):
+    return torch.sparse_coo_tensor(
+        values[None], torch.ones(len(values)), [2**40], check_invariants=True
+    )
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(
+    "convert_values",
+    [
+        torch.Tensor.to_sparse,
+        create_wide_tensor,
+        lambda values: values[None].to_sparse_csr(),
+        lambda values: torch.nested.nested_tensor([values], layout=torch.jagged),
+        lambda values: torch.nested.nested_tensor([values]),
+        lambda values: torch.quantize_per_tensor(values.float(), 1, 0, torch.qint32),
+        lambda values: values.float().to_mkldnn(),
+    ],
+    ids=["coo", "wide", "csr", "jagged", "nested", "quantized", "mkldnn"],
+)
+def test_sparse_examples_are_recognized(tmp_path, convert_values):
     class SparseDataset(IntegerDataset):
         def load_batch(self, indices):
-            return {"values": super().load_batch(indices)["values"].to_sparse()}
+            return {"values": convert_values(super().load_batch(indices)["values"])}
 
     used = UsedExamples(tmp_path)
     used.save_record("first", SparseDataset(range(200)))

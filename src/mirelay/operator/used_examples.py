@@ -2,6 +2,7 @@
 
 import glob
 import io
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from zipfile import BadZipFile
@@ -172,21 +173,37 @@ def _bound_collision_probability(ids: ExampleIds) -> float:
 
 def _identify_examples(dataset: Dataset) -> ExampleIds:
     """Return all ids or, for a dataset without them, the content hashes of a sample."""
-    # Imported here, because `network init` checks its specification before it loads torch.
-    from torch import Tensor
-    from torch.utils._pytree import tree_leaves
-
     if isinstance(dataset, IdentifiedDataset):
         return list_example_ids(dataset)
     count = min(len(dataset), _MAX_HASHED_COUNT)
     digests = []
     for indices in np.random.default_rng(0).choice(len(dataset), (count, 1), replace=False):
         hasher = blake3()
-        for leaf in tree_leaves([item for _, item in sorted(dataset.load_batch(indices).items())]):
-            if isinstance(leaf, Tensor):
-                leaf = leaf.to_dense()
-                leaf = (leaf.double() if leaf.is_floating_point() else leaf).numpy(force=True)
-            if (array := np.asarray(leaf)).dtype != object:  # Its bytes would be an address.
+        values = [item for _, item in sorted(dataset.load_batch(indices).items())]
+        for array in _iterate_arrays(values):
+            if array.dtype != object:  # Its bytes would be an address.
                 hasher.update(array.tobytes())
         digests.append(hasher.digest(8))
     return np.frombuffer(b"".join(digests), "<u8")
+
+
+def _iterate_arrays(value: object) -> Iterator[NDArray[np.generic]]:
+    """Yield the content of each leaf of `value`, for tensors of any layout."""
+    # Imported here, because `network init` checks its specification before it loads torch.
+    import torch
+    from torch.utils._pytree import tree_leaves
+
+    for leaf in tree_leaves(value):
+        if not isinstance(leaf, torch.Tensor):
+            yield np.asarray(leaf)
+        elif leaf.is_nested:
+            yield from _iterate_arrays(leaf.unbind())
+        elif leaf.is_quantized:
+            yield from _iterate_arrays(leaf.dequantize())
+        elif leaf.is_mkldnn:
+            yield from _iterate_arrays(leaf.to_dense())
+        elif leaf.layout != torch.strided:  # The dense form can be far larger.
+            leaf = leaf.to_sparse().coalesce()
+            yield from _iterate_arrays((leaf.indices(), leaf.values()))
+        else:
+            yield (leaf.double() if leaf.is_floating_point() else leaf).numpy(force=True)
