@@ -1,6 +1,7 @@
 """Deletion, mirrors and archives. The replicas run in this process, with shorter intervals."""
 
 import asyncio
+import errno
 import shutil
 from functools import partial
 from unittest.mock import patch
@@ -261,3 +262,33 @@ async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path,
     )
     genesis = await network.client.get_genesis()
     assert create_backup(config, tmp_path / "new").blob_count == len(genesis.blobs) + 2
+
+
+@pytest.mark.parametrize("is_base", [False, True])
+async def test_archive_frees_a_full_disk_unless_it_lacks_the_base_checkpoint(
+    network, tmp_path, monkeypatch, is_base
+):
+    await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+    write_checkpoint, failures = checkpoint_manager.CheckpointManager._write_checkpoint, []
+
+    async def write_to_full_disk(self, state, version):
+        if version.version != (2 if is_base else 4):
+            return await write_checkpoint(self, state, version)
+        failures.append(state.archived_count)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    directory = network.get_data_directory(0).checkpoint_directory
+    with patch.object(
+        checkpoint_manager.CheckpointManager, "_write_checkpoint", write_to_full_disk
+    ):
+        if not is_base:
+            (directory / f"{network.versions[4].weights_hash}.safetensors").unlink()
+        async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+            await archive_versions(network.operator, ObjectStore(location), url, keep_count=3)
+        await wait_until(lambda: asyncio.sleep(0, result=failures.count(2) >= 30))
+        if is_base:
+            await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
+        else:
+            await wait_for_files(network, 0, range(2, 6), checkpoints=(2,))
+        assert "No space left" in (await network.client.get_replica_status(0)).repair_error
+    await wait_for_files(network, 0, range(2, 6), checkpoints=(2, 4))

@@ -97,16 +97,25 @@ class CheckpointManager:
             and time.monotonic() < self._rescan_time
             and not self._has_changed_base()
         ):
-            await self._write_checkpoints(state, self._next_version)
-            return
+            _, error = await self._write_checkpoints(state, self._next_version)
+        else:
+            error = await self._scan_checkpoints(state)
+        if error:
+            raise error
+
+    async def _scan_checkpoints(self, state: LedgerState) -> Exception | None:
+        """Release the archived files once the bases exist, since the rest may need their space."""
         self._rescan_time = 0.0  # A failed scan is repeated.
         self._base_change_times_ns.clear()
         checkpoints, first_version = self._rebuilder.checkpoints, state.archived_count
         stored_hashes = set(checkpoints.list_hashes())
-        for weights_hash in stored_hashes - await self._write_checkpoints(state, first_version):
+        kept_hashes, error = await self._write_checkpoints(state, first_version)
+        for weights_hash in stored_hashes - kept_hashes:
             await asyncio.to_thread(checkpoints.delete, weights_hash)
         self._first_version = first_version
-        self._rescan_time = time.monotonic() + _RESCAN_INTERVAL_S
+        if error is None:
+            self._rescan_time = time.monotonic() + _RESCAN_INTERVAL_S
+        return error
 
     async def _complete_recovery(self) -> None:
         """Let the node become ACTIVE once it has each base checkpoint that exists anywhere."""
@@ -125,10 +134,16 @@ class CheckpointManager:
                         await self._write_checkpoint(state, version)
         node.is_activation_deferred = state.archived_count != archived_count
 
-    async def _write_checkpoints(self, state: LedgerState, first_version: int) -> set[str]:
-        """Write the absent ones from `first_version` on, and return the hashes of all of them."""
+    async def _write_checkpoints(
+        self, state: LedgerState, first_version: int
+    ) -> tuple[set[str], Exception | None]:
+        """Write the absent ones from `first_version` on. Return all hashes and the first error.
+
+        If a base checkpoint has failed, raise that error instead.
+        """
         weights_hashes, stop_version = set(), len(state.versions)
         first_error: Exception | None = None
+        has_all_bases = True
         async for version in _iterate_checkpoints(state, first_version, stop_version):
             weights_hashes.add(weights_hash := version.weights_hash)
             is_base = is_base_checkpoint(version, state.archived_count)
@@ -141,11 +156,12 @@ class CheckpointManager:
                 if isinstance(error, MirrorError) and state.is_optional_checkpoint(version):
                     _logger.warning("Undone version %d has no weights: %s", version.version, error)
                 else:
-                    first_error = first_error or error
-        if first_error:
+                    first_error, has_all_bases = first_error or error, has_all_bases and not is_base
+        if first_error is None:
+            self._next_version = stop_version
+        elif not has_all_bases:
             raise first_error
-        self._next_version = stop_version
-        return weights_hashes
+        return weights_hashes, first_error
 
     def _is_stored(self, version: Version) -> bool:
         return self._rebuilder.checkpoints.get_path(version.weights_hash) is not None
