@@ -173,3 +173,51 @@ async def test_sigterm_ends_the_leader_only_after_its_successor_is_elected(start
     [successor_id] = [item.replica_id for item in statuses if item.leader_id == item.replica_id]
     log = cluster.get_log_path(Role.REPLICA, leader_id).read_text()
     assert f"Handing leadership over to replica {successor_id}, because this replica is stop" in log
+
+
+def elect_unready_leader(network, cause):
+    """Return a restarted replica that leads, and cannot serve because of `cause`."""
+    machine = network.followers[0]
+    network.stop_machine(machine, is_reboot=cause == "checkpoint")
+    network.start_machine(machine)
+    process, others = machine.process, [item for item in network.machines if item is not machine]
+    if cause == "checkpoint":
+        process.node.is_activation_deferred = True
+    else:
+        process.core._apply_committed_entries = list
+    network.run_for(3000)
+    for item in others:
+        item.process.node.is_campaign_disabled = True
+    network.first_leader.process.node.relinquish_leadership()
+    network.run_until(lambda: process.node.is_leader)
+    for item in others:
+        item.process.node.is_campaign_disabled = False
+    assert (process.node.is_active, process.core.is_serving) == (cause == "replay", False)
+    return machine
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("cause", ["checkpoint", "replay"])
+def test_leader_that_cannot_serve_hands_over(replica_count, cause):
+    network = Network(replica_count)
+    machine = elect_unready_leader(network, cause)
+    assert network.run_until(network.find_leader, 3000) is not machine
+
+
+def test_leader_that_cannot_serve_skips_a_follower_that_cannot_campaign():
+    network = Network()
+    for disabled, expected in itertools.permutations([network.first_leader, network.followers[1]]):
+        network.first_leader = network.run_until(network.find_leader)
+        elect_unready_leader(network, "replay")
+        disabled.process.node.is_campaign_disabled = True
+        assert network.run_until(network.find_leader, 6000) is expected
+
+
+def test_leader_that_cannot_serve_stays_if_no_follower_serves():
+    network = Network()
+    node = elect_unready_leader(network, "replay").process.node
+    network.followers[0].process.core.health.list_reports = lambda _: []
+    term = node.term
+    network.run_for(10_000)
+    assert node.is_leader
+    assert node.term == term

@@ -5,6 +5,7 @@ effects. The process runtime and the deterministic simulator are both such hosts
 """
 
 import contextlib
+import itertools
 import random
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -52,6 +53,7 @@ from mirelay.replica.proposer import Proposer, RequestOutcome
 _MAX_APPLIED_COMMANDS = 64
 # Under older rules, a peer may run a release that closes the connection after an unknown message.
 _HANDOVER_RULES_VERSION = 2
+_MAX_UNREADY_LEADER_MS = 1000  # From a new leader's first commit until it takes requests.
 _MAX_ENTRY_PAGE_BYTES = 1024 * 1024
 # A follower reports no progress while it hashes and syncs a segment at this rate.
 _MIN_SYNCED_BYTES_PER_MS = 20_000
@@ -97,6 +99,8 @@ class ReplicaCore:
         self.health = HealthMonitor(node)
         self._handover_policy: HandoverPolicy | None = None
         self._transfer_request: TransferRequest | None = None
+        self._unready_start_ms: int | None = None
+        self._successor_ids = itertools.cycle(peers.peer_ids)
         self._random = random
         self._replaced_logs = {peers.replica_id: is_log_replaced}  # By replica id, as reported.
         self._ledger: Ledger | None = None
@@ -306,6 +310,7 @@ class ReplicaCore:
         outcomes = self._collect_receipts(entries) + self._update_proposer(now_ms)
         if self.proposer is not None and not self.node.is_transferring:
             outcomes += self.proposer.advance(now_ms, is_restored=not self._has_intact_majority)
+        self._hand_over_if_unready(now_ms)
         write = self.node.take_write()
         if write is not None and write.entries:
             self.inventory.truncate_names(write.entries[0].index)
@@ -316,6 +321,27 @@ class ReplicaCore:
         handover = self._advance_handover_policy(now_ms) if reports else None
         messages = [*map(self._complete_message, self.node.take_messages()), *reports]
         return Effects(write, messages, entries, outcomes, handover)
+
+    def _hand_over_if_unready(self, now_ms: int) -> None:
+        """A leader that replays its log or fetches a checkpoint answers heartbeats and no request.
+
+        It must be able to win, because it may have the only newest log.
+        """
+        node = self.node
+        if self.proposer is not None or not node.is_leader or node.commit_index < node.last_index:
+            self._unready_start_ms = None
+            return
+        if self._unready_start_ms is None:
+            self._unready_start_ms = now_ms
+        if node.is_transferring or now_ms - self._unready_start_ms < _MAX_UNREADY_LEADER_MS:
+            return
+        voter_ids = {
+            item for item in node.peer_ids if node.has_acknowledgment(item, node.last_index)
+        }
+        # Only a replica that serves, under rules that permit handovers, sends reports.
+        candidate_ids = voter_ids & {report.source for report in self.health.list_reports(now_ms)}
+        if candidate_ids and len(voter_ids) + node.is_active > (len(node.peer_ids) + 1) // 2:
+            node.transfer_leadership(next(filter(candidate_ids.__contains__, self._successor_ids)))
 
     def _advance_handover_policy(self, now_ms: int) -> Handover | None:
         if self.proposer is None or self._handover_policy is None:
