@@ -1,5 +1,6 @@
 """The arrival time that a replica signs for a poll excludes turns that had ended long before."""
 
+import asyncio
 from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
@@ -159,3 +160,16 @@ async def test_signed_refund_needs_the_leaders_time_and_names_no_future_time(mon
     await follower.measure_offset(APPLIED_MS)
     follower.polls._attach_refund(MagicMock(), "account")
     assert [call.args[0].seen_time_ms for call in sign_request.call_args_list] == [APPLIED_MS]
+
+
+@pytest.mark.parametrize(("entry_count", "expected_id"), [(0, 3), (1, 0)], ids=["crash", "one-way"])
+async def test_poll_excludes_the_turns_that_ended_while_the_follower_was_connected(
+    follower, entry_count, expected_id
+):
+    follower.core.applied_index, follower.state.turns = 7, {1: None, 2: None}
+    follower.polls._request_refunds = AsyncMock(side_effect=asyncio.CancelledError)
+    with pytest.raises(asyncio.CancelledError):
+        await follower.polls._request_refunds_forever()
+    follower.core.applied_index += entry_count
+    follower.polls._record_poll("account", APPLIED_MS)
+    assert [poll.min_turn_id for *_, poll in follower.record.list_polls()] == [expected_id]

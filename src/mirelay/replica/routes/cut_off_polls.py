@@ -60,6 +60,7 @@ class CutOffPolls:
         self._record = record
         self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
         self._connected_ms = self._cut_off_ms  # The last one without it, or the start.
+        self._connected_index = 0  # The applied index at that time.
         self._max_offset_ms: int | None = None  # The ledger time less the monotonic time.
 
     @property
@@ -160,7 +161,9 @@ class CutOffPolls:
             return time_ms, int(response.headers[api.INDEX_HEADER])
 
     def _get_min_turn_id(self, account_id: str) -> int:
-        if self._core.node.leader_id is not None:
+        core = self._core
+        # `leader_id` alone proves no contact, because it outlasts the leader's crash.
+        if core.node.leader_id is not None and core.applied_index != self._connected_index:
             return 0  # A replica that hears a leader applies entries while it is cut off.
         turn = self._applied_state.find_pending_turn(account_id)
         return len(self._applied_state.turns) + 1 if turn is None else turn.turn_id
@@ -179,6 +182,7 @@ class CutOffPolls:
                 self._cut_off_ms = get_monotonic_ms()
             else:
                 self._connected_ms = get_monotonic_ms()
+                self._connected_index = self._core.applied_index
             with contextlib.suppress(aiohttp.ClientError, OSError, RequestError):
                 await self._request_refunds()
 
