@@ -63,12 +63,14 @@ def contribute(
     receipt is one line.
     """
     from mirelay.cli.sessions import Session, create_limits
+    from mirelay.contributor.host import NoPendingTurnError
     from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 
-    with directory.lock_device() as device:
-        session = Session(device, data, task, create_limits(**limits))
+    def run_session(session: Session, *, can_resume_turn: bool) -> None:
         # An outage is an error only here, at the start.
-        specification = run_command(session.verify_contribution(max_deposit))
+        specification = run_command(
+            session.verify_contribution(max_deposit, can_resume_turn=can_resume_turn)
+        )
         session.prepare_data(specification, MIN_EXAMPLE_COUNT)
         session.verify_data(specification)
         run_command(
@@ -76,3 +78,12 @@ def contribute(
                 1 if once else None, max_deposit, allow_battery=allow_battery, as_json=as_json
             )
         )
+
+    with directory.lock_device() as device:
+        session = Session(device, data, task, create_limits(**limits))
+        try:
+            run_session(session, can_resume_turn=True)
+            return
+        except NoPendingTurnError:
+            pass  # The turn is another machine's, or has ended.
+        run_session(session, can_resume_turn=False)

@@ -54,7 +54,9 @@ def index_with_progress(
             if is_plain and finished_count % _FILES_PER_LOG_LINE == 0:
                 click.echo(f"Indexing photos: {finished_count:,} of {file_count:,}", err=True)
 
-        index = update_index(path, photo_options, report_progress, is_contributed=is_contributed)
+        index = update_index(
+            path, photo_options, report_progress, is_contributed=is_contributed, checks_pages=True
+        )
     lines = [f"{_format_path(path)} has {len(index.photo_hashes):,} usable photos."]
     if class_names := photo_options.get_class_names():
         counts = Counter(index.labels)

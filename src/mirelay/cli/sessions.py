@@ -86,7 +86,10 @@ class Session:
             await require_open_network(client)
             return await self._verify_limits(client)
 
-    async def verify_contribution(self, max_deposit: int | None) -> TaskSpecification:
+    async def verify_contribution(
+        self, max_deposit: int | None, *, can_resume_turn: bool = True
+    ) -> TaskSpecification:
+        """With `can_resume_turn`, a pending turn of the account omits the slow checks."""
         async with (
             convert_output_errors(),
             self._create_client(allows_unconfirmed_start=True) as client,
@@ -110,7 +113,8 @@ class Session:
             self._agreed_deposit = account.max_deposit or deposit
             if account.turn_ids:
                 state = (await client.get_turn(account.turn_ids[-1])).state
-                self._has_pending_turn = state in (TurnState.TRAINING, TurnState.SUBMITTED)
+                is_pending = state in (TurnState.TRAINING, TurnState.SUBMITTED)
+                self._has_pending_turn = can_resume_turn and is_pending
             if not self._has_pending_turn:
                 await UsedExamples(self._device.directory).update_from_lineage(client)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
@@ -152,6 +156,7 @@ class Session:
             display, options = self._display, await self._create_options(client)
             print_receipt = ReceiptPrinter(as_json, display.print_output)
             contributor = Contributor(client, self._device, options, print_receipt)
+            contributor.expects_pending_turn = self._has_pending_turn
             activity = ContributorActivity(contributor)
             restrict_suspension(lambda: not contributor.core.needs_heartbeats)
             try:

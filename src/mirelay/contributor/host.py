@@ -56,6 +56,10 @@ _MIN_HOLD_S = 1.0
 _logger = logging.getLogger(__name__)
 
 
+class NoPendingTurnError(Exception):
+    """With `expects_pending_turn`, the first poll found no turn that this device could resume."""
+
+
 class Contributor(Worker):
     """Takes turns until cancelled. Give `client` a `timeout_s` of `math.inf` to outlast outages.
 
@@ -76,6 +80,7 @@ class Contributor(Worker):
         self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
         self.is_too_slow = False  # For the deadline, by its latest measurements.
         self.is_reload_too_slow = False
+        self.expects_pending_turn = False
         self._slack_ms = 0
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
@@ -236,10 +241,16 @@ class Contributor(Worker):
 
     async def _poll_until_refunded(self) -> PresenceReply:
         """A raised deposit can need the credits that an earlier turn still locks."""
+        must_find_turn = self.expects_pending_turn and self.core.reply is None
         while True:
             try:
-                return await self.send_poll()
+                reply = await self.send_poll()
+                if must_find_turn and reply.turn is None:
+                    raise NoPendingTurnError
+                return reply
             except RequestError as error:
+                if must_find_turn and error.code is ErrorCode.ACCOUNT_IN_USE:
+                    raise NoPendingTurnError from error
                 is_uncovered = error.code is ErrorCode.INSUFFICIENT_FUNDS
                 if not (is_uncovered and await can_cover_deposit(self.client, self.key)):
                     raise

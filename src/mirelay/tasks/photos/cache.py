@@ -46,6 +46,12 @@ END;
 """
 
 
+class DamagedCacheError(sqlite3.DatabaseError):
+    """Damage for which SQLite itself raises no error."""
+
+    sqlite_errorname = "SQLITE_CORRUPT"
+
+
 class FileRecord(NamedTuple):
     stamp: str
     result: bytes | SkipReason  # The thumbnail's hash, or why there is none.
@@ -92,6 +98,7 @@ class ThumbnailCache:
     """Several processes may use one cache. Opening it removes the obsolete ones."""
 
     def __init__(self, path: Path, directory: Path) -> None:
+        self.directory = directory
         self.report_path = path.with_name(path.name + _REPORT_SUFFIX)
         path.parent.mkdir(parents=True, exist_ok=True)
         path.parent.chmod(0o700)
@@ -133,8 +140,15 @@ class ThumbnailCache:
 
     def read_thumbnail(self, photo_hash: bytes) -> bytes:
         query = "SELECT jpeg FROM thumbnails WHERE photo_hash = ?"
-        thumbnail: bytes = self._connection.execute(query, (photo_hash,)).fetchone()[0]
-        return thumbnail
+        row = self._connection.execute(query, (photo_hash,)).fetchone()
+        if row is None or not isinstance(row[0], bytes):
+            raise DamagedCacheError(f"photo_hash={photo_hash.hex()} has no thumbnail")
+        return row[0]
+
+    def check_pages(self) -> None:
+        """Read the whole file. Raise `sqlite3.DatabaseError` if its structure is damaged."""
+        if (result := self._connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            raise DamagedCacheError(result)
 
     def read_signatures(self) -> dict[bytes, bytes]:
         return dict(self._connection.execute("SELECT photo_hash, signature FROM signatures"))

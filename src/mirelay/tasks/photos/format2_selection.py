@@ -35,7 +35,9 @@ def load_format2_photos(directory: Path, options: PhotoOptions) -> PhotoDataset:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
         cache = ThumbnailCache(Path(name, "index.sqlite3"), directory)
         cache.write_records(records, thumbnails)
-        index = _create_index(cache, scan, is_contributed=False, tries_conversions=False)
+        index = _create_index(
+            cache, scan, image_size, is_contributed=False, tries_conversions=False
+        )
     hashes, labels = index.photo_hashes, np.array(index.labels, np.int64)
     return PhotoDataset(hashes, labels, lambda item: decode_thumbnail(thumbnails[hashes[item]]))
 

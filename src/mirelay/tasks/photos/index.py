@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from blake3 import blake3
+from PIL import Image
 
 from mirelay.tasks.photos.cache import FileRecord, ThumbnailCache, get_cache_path, remove_cache
 from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, decode_thumbnail
@@ -45,9 +46,22 @@ class PhotoIndex:
     labels: Sequence[int]
     skipped_paths: Sequence[SkippedPath]
     cache: ThumbnailCache
+    image_size: int
 
     def read_pixels(self, index: int) -> Pixels:
-        return decode_thumbnail(self.cache.read_thumbnail(self.photo_hashes[index]))
+        """A damaged thumbnail must not end a turn, so its source file replaces it."""
+        with contextlib.suppress(sqlite3.DatabaseError, OSError, Image.DecompressionBombError):
+            pixels = decode_thumbnail(self.cache.read_thumbnail(self.photo_hashes[index]))
+            if pixels.shape == (self.image_size, self.image_size, 3):
+                return pixels
+        path = self.cache.directory / os.fsdecode(self.paths[index])
+        thumbnail = create_thumbnail(path, self.image_size)
+        if (
+            isinstance(thumbnail, SkipReason)
+            or compute_content_hash(path.read_bytes()) != self.content_hashes[index]
+        ):
+            raise TaskError(f"the thumbnail of {path} is damaged, and that file has changed")
+        return decode_thumbnail(thumbnail)
 
 
 def compute_photo_hash(pixels: Pixels) -> bytes:
@@ -62,6 +76,7 @@ def update_index(
     *,
     is_contributed: bool = False,
     ignores_new_files: bool = False,
+    checks_pages: bool = False,
 ) -> PhotoIndex:
     """Decode the files that are new or changed. `on_progress` may raise to cancel the update."""
     image_size, class_names = options.resolve_preset().image_size, options.get_class_names()
@@ -70,11 +85,13 @@ def update_index(
 
     def update_cache() -> PhotoIndex:
         cache = ThumbnailCache(cache_path, directory)
+        if checks_pages:
+            cache.check_pages()
         new_files = _remove_outdated_records(cache, scan.files)
         if not ignores_new_files:
             _decode_files(cache, directory, new_files, image_size, on_progress)
         cache.add_missing_signatures(lambda jpeg: compute_signature(decode_thumbnail(jpeg)))
-        index = _create_index(cache, scan, is_contributed)
+        index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
             raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
         return index
@@ -161,7 +178,11 @@ def _decode_file(
 
 
 def _create_index(
-    cache: ThumbnailCache, scan: Scan, is_contributed: bool, tries_conversions: bool = True
+    cache: ThumbnailCache,
+    scan: Scan,
+    image_size: int,
+    is_contributed: bool,
+    tries_conversions: bool = True,
 ) -> PhotoIndex:
     cache.begin_snapshot()
     records = cache.read_records()
@@ -200,6 +221,7 @@ def _create_index(
         labels=[file.label for file in photos.values()],
         skipped_paths=sorted(skipped_paths),
         cache=cache,
+        image_size=image_size,
     )
 
 

@@ -1,0 +1,71 @@
+"""The photo index is a cache, so its damage must not end a turn."""
+
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from mirelay.cli.indexing import index_with_progress
+from mirelay.tasks.photos.cache import get_cache_path
+from mirelay.tasks.photos.index import update_index
+from mirelay.tasks.photos.options import PhotoOptions
+from mirelay.tasks.task import TaskError
+from tests.tasks.photo_files import create_image, write_photos
+
+OPTIONS = PhotoOptions(image_size=16)
+PAGE_BYTES = 4096
+
+
+def read_photos(index):
+    return [index.read_pixels(item) for item in range(len(index.paths))]
+
+
+def erase_page(path):
+    content = bytearray(path.read_bytes())
+    offset = content.index(b"JFIF") // PAGE_BYTES * PAGE_BYTES
+    content[offset : offset + PAGE_BYTES] = bytes(PAGE_BYTES)
+    path.write_bytes(content)
+
+
+def erase_jpeg_header(path):
+    content = bytearray(path.read_bytes())
+    offset = content.index(b"JFIF") - 6
+    content[offset : offset + 64] = bytes(64)
+    path.write_bytes(content)
+
+
+def delete_rows(path):
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("DROP TRIGGER remove_signature")
+        connection.execute("DELETE FROM thumbnails")
+
+
+def create_damaged_index(directory, damage_file):
+    """Return the pixels of the intact index."""
+    expected = read_photos(update_index(write_photos(directory, range(30)), OPTIONS))
+    damage_file(get_cache_path(directory, OPTIONS.image_size, ()))
+    return expected
+
+
+@pytest.mark.parametrize("damage_file", [erase_page, erase_jpeg_header, delete_rows])
+def test_damaged_thumbnail_is_read_from_its_source(tmp_path, damage_file):
+    expected = create_damaged_index(tmp_path, damage_file)
+    np.testing.assert_array_equal(read_photos(update_index(tmp_path, OPTIONS)), expected)
+
+
+def test_changed_source_does_not_replace_a_damaged_thumbnail(tmp_path):
+    create_damaged_index(tmp_path, delete_rows)
+    index = update_index(tmp_path, OPTIONS)
+    create_image(99).save(tmp_path / index.paths[0].decode())
+    with pytest.raises(TaskError, match="is damaged, and that file has changed"):
+        index.read_pixels(0)
+
+
+def test_start_rebuilds_an_index_with_a_damaged_page(tmp_path):
+    create_damaged_index(tmp_path, erase_page)
+    index_with_progress("masked-photos", {"image_size": OPTIONS.image_size}, tmp_path)
+    index = update_index(tmp_path, OPTIONS)
+    assert [b"JFIF" in index.cache.read_thumbnail(item) for item in index.photo_hashes] == [
+        True
+    ] * 30
