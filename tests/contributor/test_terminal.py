@@ -112,7 +112,6 @@ def create_full_pipe():
     return read_descriptor, write_descriptor
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="F661: a race of the signal with the write")
 async def test_stop_signal_ends_a_withdrawal_whose_output_is_blocked(network):
     state = await network.create_account()
     balance = (await network.get_account(state)).balance

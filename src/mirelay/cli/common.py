@@ -12,6 +12,7 @@ from typing import Any, TextIO, TypeVar
 import click
 import msgspec
 
+from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE
 from mirelay.cli.signals import HANGUP_SIGNAL, handle_stop_signals
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.rules_versions import UpgradeRequiredError
@@ -28,7 +29,6 @@ _EXPECTED_ERRORS = (
     ImportError,
     MemoryError,
 )
-_SIGNAL_EXIT_CODE_BASE = 128
 # `timeout` signals both its child and its process group, and a held key repeats.
 _DUPLICATE_SIGNAL_S = 1.0
 
@@ -132,7 +132,7 @@ async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
     except asyncio.CancelledError:
         if not received_signals:
             raise
-        raise click.exceptions.Exit(_SIGNAL_EXIT_CODE_BASE + received_signals[0]) from None
+        raise click.exceptions.Exit(SIGNAL_EXIT_CODE_BASE + received_signals[0]) from None
 
 
 def print_result(result: object, as_json: bool, text: str | None = None) -> None:

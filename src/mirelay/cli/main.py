@@ -3,12 +3,14 @@
 import contextlib
 import os
 import pkgutil
+import signal
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import click
 
-from mirelay.cli.common import configure_logging, report_expected_errors
+from mirelay.cli.common import configure_logging, get_reserved_output, report_expected_errors
+from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE, exit_if_output_is_blocked
 from mirelay.tasks.imports import freeze_imports
 
 
@@ -85,8 +87,16 @@ class _LazyGroup(click.Group):
                 formatter.write_dl([(name, entry.summary) for name, entry in section.items()])
 
     def invoke(self, ctx: click.Context) -> object:
-        with report_expected_errors():
-            return super().invoke(ctx)
+        try:
+            with report_expected_errors():
+                return super().invoke(ctx)
+        except KeyboardInterrupt:
+            exit_if_output_is_blocked(signal.SIGINT, get_reserved_output())
+            raise
+        except SystemExit as error:  # From the signal handler of `network recalibrate`.
+            if isinstance(error.code, int) and error.code > SIGNAL_EXIT_CODE_BASE:
+                exit_if_output_is_blocked(error.code - SIGNAL_EXIT_CODE_BASE, get_reserved_output())
+            raise
 
 
 @click.group(cls=_LazyGroup, context_settings={"help_option_names": ["-h", "--help"]})

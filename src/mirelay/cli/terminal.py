@@ -13,10 +13,11 @@ from contextlib import asynccontextmanager, contextmanager, redirect_stderr, red
 from typing import IO, Any, TextIO, cast
 
 from mirelay.cli.common import get_reserved_output
+from mirelay.cli.output_watchdog import STOP_OUTPUT_TIMEOUT_S, suspend_watchdog
 from mirelay.cli.signals import HANGUP_SIGNAL
 
 _MAX_QUEUED_WRITE_COUNT = 10_000  # Per stream. Further output is dropped while it blocks.
-_STOP_OUTPUT_TIMEOUT_S = 10.0
+_STOP_OUTPUT_TIMEOUT_S = STOP_OUTPUT_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ async def convert_output_errors() -> AsyncIterator[TextIO]:
             cast(TextIO, _QueuedStream(stream, writer))
             for stream in (get_reserved_output() or sys.stdout, sys.stdout, sys.stderr)
         )
-        with redirect_stdout(output), redirect_stderr(errors):
+        with suspend_watchdog(), redirect_stdout(output), redirect_stderr(errors):
             try:
                 yield results
             finally:
