@@ -8,7 +8,7 @@ without end, and every turn was voided.
 **Cause.** Since [F62](bug-F62-undone-deltas.md), a gate replays the undone versions too. No further revert removes them from its input.
 
 **Fix.** A validator skips an undone version if its download fails, it is archived, and no replica can rebuild it. It also skips
-the descendants before the next checkpoint. Ancestors and unarchived versions are never skipped.
+the descendants before the next checkpoint. Unarchived versions are never skipped, and ancestors only since [F880](bug-F880-lost-ancestor.md).
 
 **Rejected.** Ignoring every archived undone version would pay for copies of intact deltas. Refusing the revert would keep a
 backdoor in the model, and does not help if the loss comes later.

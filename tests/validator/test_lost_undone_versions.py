@@ -38,10 +38,10 @@ async def test_chain_advances_and_refuses_copies_of_the_remaining_deltas(chain, 
     assert await chain.judge_delta(follower, chain.other, chain.draw_delta()) == "paid"
 
 
-@pytest.mark.parametrize("version", [5, 35])
-async def test_ancestor_or_unarchived_version_is_never_skipped(chain, version):
+@pytest.mark.parametrize(("version", "archived_count"), [(5, 4), (35, 32)])
+async def test_unarchived_version_is_never_skipped(chain, version, archived_count):
     chain.append_versions(40)
     chain.revert_version(9)
-    lose_versions(chain, [version], archived_count=32)
+    lose_versions(chain, [version], archived_count)
     with pytest.raises(NetworkUnavailableError):
         await chain.start_follower()

@@ -99,6 +99,13 @@ class WeightsSynchronizer:
             self.add_weights(weights_hash, weights)
             return weights
 
+    async def get_snapshot(self, record: Version) -> Weights:
+        """Like `get_weights`, but without a replay, so that it needs no segment."""
+        async with self._lock:
+            weights = await self._download_snapshot(record)
+            self.add_weights(record.weights_hash, weights)
+            return weights
+
     def add_weights(self, weights_hash: str, weights: Weights) -> None:
         """Cache weights that the caller has verified, as a base for later versions."""
         self._cache[weights_hash] = weights
@@ -145,8 +152,6 @@ class WeightsSynchronizer:
             await self._evict_files({})
             weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
         else:
-            snapshot_bytes = (await self._client.get_genesis()).weights.size_bytes
-            await self._evict_files({self._get_snapshot_path(base): snapshot_bytes})
             weights = await self._download_snapshot(base)
         for index in reversed(range(base_index)):
             record, parent = lineage[index], lineage[index + 1]
@@ -183,6 +188,7 @@ class WeightsSynchronizer:
 
     async def _download_snapshot(self, record: Version) -> Weights:
         client, path = self._client, self._get_snapshot_path(record)
+        await self._evict_files({path: (await client.get_genesis()).weights.size_bytes})
         try:
             return await download_weights(client, record, path, is_mirrored=True)
         except NetworkUnavailableError:

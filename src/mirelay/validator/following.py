@@ -1,14 +1,12 @@
 """Replays each version once, for the head's weights and for the tests for copies."""
 
 import asyncio
-import logging
 from collections import OrderedDict
 from itertools import pairwise
 from typing import NamedTuple
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger.balanced_history import select_balanced_turns
-from mirelay.ledger.lineage import is_checkpoint
 from mirelay.protocol.records import Turn, Version
 from mirelay.validation import copies, undone
 from mirelay.validation.calibration import Calibration
@@ -19,8 +17,6 @@ from mirelay.validator.versions import VersionReader
 from mirelay.weights.model_weights import FloatArray, Weights
 
 _SPARE_VERSION_COUNT = 64  # Audits lag behind the head, and a revert moves it back.
-
-_logger = logging.getLogger(__name__)
 
 
 class _SampledAncestry(NamedTuple):
@@ -64,7 +60,6 @@ class ChainFollower:
         self._empty_detector = empty_detector
         self._version = self._max_sampled_version = -1
         self._samples: OrderedDict[str, FloatArray] = OrderedDict()  # The last used comes last.
-        self._lost_versions: set[int] = set()  # Undone ones that the archive cannot supply.
         self._cosines: dict[tuple[int, int], copies.Cosines] = {}  # By version and its count.
         self._lock = asyncio.Lock()
 
@@ -72,8 +67,9 @@ class ChainFollower:
         """Load what the gate of a child of `version` needs, and discard older data."""
         if version <= self._version:
             return
-        ancestry, samples = await self._load_samples(await self._history.fetch_ancestry(version))
-        for item in ancestry.undone:
+        ancestry = await self._history.fetch_ancestry(version)
+        available, samples = await self._load_samples(ancestry)
+        for item in available.undone:
             await self._history.get_judged_turn(item.turn_id)
         if version > self._version:
             self._version = version
@@ -137,6 +133,8 @@ class ChainFollower:
         if not ancestry.undone:
             return False
         sampled, detector = await self._load_samples(ancestry), await self.create_detector(turn)
+        if not sampled.ancestry.undone:
+            return False
         _, child = await reader.get_weights(version.version, version.weights_hash)
         delta = detector.sample_weights(child) - sampled.samples[turn.parent_hash]
         return await asyncio.to_thread(
@@ -189,32 +187,28 @@ class ChainFollower:
         return cosine
 
     async def _load_samples(self, ancestry: Ancestry) -> _SampledAncestry:
-        undone_versions, samples = {item.child.version for item in ancestry.undone}, {}
+        samples = {}
         for record in ancestry.list_versions():
-            if record.version not in undone_versions:
-                samples[record.weights_hash] = await self._get_sample(record)
-            elif (sample := await self._find_undone_sample(record)) is not None:
+            if (sample := await self._find_sample(record)) is not None:
                 samples[record.weights_hash] = sample
+        lineage = self._history.lost_versions.truncate_lineage(ancestry.lineage, ancestry.version)
+        samples[lineage[0].weights_hash] = await self._get_sample(lineage[0])  # Of a restore.
         available = [
             item
             for item in ancestry.undone
             if item.parent.weights_hash in samples and item.child.weights_hash in samples
         ]
-        return _SampledAncestry(ancestry._replace(undone=available), samples)
+        return _SampledAncestry(ancestry._replace(lineage=lineage, undone=available), samples)
 
-    async def _find_undone_sample(self, record: Version) -> FloatArray | None:
-        """Return None if the archive has lost it. Waiting would stop the chain for good."""
-        lost = self._lost_versions
-        if record.version - 1 in lost and not is_checkpoint(record):
-            lost.add(record.version)
-        if record.version not in lost:
+    async def _find_sample(self, record: Version) -> FloatArray | None:
+        """Return None if the archive has lost it."""
+        lost_versions = self._history.lost_versions
+        if not lost_versions.propagate_loss(record):
             try:
                 return await self._get_sample(record)
-            except NetworkUnavailableError as error:
-                if not await self._history.is_version_lost(record):
+            except NetworkUnavailableError:
+                if not await lost_versions.detect_loss(record):
                     raise
-                _logger.warning("Skipping the undone version %d: %s", record.version, error)
-                lost.add(record.version)
         return None
 
     async def _get_sample(self, record: Version) -> FloatArray:

@@ -2,14 +2,14 @@
 
 from typing import NamedTuple
 
-from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
-from mirelay.client.mirrors import get_weights_key
+from mirelay.client.errors import InvalidResponseError
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import get_base_version
 from mirelay.protocol.records import Turn, Version
 from mirelay.validation.copies import MAX_HISTORY_LENGTH, VERSION_COUNT
 from mirelay.validation.findings import ReasonCode
 from mirelay.validation.undone import MAX_UNDONE_COUNT
+from mirelay.validator.lost_versions import LostVersions
 
 # The limit on cosines compares each of the newest versions with its own ancestors.
 _LINEAGE_LENGTH = VERSION_COUNT + MAX_HISTORY_LENGTH
@@ -28,6 +28,7 @@ class UndoneVersion(NamedTuple):
 class Ancestry(NamedTuple):
     lineage: list[Version]  # Oldest first.
     undone: list[UndoneVersion]  # Descendants of `lineage`, the nearest first.
+    version: int  # The last of `lineage`, or a restore of it.
 
     def list_versions(self) -> list[Version]:
         records = [*self.lineage, *(item.child for item in self.undone)]
@@ -38,6 +39,7 @@ class HistoryReader:
     """A result depends on the ledger alone, and not on earlier calls."""
 
     def __init__(self, client: NetworkClient) -> None:
+        self.lost_versions = LostVersions(client)
         self._client = client
         self._versions: dict[int, Version] = {}
         self._turns: dict[int, Turn] = {}
@@ -46,6 +48,7 @@ class HistoryReader:
         """Return the versions as they were while `version` was the head."""
         lineage: list[Version] = []
         undone: list[UndoneVersion] = []
+        head_version = version
         next_version: int | None = version
         while next_version is not None and len(lineage) < _LINEAGE_LENGTH:
             record = await self._get_version(version)
@@ -60,7 +63,7 @@ class HistoryReader:
         for _, parent, child in reversed(undone):
             distances[child.version] = distances.get(parent.source_version, 0) + 1
         undone.sort(key=lambda item: distances[item.child.version])
-        return Ancestry(lineage[::-1], undone[:MAX_UNDONE_COUNT])
+        return Ancestry(lineage[::-1], undone[:MAX_UNDONE_COUNT], head_version)
 
     async def list_submissions(self, turn: Turn, lineage: list[Version]) -> list[Turn]:
         """Return the latest turns before `turn` that extend `lineage` or were refused as copies.
@@ -68,9 +71,9 @@ class HistoryReader:
         They are oldest first. All have its recipe, on which the cosines of honest turns depend.
         """
         hashes = {record.weights_hash for record in lineage}
-        accepted_ids = {
+        accepted_ids = {  # The turn of the first version has no parent in `lineage`.
             record.turn_id
-            for record in lineage[-_BALANCED_VERSION_COUNT:]
+            for record in lineage[1:][-_BALANCED_VERSION_COUNT:]
             if record.turn_id is not None
         }
         recent_ids = range(max(turn.turn_id - _SEARCHED_TURN_COUNT, 1), turn.turn_id)
@@ -99,16 +102,6 @@ class HistoryReader:
         if turn_id not in self._turns:
             self._turns[turn_id] = await self._client.get_turn(turn_id)
         return self._turns[turn_id]
-
-    async def is_version_lost(self, record: Version) -> bool:
-        """Return whether `record` is archived, and no replica can rebuild it."""
-        archive = (await self._client.get_network()).archive
-        if archive is not None and record.version < archive.version_count:
-            try:
-                await self._client.wait_for_file(f"/{get_weights_key(record)}")
-            except NetworkUnavailableError:
-                return True
-        return False
 
     def discard_records_before(self, version: int) -> None:
         self._versions = {key: item for key, item in self._versions.items() if key >= version}

@@ -105,9 +105,8 @@ class _Validator:
         self._client = client
         self._gate_worker, self._review_worker = workers
         self._recent = RecentWeights(genesis.weights.size_bytes)
-        self._head_reader = VersionReader(
-            client, self._directory / "weights", self._recent, updates_recent=True
-        )
+        self._history = HistoryReader(client)
+        self._head_reader = self._create_reader("weights", updates_recent=True)
         self._segments = SegmentPrefetcher(client, self._directory / "uploads")
         self._gated_version = 0  # What this validator's latest gate would have appended.
         self._is_gating = asyncio.Event()
@@ -141,8 +140,11 @@ class _Validator:
         finally:
             await segments.discard_segments()
 
-    def _create_reader(self, directory_name: str) -> VersionReader:
-        return VersionReader(self._client, self._directory / directory_name, self._recent)
+    def _create_reader(self, directory_name: str, *, updates_recent: bool = False) -> VersionReader:
+        directory, lost_versions = self._directory / directory_name, self._history.lost_versions
+        return VersionReader(
+            self._client, directory, self._recent, lost_versions, updates_recent=updates_recent
+        )
 
     async def _wait_for_secret(self, worker: Worker) -> None:
         """Load the dataset that the ledger commits to, also where `worker` runs its audits."""
@@ -170,7 +172,7 @@ class _Validator:
         parameter_count = self._gate_worker.runner.manifest.parameter_count
         detector = CopyDetector(parameter_count, np.random.default_rng(int.from_bytes(seed)))
         reader = self._create_reader("history-weights")
-        return ChainFollower(HistoryReader(self._client), self._head_reader, reader, detector)
+        return ChainFollower(self._history, self._head_reader, reader, detector)
 
     async def _prepare_gates(self, runner: JobRunner) -> None:
         _logger.info("Replaying the recent versions.")

@@ -3,10 +3,12 @@
 from collections import OrderedDict
 from pathlib import Path
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MIN_DISK_SNAPSHOT_COUNT, WeightsSynchronizer
 from mirelay.protocol.records import Version
 from mirelay.validation.output_cache import HashedWeights
+from mirelay.validator.lost_versions import LostVersions
 from mirelay.weights.model_weights import Weights
 
 _MIN_RECENT_COUNT = 2  # The head, and a child whose acceptance is not committed yet.
@@ -41,9 +43,12 @@ class VersionReader:
         client: NetworkClient,
         directory: Path,
         recent: RecentWeights,
+        lost_versions: LostVersions,
         *,
         updates_recent: bool = False,
     ) -> None:
+        self._client = client
+        self._lost_versions = lost_versions
         self._updates_recent = updates_recent
         self.synchronizer = WeightsSynchronizer(
             client, directory, max_disk_bytes=MIN_DISK_SNAPSHOT_COUNT * recent.size_bytes
@@ -51,14 +56,32 @@ class VersionReader:
         self.recent = recent
 
     async def list_lineage(self, version: int, count: int) -> list[Version]:
-        """Return up to `count` surviving versions that end with `version`, oldest first."""
-        return (await self.synchronizer.get_lineage(version, count))[::-1]
+        """Return up to `count` surviving versions that end with `version`, oldest first.
+
+        None precedes a version that an earlier read has found to be lost.
+        """
+        lineage = (await self.synchronizer.get_lineage(version, count))[::-1]
+        return self._lost_versions.truncate_lineage(lineage, version)
 
     async def get_weights(self, version: int, weights_hash: str) -> HashedWeights:
         if (weights := self.recent.find_weights(weights_hash)) is None:
-            weights = await self.synchronizer.get_weights(version)
+            weights = await self._download_weights(version)
             if self._updates_recent:
                 self.recent.add_weights(HashedWeights(weights_hash, weights))
         else:
             self.synchronizer.add_weights(weights_hash, weights)
         return HashedWeights(weights_hash, weights)
+
+    async def _download_weights(self, version: int) -> Weights:
+        if version in self._lost_versions:
+            raise NetworkUnavailableError(f"The archive cannot supply version {version}.")
+        try:
+            return await self.synchronizer.get_weights(version)
+        except NetworkUnavailableError:
+            if not await self._lost_versions.is_archived(version):
+                raise
+            (record,) = await self._client.get_versions(version, 1)
+            if await self._lost_versions.detect_loss(record):
+                raise
+        # A replica has the weights, so the replay may have needed a lost segment before them.
+        return await self.synchronizer.get_snapshot(record)

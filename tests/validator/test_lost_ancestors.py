@@ -1,0 +1,110 @@
+"""A revert makes archived versions recent ancestors again, and the archive has lost some."""
+
+import asyncio
+import contextlib
+import functools
+import shutil
+
+import pytest
+
+from mirelay.client import synchronizer
+from mirelay.client.mirrors import get_blob_key
+from mirelay.client.network_client import NetworkClient
+from mirelay.ledger import lineage
+from mirelay.ledger.rules import archives
+from mirelay.operator import archiving
+from mirelay.operator.object_store import ObjectStore
+from mirelay.replica.blobs import checkpoint_manager, collector
+from mirelay.validator import connection, jobs
+from tests.contributor.network import BALANCE, run_network
+from tests.support.object_stores import serve_directory
+from tests.support.waiting import wait_until
+from tests.validator import test_following
+from tests.validator.test_lost_undone_versions import lose_versions
+
+chain = test_following.chain
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_ancestors_after_the_lost_ones_are_still_compared(chain, monkeypatch, is_restarted):
+    monkeypatch.setattr(lineage, "CHECKPOINT_INTERVAL", 16)
+    deltas, follower = chain.append_versions(400), await chain.start_follower()
+    lose_versions(chain, range(12, 16), archived_count=32)
+    chain.revert_version(40)
+    follower = await chain.start_follower() if is_restarted else follower
+    for delta in (deltas[16], deltas[38], deltas[39]):
+        assert await chain.judge_delta(follower, chain.other, delta) == "refused"
+    for _ in range(10):
+        assert await chain.judge_delta(follower, chain.other, chain.draw_delta()) == "paid"
+
+
+async def test_restore_supplies_its_source_if_all_other_versions_are_lost(chain):
+    chain.append_versions(32)
+    chain.revert_version(20)
+    lose_versions(chain, range(33), archived_count=33)
+    follower = await chain.start_follower()
+    for delta in [chain.draw_delta() for _ in range(3)]:
+        assert await chain.judge_delta(follower, chain.other, delta) == "paid"
+    assert await chain.judge_delta(follower, chain.other, delta) == "refused"
+
+
+@contextlib.asynccontextmanager
+async def run_archived_network(tmp_path, monkeypatch):
+    """Yield a network without a validator, and an account. Of its 9 turns, 7 are archived."""
+    for module in (lineage, archives, synchronizer):
+        monkeypatch.setattr(module, "CHECKPOINT_INTERVAL", 4)
+    monkeypatch.setattr(archiving, "MIN_KEPT_ANCESTOR_COUNT", 0)
+    monkeypatch.setattr(collector, "_COLLECTION_INTERVAL_S", 0.5)
+    monkeypatch.setattr(checkpoint_manager, "_CHECK_INTERVAL_S", 0.1)
+    monkeypatch.setattr(connection, "NetworkClient", functools.partial(NetworkClient, timeout_s=3))
+    monkeypatch.setattr(jobs, "check_submission", lambda *_: None)
+    monkeypatch.setattr(jobs, "find_export_harm", lambda *_: None)
+    async with (
+        run_network(tmp_path, has_validator=False) as network,
+        serve_directory(tmp_path / "store", monkeypatch) as (location, url),
+    ):
+        account = await network.create_account(balance=20 * BALANCE)
+        async with network.run_validator():
+            await network.contribute(account, network.create_options(32), turn_count=9)
+            for turn_id in range(1, 10):
+                await network.wait_for_turn(turn_id)
+        shutil.rmtree(network.validator_config.data_directory)
+        summary = await archiving.archive_versions(network.operator, ObjectStore(location), url, 1)
+        assert summary.version_count == 8
+        versions = await network.client.get_versions(0, 8)
+        hashes = {blob.hash for record in versions for blob in record.segments}
+        hashes.update(record.weights_hash for record in versions[1:])
+
+        def list_archived_files():
+            paths = (tmp_path / "network").glob("replica-0/data/**/*")
+            return [path for path in paths if path.stem in hashes]
+
+        await wait_until(lambda: asyncio.to_thread(list_archived_files), lambda paths: not paths)
+        yield network, account
+
+
+async def check_next_turn_is_audited(network, account):
+    async with network.run_validator():
+        (turn,) = await network.contribute(account, network.create_options(seed=1))
+        assert turn.version == 11
+        await network.wait_for_turn(turn.turn_id, lambda item: item.audit)
+
+
+async def test_chain_advances_if_a_segment_before_a_checkpoint_is_lost(tmp_path, monkeypatch):
+    async with run_archived_network(tmp_path, monkeypatch) as (network, account):
+        (record,) = await network.client.get_versions(3, 1)
+        (tmp_path / "store" / get_blob_key(record.segments[0].hash)).unlink()
+        await network.operator.revert_version(9, "Test")
+        await check_next_turn_is_audited(network, account)
+
+
+async def test_chain_advances_if_the_archive_is_lost_after_a_revert_into_it(tmp_path, monkeypatch):
+    async with run_archived_network(tmp_path, monkeypatch) as (network, account):
+        await network.operator.revert_version(7, "Test")
+        pattern = f"replica-0/data/**/{(await network.client.get_head()).weights_hash}.*"
+        await wait_until(
+            lambda: asyncio.to_thread(list, (tmp_path / "network").glob(pattern)),
+            lambda paths: any(path.parent.name == "checkpoints" for path in paths),
+        )
+        shutil.rmtree(tmp_path / "store" / "v1")
+        await check_next_turn_is_audited(network, account)
