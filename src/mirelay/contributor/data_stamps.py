@@ -5,8 +5,11 @@ import math
 import os
 import time
 from pathlib import Path
+from typing import Protocol, runtime_checkable
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
@@ -15,6 +18,12 @@ from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
 _RECURRENCE_WINDOW_S = 600.0
+
+
+@runtime_checkable
+class StampedDataset(Protocol):
+    # For each example, the value of `read_data_stamps` for its file. A pack has None.
+    file_stamps: NDArray[np.int64] | None
 
 
 class ChangeTracker:

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.contributor.copies import find_used_copies
-from mirelay.contributor.data_stamps import read_data_stamps
+from mirelay.contributor.data_stamps import StampedDataset, read_data_stamps
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
@@ -47,6 +47,7 @@ from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budg
 
 # A turn scans the data before its session, and may first wait for the periodic scan of its call.
 _STARTUP_SCAN_COUNT = 2
+_LOAD_ATTEMPT_COUNT = 3
 _ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
@@ -79,13 +80,33 @@ class Trainer:
     def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
         self.data_stamps, task = data_stamps, self.runner.task
-        self.dataset: Dataset = (
-            task.load_contributed_dataset(self._data_path, ignores_new_files)
-            if hasattr(task, "load_contributed_dataset")
-            else task.load_dataset(self._data_path)
-        )
+        for remaining_count in reversed(range(_LOAD_ATTEMPT_COUNT)):
+            try:
+                self.dataset: Dataset = (
+                    task.load_contributed_dataset(self._data_path, ignores_new_files)
+                    if hasattr(task, "load_contributed_dataset")
+                    else task.load_dataset(self._data_path)
+                )
+                break
+            except Exception:  # A file may have been removed, or read while it was being saved.
+                stamps = self.read_data_stamps()
+                if stamps == data_stamps or not remaining_count:
+                    raise
+                data_stamps = stamps
+                self.data_stamps = stamps & self.data_stamps if ignores_new_files else stamps
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
+
+    def drop_changed_files(self, data_stamps: frozenset[int]) -> bool:
+        """Keep only the examples of these files. Return False if that needs `load_dataset`."""
+        if not isinstance(self.dataset, StampedDataset) or self.dataset.file_stamps is None:
+            return False
+        stamps = np.fromiter(data_stamps, np.int64, len(data_stamps))
+        indices = self.indices[np.isin(self.dataset.file_stamps[self.indices], stamps)]
+        if len(indices) < get_min_example_count(self.runner.task):
+            return False
+        self.indices = indices
+        return True
 
     def pack_copied_ids(
         self, used_ids: ExampleIds, pending_ids: ExampleIds, signatures_path: Path

@@ -94,6 +94,12 @@ class Worker:
                 return
             if ignores_new_files:
                 stamps &= self.trainer.data_stamps
+                is_changed = not self.is_dataset_outdated and stamps != self.trainer.data_stamps
+                # A reload could outlast the turn. The next call of this method runs it.
+                if is_changed and await self.run_computation(
+                    lambda: self.trainer.drop_changed_files(stamps)
+                ):
+                    return
             if self.is_dataset_outdated or stamps != self.trainer.data_stamps:
                 self.set_dataset_outdated(True)
                 start_time = time.monotonic()

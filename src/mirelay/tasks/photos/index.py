@@ -44,6 +44,7 @@ class PhotoIndex:
     aliases: Mapping[bytes, bytes]  # From each other hash of a photo or a copy to its content hash.
     paths: Sequence[bytes]
     labels: Sequence[int]
+    file_stamps: Sequence[int]  # The hash of each `PhotoFile`.
     skipped_paths: Sequence[SkippedPath]
     cache: ThumbnailCache
     image_size: int
@@ -219,6 +220,7 @@ def _create_index(
         aliases={alias: key[1] for alias, key in keys.items() if key in photos and alias != key[1]},
         paths=[file.path for file in photos.values()],
         labels=[file.label for file in photos.values()],
+        file_stamps=list(map(hash, photos.values())),
         skipped_paths=sorted(skipped_paths),
         cache=cache,
         image_size=image_size,

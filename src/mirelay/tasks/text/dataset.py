@@ -22,11 +22,14 @@ _PACK_METADATA = {"mirelay_text_format_version": "1"}
 class TextDataset:
     """Distinct sequences in the order of their ids, so a pack does not keep the text's order."""
 
-    def __init__(self, sequences: Sequences, sources: Indices) -> None:
+    def __init__(
+        self, sequences: Sequences, sources: Indices, file_stamps: Indices | None = None
+    ) -> None:
         digests = (blake3(sequence.data).digest(8) for sequence in sequences)
         ids = np.fromiter(digests, "S8", len(sequences)).view("<u8")
         self._ids, first_indices = np.unique(ids, return_index=True)
         self._sequences, self._sources = sequences[first_indices], sources[first_indices]
+        self.file_stamps = None if file_stamps is None else file_stamps[first_indices]
 
     def __len__(self) -> int:
         return len(self._ids)
@@ -70,12 +73,13 @@ def _read_directory(
 ) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
     scan = scan_text_files(directory, skips_keys=skips_keys)
-    paths = [Path(os.fsdecode(file.path)) for file in scan.files]
     sequences: list[Sequences] = []
     sources: list[Indices] = []
+    file_stamps: list[int] = []
     source_indices: dict[str, int] = {}
     remaining_bytes = MAX_TEXT_BYTES
-    for path in paths:
+    for file in scan.files:
+        path = Path(os.fsdecode(file.path))
         content = _read_text_file(directory / path, remaining_bytes)
         remaining_bytes -= len(content)
         if count := len(content) // sequence_length:
@@ -83,12 +87,14 @@ def _read_directory(
             sequences.append(values.reshape(count, sequence_length))
             source_index = source_indices.setdefault(path.parts[0], len(source_indices))
             sources.append(np.full(count, source_index, np.int64))
+            file_stamps.append(hash(file))
     if not sequences:
         raise TaskError(
             f"{directory} has no text file ({', '.join(TEXT_SUFFIXES)}) of at least "
             f"sequence_length={sequence_length} bytes"
         )
-    return TextDataset(np.concatenate(sequences), np.concatenate(sources))
+    stamps = np.repeat(np.array(file_stamps, np.int64), list(map(len, sources)))
+    return TextDataset(np.concatenate(sequences), np.concatenate(sources), stamps)
 
 
 def _read_text_file(path: Path, max_bytes: int) -> bytes:
@@ -99,6 +105,8 @@ def _read_text_file(path: Path, max_bytes: int) -> bytes:
                 f"with {path}, the text files exceed {MAX_TEXT_BYTES} bytes; select a subdirectory"
             )
         return path.read_text(encoding="utf-8-sig").encode()
+    except FileNotFoundError:
+        return b""  # It was removed after the scan.
     except (OSError, UnicodeDecodeError) as error:
         raise TaskError(f"cannot read {path} as UTF-8 text: {error}") from error
 

@@ -1,0 +1,121 @@
+"""Files that change just before a turn, or while they are being loaded."""
+
+import json
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import numpy as np
+import pytest
+
+from mirelay.contributor.state import StateDirectory
+from mirelay.contributor.trainer import Trainer
+from mirelay.contributor.work import WorkOptions
+from mirelay.contributor.worker import Worker
+from mirelay.tasks.example_ids import list_example_ids
+from mirelay.tasks.task import TaskError
+from mirelay.tasks.text import dataset as text_dataset
+from tests.tasks.photo_files import create_image
+
+TASK_OPTIONS = {"next-byte": {"depth": 1, "width": 64}, "masked-photos": {"preset": "micro"}}
+
+
+def write_file(directory, task_name, seed, content_seed=None):
+    content_seed = seed if content_seed is None else content_seed
+    if task_name == "next-byte":
+        path = directory / f"{seed}.txt"
+        path.write_text(np.random.default_rng(content_seed).bytes(4096).hex())
+    else:
+        create_image(content_seed).save(path := directory / f"{seed}.png")
+    return path
+
+
+@pytest.fixture
+def create_worker(tmp_path, monkeypatch):
+    """The worker's `DATA` has four files."""
+    monkeypatch.setattr("mirelay.contributor.trainer.get_min_example_count", lambda task: 1)
+    monkeypatch.setattr(Trainer, "warm_up", lambda *_: None)
+
+    def create_worker(task_name):
+        client, options_json = AsyncMock(), json.dumps(TASK_OPTIONS[task_name])
+        client.get_genesis.return_value.task = SimpleNamespace(
+            name=task_name, options_json=options_json
+        )
+        (directory := tmp_path / "data").mkdir()
+        paths = [write_file(directory, task_name, seed) for seed in range(4)]
+        device = SimpleNamespace(directory=StateDirectory(tmp_path))
+        return Worker(client, device, WorkOptions(data_path=directory)), paths
+
+    return create_worker
+
+
+def list_selected_ids(worker):
+    return set(list_example_ids(worker.trainer.dataset)[worker.trainer.indices].tolist())
+
+
+@pytest.mark.parametrize("task_name", TASK_OPTIONS)
+async def test_turn_omits_changed_files_without_a_reload(create_worker, task_name):
+    worker, paths = create_worker(task_name)
+    await worker.load_trainer()
+    dataset, first_ids = worker.trainer.dataset, list_selected_ids(worker)
+    paths[0].unlink()
+    write_file(paths[1].parent, task_name, 1, content_seed=9)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert worker.trainer.dataset is dataset
+    turn_ids = list_selected_ids(worker)
+
+    await worker.load_trainer()
+    assert turn_ids == first_ids & list_selected_ids(worker)
+    assert (4 * len(turn_ids), 4 * len(worker.trainer.indices)) == (
+        2 * len(first_ids),
+        3 * len(first_ids),
+    )
+
+
+async def test_turn_reloads_if_too_few_examples_remain(create_worker):
+    worker, paths = create_worker("next-byte")
+    await worker.load_trainer()
+    first_ids = list_selected_ids(worker)
+    for seed in range(4):
+        write_file(paths[0].parent, "next-byte", seed, content_seed=4 + seed)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert len(list_selected_ids(worker) - first_ids) == len(first_ids)
+
+
+async def test_text_file_that_is_removed_after_each_scan_is_skipped(create_worker, monkeypatch):
+    worker, paths = create_worker("next-byte")
+    scan_text_files = text_dataset.scan_text_files
+
+    def scan_and_remove(*arguments, **options):
+        scan = scan_text_files(*arguments, **options)
+        paths.pop().unlink()
+        return scan
+
+    monkeypatch.setattr(text_dataset, "scan_text_files", scan_and_remove)
+    await worker.load_trainer()
+    assert len(paths) == len(set(worker.trainer.dataset.get_sources(worker.trainer.indices))) == 3
+
+
+@pytest.mark.parametrize("is_being_saved", [True, False])
+async def test_failed_load_is_repeated_only_after_a_change(
+    create_worker, monkeypatch, is_being_saved
+):
+    worker, paths = create_worker("next-byte")
+    paths[0].write_bytes("é".encode()[:1])
+    read_text_file, errors = text_dataset._read_text_file, []
+
+    def read_and_finish_saving(*arguments):
+        try:
+            return read_text_file(*arguments)
+        except TaskError as error:
+            errors.append(error)
+            if is_being_saved:
+                paths[0].write_bytes("é".encode())
+            raise
+
+    monkeypatch.setattr(text_dataset, "_read_text_file", read_and_finish_saving)
+    if is_being_saved:
+        await worker.load_trainer()
+    else:
+        with pytest.raises(TaskError, match="as UTF-8 text"):
+            await worker.load_trainer()
+    assert (len(errors), worker.has_trainer) == (1, is_being_saved)
