@@ -80,7 +80,10 @@ class PhotoDataset:
 
     def find_copies(self, signatures: NDArray[np.void]) -> Indices:
         combined, count = np.concatenate([signatures, self.read_signatures()]), len(signatures)
-        originals = np.array(find_originals(combined["cells"].tolist()))
+        is_contributed = self._index is not None and self._index.is_contributed
+        originals = np.array(
+            find_originals(combined["cells"].tolist(), is_contributed=is_contributed)
+        )
         return np.flatnonzero(originals[count:] < count)
 
     def get_sources(self, indices: Indices) -> Indices:

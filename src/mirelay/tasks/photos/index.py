@@ -48,6 +48,7 @@ class PhotoIndex:
     skipped_paths: Sequence[SkippedPath]
     cache: ThumbnailCache
     image_size: int
+    is_contributed: bool
 
     def read_pixels(self, index: int) -> Pixels:
         """A damaged thumbnail must not end a turn, so its source file replaces it."""
@@ -211,7 +212,7 @@ def _create_index(
         else:
             photos[key] = files[0]
             skipped_paths += [SkippedPath(file.path, SkipReason.DUPLICATE) for file in files[1:]]
-    originals = _find_similar_photos(cache, photos, tries_conversions)
+    originals = _find_similar_photos(cache, photos, is_contributed, tries_conversions)
     skipped_paths += [SkippedPath(photos.pop(key).path, SkipReason.SIMILAR) for key in originals]
     keys = {alias: originals.get(key, key) for alias, key in keys.items()}
     return PhotoIndex(
@@ -224,6 +225,7 @@ def _create_index(
         skipped_paths=sorted(skipped_paths),
         cache=cache,
         image_size=image_size,
+        is_contributed=is_contributed,
     )
 
 
@@ -235,7 +237,7 @@ def _find_ambiguous_photos(
     if len(set[int]().union(*labels.values())) < 2:
         return set()
     originals = _find_similar_photos(
-        cache, {key: copies[key][0]._replace(label=0) for key in labels}
+        cache, {key: copies[key][0]._replace(label=0) for key in labels}, is_contributed=True
     )
     for key, original in originals.items():
         labels[original] |= labels[key]
@@ -243,7 +245,10 @@ def _find_ambiguous_photos(
 
 
 def _find_similar_photos(
-    cache: ThumbnailCache, photos: Mapping[_PhotoKey, PhotoFile], tries_conversions: bool = True
+    cache: ThumbnailCache,
+    photos: Mapping[_PhotoKey, PhotoFile],
+    is_contributed: bool,
+    tries_conversions: bool = True,
 ) -> dict[_PhotoKey, _PhotoKey]:
     """Map copies to originals within each class."""
     signatures, originals = cache.read_signatures(), {}
@@ -257,9 +262,8 @@ def _find_similar_photos(
             or compute_signature(decode_thumbnail(cache.read_thumbnail(photo_hash)))
             for photo_hash, _ in keys
         ]
-        for key, index in zip(
-            keys, find_originals(class_signatures, tries_conversions), strict=True
-        ):
+        indices = find_originals(class_signatures, tries_conversions, is_contributed=is_contributed)
+        for key, index in zip(keys, indices, strict=True):
             if keys[index] != key:
                 originals[key] = keys[index]
     return originals

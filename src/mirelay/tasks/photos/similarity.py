@@ -15,6 +15,9 @@ SIGNATURE_BYTES = 3 * _GRID_SIDE**2
 _MAX_RMS_DIFFERENCE = 3.0
 _MAX_CELL_DIFFERENCE = 12
 _MAX_CONTRAST_SHARE = 0.12  # Distinct photos with little contrast differ little.
+# JPEG's rounding does not shrink with the contrast. A ledger commits to the operator's selection of
+# photos, so this applies only to a contributor's.
+_MIN_CONTRIBUTED_RMS_LIMIT = 1.0
 
 
 def compute_signature(pixels: Pixels) -> bytes:
@@ -22,7 +25,9 @@ def compute_signature(pixels: Pixels) -> bytes:
     return Image.fromarray(pixels).resize((_GRID_SIDE, _GRID_SIDE), Image.Resampling.BOX).tobytes()
 
 
-def find_originals(signatures: Sequence[bytes], tries_conversions: bool = True) -> list[int]:
+def find_originals(
+    signatures: Sequence[bytes], tries_conversions: bool = True, *, is_contributed: bool = False
+) -> list[int]:
     """Return for each signature the index of the first original that it matches, or its own.
 
     A copy is never an original, so a slowly changing sequence does not collapse into one photo.
@@ -55,6 +60,7 @@ def find_originals(signatures: Sequence[bytes], tries_conversions: bool = True) 
         candidates = candidates[(candidates > index) & (originals[candidates] == candidates)]
         if len(candidates):
             limit = min(_MAX_RMS_DIFFERENCE, _MAX_CONTRAST_SHARE * cells[index].std(axis=0).mean())
+            limit = max(limit, _MIN_CONTRIBUTED_RMS_LIMIT) if is_contributed else limit
             errors = np.abs(cells[candidates, None].astype(np.int32) - variants[index])
             is_copy = np.square(errors).mean(axis=(2, 3)) <= limit**2
             is_copy &= errors.max(axis=(2, 3)) <= _MAX_CELL_DIFFERENCE
