@@ -90,7 +90,7 @@ async def test_periodic_scan_starts_no_reload_during_a_turn(network, writer):
     assert is_scanning.is_set() and load_counts == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F666: no estimate has one reload")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F666: examples without files reload")
 async def test_single_change_before_a_turn_costs_no_fee(network, writer, monkeypatch):
     timeout_ms = 62_000
     values = {"turn_timeout_ms": timeout_ms, "window_ms": timeout_ms}

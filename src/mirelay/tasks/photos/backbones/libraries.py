@@ -1,7 +1,7 @@
 """One interface to timm and transformers. Each is imported on first use."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -46,6 +46,9 @@ class _Timm:
             **arguments, pretrained=True, num_classes=len(options.class_names)
         )
         defaults, model_args = model.pretrained_cfg, timm.models.get_model_args(model)
+        is_partly_frozen = options.lora_rank or options.trainable_modules != ("*",)
+        if is_partly_frozen and defaults.get("num_classes") != len(options.class_names):
+            _clear_additional_heads(model, defaults.get("classifier"))
         return PretrainedModel(
             model,
             {"architecture": defaults["architecture"], "model_args": model_args},
@@ -83,6 +86,14 @@ class _Timm:
                 "crop_pct": 1.0,
             },
         )
+
+
+def _clear_additional_heads(model: nn.Module, names: str | Sequence[str] | None) -> None:
+    """A distilled model averages two new heads. Only the last one is always trained."""
+    additional_names = () if names is None or isinstance(names, str) else names[:-1]
+    for name, parameter in model.named_parameters():
+        if name.rpartition(".")[0] in additional_names:
+            nn.init.zeros_(parameter)
 
 
 class _Transformers:
