@@ -11,6 +11,7 @@ Nothing was committed for the remaining 98 s of the download, beside two current
 
 **Rejected.** Forbidding its campaign, since it may have the only newest log. Stepping down without a successor, which would repeat elections while all replicas replay.
 
-**Cost.** That failover takes 1 s and one election longer than an ordinary one. Under rules version 1, which has no handovers, the bug remains until `activate-rules`.
+**Cost.** That failover takes 1 s and one election longer than an ordinary one. Rules version 1 has no handovers, so the first start after an upgrade from 0.1.0 waits for its leader's replay. That leader's first entries activate version 2.
 
 **Tests.** `test_leader_that_cannot_serve_*` in `tests/replica/test_handover.py`. Five of the six cases fail without the fix, and the sixth checks that a leader without a successor stays.
+The reproduction `replaying_leader_stops_ledger` passes too.

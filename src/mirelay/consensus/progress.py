@@ -42,6 +42,7 @@ class Progress:
         self._window: deque[_Batch] = deque()
         self._retry_interval_ms = retry_interval_ms
         self._expedited_ms = 0
+        self._gap_retry_ms = 0  # A gap counts if its reply answers a request of this time or later.
         self._backoff_factor = 1
 
     @property
@@ -85,17 +86,19 @@ class Progress:
             self._is_probing = False
             self._backoff_factor = 1
         if reply.rejection and reply.rejection.previous_index > reply.matched_index:
-            self._handle_rejection(reply.rejection, log)
+            self._handle_rejection(reply.rejection, log, reply.request_sent_ms)
         if self._is_batch_overdue(reply.ordered_sent_ms or reply.request_sent_ms):
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._rewind_window()
 
-    def _handle_rejection(self, rejection: Rejection, log: BufferedLog) -> None:
+    def _handle_rejection(self, rejection: Rejection, log: BufferedLog, answered_ms: int) -> None:
         if rejection.previous_index == self._resume_index - 1:
             self._resume_index = log.find_last_index(rejection.hint_index, rejection.hint_term) + 1
             self._backoff_factor = 1
             self._rewind_window()
-        elif not self._is_probing:
+        elif not self._is_probing and answered_ms >= self._gap_retry_ms:
+            # Each reordered batch reports a gap, and each rewind sends a whole window again.
+            self._gap_retry_ms = answered_ms + self._retry_interval_ms
             self._rewind_window()
 
     def _is_batch_overdue(self, answered_ms: int) -> bool:
