@@ -9,8 +9,10 @@ from mirelay.cli.sessions import Session
 from mirelay.contributor.host import NoPendingTurnError
 from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
-from tests.contributor.network import run_in_background, write_dataset
-from tests.contributor.scripted import HeldTraining
+from mirelay.protocol.commands import JoinQueue
+from mirelay.protocol.errors import ErrorCode, RequestError
+from tests.contributor.network import run_in_background, run_network, write_dataset
+from tests.contributor.scripted import HeldTraining, ScriptedContributor
 from tests.support.commands import run_mirelay_process
 
 
@@ -42,3 +44,36 @@ async def test_turn_that_ends_before_the_first_poll_gives_no_unchecked_ticket(ne
         with pytest.raises(NoPendingTurnError):
             await session.take_turns(1, None, allow_battery=True, as_json=True)
     assert (await network.get_account(state)).ticket is None
+
+
+async def test_own_limit_applies_to_a_ticket_that_has_a_lower_one(tmp_path):
+    class OverruledContributor(ScriptedContributor):
+        async def _request_ticket(self):
+            await self.client.submit_request(self.key, JoinQueue(400))
+            await network.operator.change_parameters({"deposit": "800"}, "A higher deposit")
+            return True
+
+    async with run_network(tmp_path, window_ms=60_000) as network:
+        state = await network.create_account()
+        (turn,) = await network.contribute(state, None, OverruledContributor, max_deposit=800)
+    assert (turn.deposit, turn.version) == (800, 1)
+
+
+async def test_displaced_device_restores_its_limit_before_it_announces_weights(network):
+    announced_limits = []
+
+    class DisplacedContributor(ScriptedContributor):
+        was_displaced = False
+
+        async def send_poll(self):
+            if self.core.needs_heartbeats:
+                if not self.was_displaced:
+                    self.was_displaced = True
+                    await self.client.submit_request(self.key, JoinQueue(800))
+                    raise RequestError(ErrorCode.ACCOUNT_IN_USE, "Another device is online.")
+                announced_limits.append((await network.get_account(state)).max_deposit)
+            return await super().send_poll()
+
+    state = await network.create_account()
+    await network.contribute(state, None, DisplacedContributor, max_deposit=400)
+    assert set(announced_limits) == {400}

@@ -228,6 +228,9 @@ class ContributorCore:
                 _logger.warning("%s This device waits until that one stops.", error.body.message)
             self._is_account_in_use, self._known_turn_ids = True, None
             self._refusal_ms = now_ms
+            if self.turn is None:  # The other device may record a higher `max_deposit`.
+                self._running.cancel_effects(effects.PrepareTraining)
+                self._is_prepared = False
             return
         self._stale_count += 1
         if self._stale_count >= _MAX_STALE_COUNT:
@@ -274,7 +277,8 @@ class ContributorCore:
         elif reply.state is QueueState.IDLE and reply is not self._idle_reply:
             start_effect(effects.RequestTicket())
         elif not self._is_prepared and (
-            self._is_called or (machine is not None and machine.phase is Phase.TRAINING)
+            (self._is_called and not self._is_account_in_use)
+            or (machine is not None and machine.phase is Phase.TRAINING)
         ):
             start_effect(effects.PrepareTraining())
         for turn_id, window_end_ms in self._window_ends_ms.items():

@@ -252,7 +252,12 @@ class Contributor(Worker):
                 if must_find_turn and error.code is ErrorCode.ACCOUNT_IN_USE:
                     raise NoPendingTurnError from error
                 is_uncovered = error.code is ErrorCode.INSUFFICIENT_FUNDS
-                if not (is_uncovered and await can_cover_deposit(self.client, self.key)):
+                if error.code is ErrorCode.DEPOSIT_NOT_AGREED:
+                    if (await self.client.get_parameters()).deposit > self._max_deposit:
+                        raise
+                    # Another machine of the account has recorded a lower limit.
+                    await agree_to_deposit(self.client, self.key, self._max_deposit)
+                elif not (is_uncovered and await can_cover_deposit(self.client, self.key)):
                     raise
             await asyncio.sleep(_REFUND_CHECK_INTERVAL_S)
 

@@ -5,7 +5,6 @@ Importing this module imports torch.
 
 import math
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +21,7 @@ from mirelay.validation.output_cache import (
     OutputCache,
     select_evaluation_indices,
 )
+from mirelay.validator.secret_data import repack_secret_data
 from mirelay.weights.model_weights import Weights
 
 
@@ -89,12 +89,8 @@ def _load_secret(
 def _repack_secret(
     task: Task, source: Path, pack_path: Path, error: ValueError, expected_hash: str | None
 ) -> CheckedSecret:
-    """An earlier release selected other files of a directory, which may have `expected_hash`."""
-    for name in ("pack_format2_dataset", "pack_format1_dataset"):
-        if expected_hash and source.is_dir() and (write_pack := getattr(task, name, None)):
-            with suppress(ValueError):  # That selection is empty, or has another hash.
-                write_pack(source, pack_path)
-                return _load_secret(task, pack_path, expected_hash)
+    if expected_hash and (dataset := repack_secret_data(task, source, pack_path, expected_hash)):
+        return CheckedSecret(dataset, expected_hash)
     raise error
 
 

@@ -1,6 +1,8 @@
 """Finds the secret dataset that the ledger commits to. This module does not import torch."""
 
 import glob
+import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 from mirelay.protocol.config_files import ConfigError
@@ -18,6 +20,19 @@ def has_rotated_data(configured_path: Path) -> bool:
     )
 
 
+def repack_secret_data(
+    task: Task, source: Path, pack_path: Path, expected_hash: str
+) -> Dataset | None:
+    """An earlier release selected other files of a directory, which may have `expected_hash`."""
+    for name in ("pack_format2_dataset", "pack_format1_dataset"):
+        if source.is_dir() and (write_pack := getattr(task, name, None)):
+            with suppress(ValueError):  # That selection is empty or invalid.
+                write_pack(source, pack_path)
+                if (dataset := task.load_dataset(pack_path)).compute_fingerprint() == expected_hash:
+                    return dataset
+    return None
+
+
 def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -> Dataset:
     """Return the dataset with that hash, or raise `ConfigError` with the path that it needs."""
     rotated_path = get_rotated_path(configured_path, secret_data_hash)
@@ -33,6 +48,9 @@ def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -
         if fingerprint == secret_data_hash:
             return dataset
         problem = f"has hash {fingerprint}"
+    with suppress(OSError), tempfile.TemporaryDirectory() as name:
+        if repacked := repack_secret_data(task, path, Path(name, "pack"), secret_data_hash):
+            return repacked
     raise ConfigError(
         f"secret_data {path} {problem}, but the ledger commits to {secret_data_hash}. "
         f"Copy that dataset to {rotated_path}. If a restore has lost a rotation, repeat it instead."

@@ -172,3 +172,10 @@ async def test_mutated_requests_get_no_server_error(start_network):
         await asyncio.gather(*map(send_mutation, batch))
     assert {200, 400, 404} <= statuses
     assert 500 not in statuses
+
+
+async def test_cookies_of_other_applications_may_fill_the_total_header_size(start_network):
+    (endpoint,) = (await start_network()).endpoints
+    for size_bytes, expected in [(15_000, "ok"), (17_000, "malformed_request")]:
+        request = format_request("GET", "/v1/overview", headers={"Cookie": "a=" + "b" * size_bytes})
+        assert (await endpoint.exchange(request)).outcome == expected

@@ -23,7 +23,7 @@ class RequestParser(HttpRequestParser):
             asyncio.get_running_loop(),
             READ_BUFFER_BYTES,
             max_line_size=MAX_HEADER_BYTES,
-            max_field_size=MAX_HEADER_BYTES,
+            max_field_size=MAX_TOTAL_HEADER_BYTES,  # `_check_head` limits all but `Cookie`.
             max_headers=MAX_HEADER_COUNT,
             payload_exception=web.RequestPayloadError,
             auto_decompress=False,  # A compressed body is then just a malformed one.
@@ -49,6 +49,10 @@ class RequestParser(HttpRequestParser):
 def _check_head(message: RawRequestMessage) -> None:
     size_bytes = sum(len(name) + len(value) for name, value in message.raw_headers)
     _check_header_size(size_bytes, MAX_TOTAL_HEADER_BYTES)
+    for name, value in message.raw_headers:
+        # A browser joins the cookies of every port of the host in one header.
+        if len(name) + len(value) > MAX_HEADER_BYTES and name.lower() != b"cookie":
+            raise BadHttpMessage(f"A header other than Cookie exceeds {MAX_HEADER_BYTES} bytes.")
     try:
         # aiohttp decodes these only where it handles no error.
         _ = message.url.host, message.url.port

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
-from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, scan_text_files
+from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, SecretFilter, scan_text_files
+from mirelay.tasks.text.secrets import has_format2_secret, has_secret
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
@@ -65,14 +66,19 @@ def load_text(path: Path, sequence_length: int) -> TextDataset:
 
 def load_unfiltered_text(directory: Path, sequence_length: int) -> TextDataset:
     """Also read hidden files and keys, as the release did to whose hash a ledger may commit."""
-    return _read_directory(directory, sequence_length, skips_keys=False)
+    return _read_directory(directory, sequence_length, secret_filter=None)
+
+
+def load_format2_text(directory: Path, sequence_length: int) -> TextDataset:
+    """Like `load_unfiltered_text`, for the versions that recognized fewer key formats."""
+    return _read_directory(directory, sequence_length, has_format2_secret)
 
 
 def _read_directory(
-    directory: Path, sequence_length: int, *, skips_keys: bool = True
+    directory: Path, sequence_length: int, secret_filter: SecretFilter = has_secret
 ) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
-    scan = scan_text_files(directory, skips_keys=skips_keys)
+    scan = scan_text_files(directory, secret_filter)
     sequences: list[Sequences] = []
     sources: list[Indices] = []
     file_stamps: list[int] = []

@@ -1,48 +1,38 @@
 """Selects the text files of a directory. This module does not import torch."""
 
 import os
-import re
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeAlias
 
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.photos.scanning import Scan, SkippedPath, scan_directory
+from mirelay.tasks.text.secrets import has_secret
 
 TEXT_SUFFIXES = (".txt", ".md", ".rst")
 MAX_TEXT_BYTES = 256 << 20
 
-# As in `key restore`, only letters and digits count, so wrapping, quoting and case hide nothing.
-_SEPARATORS = bytes(value for value in range(256) if not bytes([value]).isalnum())
-# A key backup, a voucher, a key file, and a key in PEM.
-_SECRET_PATTERNS = [
-    re.compile(pattern)
-    for pattern in (
-        rb"BEGINMIRELAYKEY",
-        rb"MIRELAYVOUCHER\dEYJ",
-        rb"SEED[0-9A-F]{64}",
-        rb"BEGIN(RSA|DSA|EC|PGP|OPENSSH|ENCRYPTED)?PRIVATEKEY",
-    )
-]
+SecretFilter: TypeAlias = Callable[[bytes], bool] | None  # None selects the files of format 1.
 
 
-def scan_text_files(directory: Path, *, skips_keys: bool = True) -> Scan:
-    files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=not skips_keys)
+def scan_text_files(directory: Path, secret_filter: SecretFilter = has_secret) -> Scan:
+    files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=secret_filter is None)
     scan = Scan([], skipped_paths)
     for file in files:
-        reason = _find_exclusion(directory / os.fsdecode(file.path))
-        if reason and (skips_keys or reason is not SkipReason.SECRET):
+        if reason := _find_exclusion(directory / os.fsdecode(file.path), secret_filter):
             scan.skipped_paths.append(SkippedPath(file.path, reason))
         else:
             scan.files.append(file)
     return scan
 
 
-def _find_exclusion(path: Path) -> SkipReason | None:
+def _find_exclusion(path: Path, secret_filter: SecretFilter) -> SkipReason | None:
     if path.suffix.lower() not in TEXT_SUFFIXES:
         return SkipReason.NOT_TEXT
     try:
         with path.open("rb") as file:
             size_bytes = min(os.fstat(file.fileno()).st_size, MAX_TEXT_BYTES)
-            text = file.read(size_bytes).translate(None, _SEPARATORS).upper()
+            content = file.read(size_bytes)
     except OSError:
         return SkipReason.UNREADABLE
-    return SkipReason.SECRET if any(item.search(text) for item in _SECRET_PATTERNS) else None
+    return SkipReason.SECRET if secret_filter and secret_filter(content) else None

@@ -12,7 +12,12 @@ from torch.nn import functional
 
 from mirelay.tasks.photos.models import Block
 from mirelay.tasks.task import Batch, TrainingRecipe, parse_options
-from mirelay.tasks.text.dataset import TextDataset, load_text, load_unfiltered_text
+from mirelay.tasks.text.dataset import (
+    TextDataset,
+    load_format2_text,
+    load_text,
+    load_unfiltered_text,
+)
 
 _BYTE_VALUE_COUNT = 256
 _START_BYTE = 0xFF  # UTF-8 never contains it.
@@ -99,6 +104,9 @@ class NextByteTask:
 
     def pack_format1_dataset(self, source: Path, destination: Path) -> None:
         load_unfiltered_text(source, self._options.sequence_length).write_pack(destination)
+
+    def pack_format2_dataset(self, source: Path, destination: Path) -> None:
+        load_format2_text(source, self._options.sequence_length).write_pack(destination)
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return _compute_cross_entropy(model(batch["sequences"]), batch["sequences"])

@@ -1,0 +1,95 @@
+"""Text files with a private key are skipped. Every key here is derived from constant bytes."""
+
+import base64
+import json
+
+import pytest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+
+from mirelay.operator.secret_check import stage_committed_secret
+from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.photos.decoding import SkipReason
+from mirelay.tasks.registry import load_task
+from mirelay.tasks.text.dataset import load_unfiltered_text
+from mirelay.tasks.text.files import scan_text_files
+from mirelay.validator.secret_data import load_secret_data
+
+
+def encode_base64(content):
+    return base64.b64encode(content).decode()
+
+
+def encode_der(key, key_format=serialization.PrivateFormat.PKCS8):
+    encryption = serialization.NoEncryption()
+    return encode_base64(key.private_bytes(serialization.Encoding.DER, key_format, encryption))
+
+
+SEED = bytes(range(32))
+BODY = encode_base64(SEED)
+EC_KEY = ec.derive_private_key(12345, ec.SECP256R1())
+PEM = f"-----BEGIN PRIVATE KEY-----\n{BODY}\n"
+JWK = json.dumps({"d": BODY[:-1], "crv": "Ed25519", "kty": "OKP"})
+KEYS = {
+    **{
+        label: f"-----BEGIN {label}-----\n{BODY}"
+        for label in ("PGP PRIVATE KEY BLOCK", "PGP SECRET KEY BLOCK", "SIGSTORE PRIVATE KEY")
+    },
+    **{
+        f"kubeconfig {offset}": "client-key-data: " + encode_base64(b"\n" * offset + PEM.encode())
+        for offset in range(3)
+    },
+    "SSH2": f"---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----\n{BODY}",
+    "OpenVPN": f"-----BEGIN OpenVPN Static key V1-----\n{SEED.hex()}",
+    "PuTTY": f"PuTTY-User-Key-File-3: ssh-ed25519\nEncryption: none\nPrivate-Lines: 1\n{BODY}",
+    "age": "AGE-SECRET-KEY-1" + "Q7" * 29,
+    "JWK": JWK,
+    "JWK in JSON": json.dumps({"key": JWK}),
+    "PEM in JSON": json.dumps({"key": PEM}),
+    "WireGuard": f"[Interface]\nPrivateKey = {BODY}",
+    "hexadecimal": f"PRIVATE_KEY=0x{SEED.hex()}",
+    "minisign": encode_base64(b"EdScB2" + 4 * SEED),
+    "unencrypted minisign": encode_base64(b"Ed\0\0B2" + 4 * SEED),
+    "signify": encode_base64(b"EdBK\0\0\0\x2a" + 3 * SEED),
+    "OpenSSH body": encode_base64(b"openssh-key-v1\0" + SEED),
+    "PKCS 1 body": encode_base64(bytes.fromhex("308204a40201000282010100") + SEED),
+    "PKCS 8 body": encode_der(EC_KEY),
+    "SEC 1 body": encode_der(EC_KEY, serialization.PrivateFormat.TraditionalOpenSSL),
+    "Ed25519 body": encode_der(ed25519.Ed25519PrivateKey.from_private_bytes(SEED)),
+}
+ORDINARY_TEXTS = [
+    "Begin with a private key. To begin, the private key: keep it secret, as with any secret key.",
+    "An age identity starts with AGE-SECRET-KEY-1, and a PuTTY-User-Key-File has other headers.",
+    f"[Interface]\nPrivateKey = <your key>\n[Peer]\nPublicKey = {BODY}",
+    json.dumps({"kty": "OKP", "kid": BODY[:-1], "x": BODY[:-1]}),
+    f"-----BEGIN PUBLIC KEY-----\n{BODY}",
+    encode_base64(f"-----BEGIN CERTIFICATE-----\n{BODY}".encode()),
+    "untrusted comment: minisign public key\n" + encode_base64(b"Ed12345678" + SEED),
+]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16", "utf-16-be"])
+@pytest.mark.parametrize("name", KEYS)
+def test_file_with_a_key_is_skipped(tmp_path, name, encoding):
+    (tmp_path / "notes.txt").write_text("Some prose.\n" * 100_000 + KEYS[name], encoding)
+    assert [item.reason for item in scan_text_files(tmp_path).skipped_paths] == [SkipReason.SECRET]
+
+
+@pytest.mark.parametrize("text", ORDINARY_TEXTS)
+def test_prose_and_public_keys_are_usable(tmp_path, text):
+    (tmp_path / "notes.txt").write_text(text)
+    assert len(scan_text_files(tmp_path).files) == 1
+
+
+def test_secret_directory_keeps_the_hash_of_the_earlier_patterns(tmp_path):
+    task, source = load_task("next-byte", {}), tmp_path / "secret"
+    source.mkdir()
+    (source / "essay.txt").write_text("a" * 64)
+    (source / "age.txt").write_text(KEYS["age"])
+    expected = load_unfiltered_text(source, 64).compute_fingerprint()
+    (source / "pem.txt").write_text(PEM)
+    assert len(task.load_dataset(source)) == 1
+    for path in (source, stage_committed_secret(task, source, tmp_path, expected)):
+        assert load_secret_data(task, path, expected).compute_fingerprint() == expected
+    with pytest.raises(ConfigError, match="but the ledger commits to"):
+        load_secret_data(task, source, "0" * 64)
