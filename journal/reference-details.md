@@ -197,7 +197,7 @@ batches.
 
 | Class | A connection that | Gets |
 |---|---|---|
-| Priority | Carried a valid poll, upload or priority token of a called or assigned account in the last 60 s | Its account's quotas instead of its address's, no totals for long polls and downloads, and no eviction. The newest 4 connections of the newest 16 accounts have it. |
+| Priority | Carried a valid poll, upload or priority token of a called or assigned account in the last 60 s | Its account's quotas instead of its address's, no totals for long polls and downloads, and no eviction. The newest 4 connections of 49 accounts have it: the newest ones, and in the main process first those with a turn. |
 | Turn | Offers the ALPN protocol `mirelay-turn/1` | Quotas apart from the rest of its address, and its own queues in the main process |
 | Draw | Offers `mirelay-draw/1` | Its own queues, and no shedding of its requests |
 | Default | Offers neither | The rest |

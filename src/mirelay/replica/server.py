@@ -6,6 +6,7 @@ import secrets
 import time
 from collections.abc import Coroutine, Iterator
 from contextlib import AsyncExitStack, aclosing, closing, contextmanager
+from functools import partial
 
 import aiohttp
 
@@ -116,7 +117,7 @@ async def run_replica(
         state_descriptor = stack.enter_context(create_state_file())
         pacer = map_shared_state(state_descriptor).pacer
         probes = DelayProbes(core.peers, quotas.downloads.count_operations)
-        connections = ConnectionTable(raise_file_descriptor_limit())
+        connections = ConnectionTable(raise_file_descriptor_limit(), partial(_has_turn, core))
         workers = WorkerPool(config, connections, runtime, state_descriptor)
         public_app, internal_app = create_applications(
             config, runtime, blobs, repair, checkpoint_manager, files, quotas, pacer, session
@@ -170,6 +171,10 @@ def _open_state_snapshots(
         # Without a snapshot, the next start verifies the whole log, and salvages it if necessary.
         remove_snapshot(directory.state_snapshot_path)
         raise
+
+
+def _has_turn(core: ReplicaCore, account_id: str) -> bool:
+    return core.is_serving and core.get_ledger().state.find_pending_turn(account_id) is not None
 
 
 def _create_core(

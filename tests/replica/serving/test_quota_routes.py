@@ -194,3 +194,27 @@ async def test_resending_a_pending_request_needs_no_quota(network, monkeypatch, 
     monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It never commits.
     outcomes = [(await network.endpoints[0].exchange(request)).outcome for _ in range(3)]
     assert outcomes == ["outcome_unknown"] * 3
+
+
+async def test_holder_keeps_priority_beside_any_number_of_calls(network):
+    endpoint = Endpoint(network.invite.urls[0], network.invite.ca_pem, TrafficClass.TURN)
+    holder = await network.add_contributor()
+    await holder.start_turn()
+    await holder.stop_polling()
+    network.quotas.downloads = ConcurrencyLimit("downloads", per_key=1, total=0)
+    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    key, time_ms = load_key(config.signing_key_file), holder.reply.time_ms
+    download = format_request("GET", "/v1/versions/0/weights")
+
+    async def prove_priority(connection, account_id):
+        token = create_token(key, network.invite.network_id, account_id, time_ms)
+        request = format_request("GET", "/v1/head", headers={api.PRIORITY_HEADER: token})
+        assert (await connection.exchange(request)).outcome == "ok"
+
+    with contextlib.ExitStack() as stack:
+        connections = []
+        for account_id in (holder.key.public_key, *(f"{index:064x}" for index in range(128))):
+            connections.append(stack.enter_context(await endpoint.connect()))
+            await prove_priority(connections[-1], account_id)
+        outcomes = [(await connections[index].exchange(download)).outcome for index in (0, 1, -1)]
+    assert outcomes == ["ok", "overloaded", "ok"]

@@ -8,7 +8,7 @@ import ssl
 import time
 from asyncio.sslproto import SSLProtocol
 from collections import OrderedDict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import cast
@@ -25,7 +25,7 @@ IDLE_TIMEOUT_S = 30.0
 _SHED_INTERVAL = 8  # One of this many late reads is shed.
 MAX_PRIORITY_CONNECTIONS_PER_ACCOUNT = 4
 PRIORITY_TIMEOUT_S = 60.0  # From the last request that proved a call or a turn.
-_MAX_PRIORITY_ACCOUNTS = 3 * MAX_PIPELINE_DEPTH + 1  # Every turn and every call.
+_MAX_PRIORITY_ACCOUNTS = 3 * MAX_PIPELINE_DEPTH + 1  # Every turn and every unskipped call.
 _PRIORITY_READ_BYTES = 256 * 1024
 _SWEEP_INTERVAL_S = 1.0
 _SWEEP_BATCH_LENGTH = 16
@@ -168,7 +168,11 @@ class Connection(SSLProtocol):
 class ConnectionTable:
     """A full table evicts instead of refusing, so that idle connections cannot lock anyone out."""
 
-    def __init__(self, capacity: int) -> None:
+    def __init__(
+        self, capacity: int, has_turn: Callable[[str], bool] = lambda account_id: False
+    ) -> None:
+        """No other account displaces the priority of one for which `has_turn` is true."""
+        self._has_turn = has_turn
         self.queues = TrafficQueues()
         self.read_buffer = memoryview(bytearray(_PRIORITY_READ_BYTES))
         self.connection_count = 0
@@ -210,7 +214,8 @@ class ConnectionTable:
         connection.account_id = account_id
         self._priority_connections[account_id] = connections
         if len(self._priority_connections) > _MAX_PRIORITY_ACCOUNTS:
-            self._priority_connections.popitem(last=False)
+            candidates = itertools.filterfalse(self._has_turn, self._priority_connections)
+            del self._priority_connections[next(candidates, account_id)]
 
     async def close_expired_connections(self) -> None:
         """Run until cancelled, and then close every connection."""
