@@ -13,6 +13,7 @@ or without the option. This also covers the rollback of a single replica, which 
 
 **Not fixable.** Without any file, a false confirmation and a true one give the command identical inputs. Only the payment system
 knows. The first row of each account keeps its `payment_id`, so that system can refuse it.
+`tests/end_to_end/test_restore_limits.py::test_false_confirmation_repeats_no_payment` is expected to fail.
 
 **Cost.** One read of the output file.
 

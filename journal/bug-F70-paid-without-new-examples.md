@@ -27,4 +27,7 @@ Three rules that use the mean of the last 8 versions' weights were replayed on s
 
 None was kept. Each takes honest pay, and leaves the two cheats that earn most profitable. Obfuscated reuse lowers the export's loss as honest turns do, so no measure of benefit can find it.
 
-**Test.** `tests/validation/test_incentives.py::test_delta_without_new_examples_earns_nothing` is expected to fail.
+**Padded copies.** On two chains of the tests' classifier, the gate refused 72 of 72 scaled copies of surviving deltas. Padded with a shift of all logits, 39 of 72 passed, with rescaled
+hidden units 41, and with noise in the weights of dead units 37. None earned more than the minimum of 2 credits.
+
+**Tests.** `tests/validation/test_incentives.py::test_delta_without_new_examples_earns_nothing` and `test_padded_copies.py::test_padded_copy_is_refused` are expected to fail.

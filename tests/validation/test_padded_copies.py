@@ -1,0 +1,48 @@
+"""Deltas with directions that change no prediction: scaled units, and a shift of all logits."""
+
+import numpy as np
+import pytest
+
+from mirelay.validation.self_check import run_self_check
+from mirelay.weights.segment import encode_turn
+from tests.validation.growing_chain import GrowingChain
+from tests.validation.offline_chain import BITS_PER_PARAMETER
+
+
+@pytest.fixture(scope="module")
+def padded_copy_results():
+    chain, generator, results = GrowingChain(16), np.random.default_rng(0), []
+    head = chain.versions[-1]
+    for lag in range(1, 13):
+        delta = chain.versions[-lag].parameters - chain.versions[-lag - 1].parameters
+        shifted = head.copy()
+        weight = shifted.get_tensors()["2.weight"]
+        weight += generator.normal(size=weight.shape[1]).astype(np.float32)
+        padding = shifted.parameters - head.parameters
+        padding *= np.linalg.norm(delta) / np.linalg.norm(padding)
+        results.append(chain.submit_delta(0.2 * delta + 0.6 * padding, is_probe=True))
+    return results
+
+
+def test_padded_copy_earns_at_most_the_minimum(padded_copy_results):
+    assert max(result.credits for result in padded_copy_results) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F70: padding lowers the cosine")
+def test_padded_copy_is_refused(padded_copy_results):
+    assert "accepted" not in {result.outcome for result in padded_copy_results}
+
+
+@pytest.mark.parametrize("factor", [0, 0.5, 0.9, 1.3, 2, 10])
+def test_gate_rejects_no_scaled_tensor_that_passes_the_self_check(any_chain, factor):
+    chain, trained, findings = any_chain, any_chain.train_child(), []
+    for name, tensor in trained.get_tensors().items():
+        if name in trained.frozen or tensor.dtype.kind != "f":
+            continue
+        child = trained.copy()
+        child.get_tensors()[name][: len(tensor) // 2] *= factor
+        _, child = encode_turn(chain.head, "0" * 64, 1, child, BITS_PER_PARAMETER)
+        findings.append(finding := chain.check_child(child))
+        if finding and finding.is_exact:
+            assert run_self_check(chain.calibration, chain.head, child) is not None
+    assert factor not in (0, 10) or any(item and item.is_exact for item in findings)
