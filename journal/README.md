@@ -9,6 +9,7 @@ describes the code of its time. [docs/](../docs) describes the present, and has 
 Each `bug-F*.md` file has one bug: who found it, how it showed, its cause, the fix, what failed on the way, the cost, and its test.
 Numbers below 200 were found in commit 6b06b76, and the others during or after their fixes. The [known issues](../README.md#known-issues)
 list the open ones. [Fault schedules](fault-schedules.md) describes what the simulators had missed, and [the final runs](final-runs.md) has each long test's results.
+[Suspected bugs](suspected-bugs.md) has the outcome of each suspicion, contradiction in the manual and weakened check.
 
 ## Ledger and replicas
 
