@@ -89,6 +89,17 @@ class PayoutBook:
         book._paid_totals = self._paid_totals.copy()
         return book
 
+    def sort_payments(self, payments: list[Payment]) -> list[Payment]:
+        """Return the exported order, or `payments` if their ids do not continue the paid totals."""
+        payments_by_id = {payment.payment_id: payment for payment in payments}
+        sorted_payments = []
+        for account_id in sorted({payment.account_id for payment in payments}):
+            offset = self._paid_totals[account_id]
+            while payment := payments_by_id.pop(self._compute_payment_id(account_id, offset), None):
+                sorted_payments.append(payment)
+                offset += payment.amount
+        return sorted_payments if len(sorted_payments) == len(payments) else payments
+
     def is_next_batch(self, payments: Sequence[Payment]) -> bool:
         """Whether `payments` exist, and their ids continue the paid totals of this network."""
         amounts: Counter[str] = Counter()
@@ -189,7 +200,7 @@ class _Exporter:
         """Check every file before any is recorded: later ids can reveal an edited earlier file."""
         book, current = book.copy_paid_totals(), first_number
         batches: dict[int, list[Payment]] = {}
-        while (payments := self._load_payments(current)) is not None:
+        while (payments := self._load_payments(book, current)) is not None:
             self._require_next_batch(book, current, payments, batches)
             self._require_stored_hash(current, payments)
             book.record_payments(payments)
@@ -208,7 +219,7 @@ class _Exporter:
 
     def _recover_payments(self, book: PayoutBook, batch: PayoutBatch) -> list[Payment]:
         payments = book.list_due_payments(batch.withdrawal_count)
-        archived = self._load_payments(batch.number)
+        archived = self._load_payments(book, batch.number)
         payments = payments if archived is None else archived
         if compute_file_hash(batch.number, payments) == batch.file_hash:
             return payments
@@ -320,9 +331,10 @@ class _Exporter:
         if origin is PayoutOrigin.CONFIRMED:
             hold_path.unlink(missing_ok=True)
 
-    def _load_payments(self, number: int) -> list[Payment] | None:
-        path = self._get_path(number)
-        return decode_payments(number, path.read_bytes(), path) if path.exists() else None
+    def _load_payments(self, book: PayoutBook, number: int) -> list[Payment] | None:
+        if not (path := self._get_path(number)).exists():
+            return None
+        return book.sort_payments(decode_payments(number, path.read_bytes(), path))
 
     def _load_hash(self, number: int) -> bytes | None:
         path = self._get_hash_path(number)
