@@ -206,7 +206,8 @@ class Observer:
     async def export_payouts(self, *, check: bool = False) -> None:
         """`_batches` is the payment system, so `--confirm-unpaid` is always true."""
         command = ("network", "payouts", len(self._batches) + 1, "--json", "--confirm-unpaid")
-        exit_code, output = await self.network.run_command(*command, check=check)
+        options = [f"--paid-file=payouts-{index + 1}.csv" for index in range(len(self._batches))]
+        exit_code, output = await self.network.run_command(*command, *options, check=check)
         if not exit_code and (payments := json.loads(output)["payments"]):
             self._batches.append(payments)
 

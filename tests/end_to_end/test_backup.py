@@ -23,6 +23,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import DataLossError
 from mirelay.replica.server import run_replica
 from mirelay.storage.blobs import get_blob_path
+from tests.operator.test_payouts import write_paid_files
 from tests.support.commands import get_error_message, run_mirelay_json, run_mirelay_process
 from tests.support.faults import flip_bit
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network, list_events
@@ -58,7 +59,9 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     await network.pay_turn(holder)
     operator_copy = shutil.copytree(cluster.layout.operator_directory, tmp_path / "operator-copy")
     await holder.send_request(commands.WithdrawCredits(100, "payee"))
-    assert (await export_payouts(Operator.load(cluster.layout.directory), 1)).is_new
+    export = await export_payouts(Operator.load(cluster.layout.directory), 1)
+    assert export.is_new
+    (paid_path,) = write_paid_files(tmp_path, [export])
     await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
 
     for replica_id in range(3):
@@ -105,6 +108,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
         # With the file, the batch is recorded again, and the next one needs a confirmation.
         shutil.copytree(cluster.layout.operator_directory / "payouts", operator_copy / "payouts")
         arguments = ("payouts", 2, "-o", tmp_path / "batch.csv", "--directory", operator_copy)
+        arguments += ("--paid-file", paid_path)
         exit_code, output, _ = await run_mirelay_process("network", *arguments, "--confirm-unpaid")
         assert (exit_code, "1 payments, 130 credits" in output) == (0, True)
 

@@ -19,6 +19,7 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.protocol.vouchers import VoucherToken
+from tests.operator.test_payouts import write_paid_files
 from tests.support.commands import run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 
@@ -159,7 +160,7 @@ async def test_accepted_rollback_holds_payouts(
     node_directory = network.cluster.layout.get_node_directory(Role.REPLICA, 0)
     await copy_stopped_disk(network, node_directory, tmp_path / "old-disk")
     second = Operator.load(shutil.copytree(network.operator.directory, tmp_path / "second"))
-    await export_payouts(network.operator, 1)
+    paid_paths = write_paid_files(tmp_path, [await export_payouts(network.operator, 1)])
     if has_seen_batch:
         await second.fund_pool(1)
     await copy_stopped_disk(network, tmp_path / "old-disk", node_directory)
@@ -171,5 +172,6 @@ async def test_accepted_rollback_holds_payouts(
     shutil.copytree(network.operator.directory / "payouts", second.directory / "payouts")
     for number in (2, 3):  # One confirmation ends the hold.
         await commit_request(network, key, commands.WithdrawCredits(6, "payee"))
-        export = await export_payouts(second, number, is_confirmed_unpaid=number == 2)
+        options = {"is_confirmed_unpaid": True, "paid_paths": paid_paths} if number == 2 else {}
+        export = await export_payouts(second, number, **options)
         assert [payment.amount for payment in export.payments] == [6]

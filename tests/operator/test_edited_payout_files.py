@@ -9,7 +9,12 @@ from msgspec.structs import replace
 from mirelay.operator.payout_files import PayoutError, encode_payments
 from mirelay.operator.payouts import export_payouts
 from tests.ledger.driver import LedgerDriver
-from tests.operator.test_payouts import MockMachine, restore_ledger, withdraw_credits
+from tests.operator.test_payouts import (
+    MockMachine,
+    restore_ledger,
+    withdraw_credits,
+    write_paid_files,
+)
 
 
 async def lose_first_batch(exporter_directory):
@@ -92,12 +97,13 @@ async def test_later_files_are_checked_before_a_lost_batch_is_recorded(
     tmp_path, number, present_numbers, message
 ):
     driver = LedgerDriver.create_funded()
-    entry_count, payments = len(driver.entries), {}
+    entry_count, payments, paths = len(driver.entries), {}, []
     for current in (1, 2, 3):
         withdraw_credits(driver, 10)
         withdraw_credits(driver, 7)
         export = await export_payouts(MockMachine(driver, tmp_path / "exporter"), current)
         payments[current] = export.payments
+        paths += write_paid_files(tmp_path, [export])
     restore_ledger(driver, entry_count)
     withdraw_credits(driver, 60)
     machine = MockMachine(driver, tmp_path / "other")
@@ -112,7 +118,9 @@ async def test_later_files_are_checked_before_a_lost_batch_is_recorded(
         await export_payouts(machine, number)
     assert not driver.state.payout_batches
     write_files(payments)
-    export = await export_payouts(machine, 4, is_confirmed_unpaid=True, paid_total=51)
+    export = await export_payouts(
+        machine, 4, is_confirmed_unpaid=True, paid_paths=paths, paid_total=51
+    )
     (payment,) = export.payments
     assert payment.amount == 9
 

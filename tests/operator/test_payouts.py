@@ -80,6 +80,14 @@ def list_amounts(export):
     return [payment.amount for payment in export.payments]
 
 
+def write_paid_files(directory, exports):
+    """Return the paths of the payment system's copies of `exports`."""
+    paths = [directory / f"paid-{export.number}.csv" for export in exports]
+    for path, export in zip(paths, exports, strict=True):
+        path.write_bytes(encode_payments(export.number, export.payments))
+    return paths
+
+
 async def test_concurrent_and_repeated_exports_yield_one_batch(driver, machines):
     assert (await export_payouts(machines[0], 1)).payments == []
     withdraw_credits(driver, 5)
@@ -92,24 +100,27 @@ async def test_concurrent_and_repeated_exports_yield_one_batch(driver, machines)
     assert list_amounts(await export_payouts(machines[1], 2)) == [7]
 
 
-async def test_credits_that_a_restore_returned_are_not_paid_again(driver, machines):
+async def test_credits_that_a_restore_returned_are_not_paid_again(driver, machines, tmp_path):
     entry_count = len(driver.entries)
     withdraw_credits(driver, 100)
-    await export_payouts(machines[0], 1)
+    paths = write_paid_files(tmp_path, [await export_payouts(machines[0], 1)])
     restore_ledger(driver, entry_count)
     withdraw_credits(driver, 130)
     with pytest.raises(PayoutError, match="the ledger lacks batch 1"):
         await export_payouts(machines[1], 2)
-    assert list_amounts(await export_payouts(machines[0], 2, is_confirmed_unpaid=True)) == [30]
+    export = await export_payouts(machines[0], 2, is_confirmed_unpaid=True, paid_paths=paths)
+    assert list_amounts(export) == [30]
     with pytest.raises(PayoutError, match="exported before the ledger was restored"):
         await export_payouts(machines[1], 2)
 
 
-async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(driver, machines):
-    entry_count = len(driver.entries)
+async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(
+    driver, machines, tmp_path
+):
+    entry_count, paths = len(driver.entries), []
     for number in (1, 2):
         withdraw_credits(driver, 50)
-        await export_payouts(machines[0], number)
+        paths += write_paid_files(tmp_path, [await export_payouts(machines[0], number)])
     restore_ledger(driver, entry_count)
     withdraw_credits(driver, 130)
     archive_directory = machines[1].directory / "payouts"
@@ -120,7 +131,8 @@ async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(dr
         for path in machines[0].directory.glob(f"payouts/payouts-{number}.*"):
             shutil.copy(path, archive_directory)
         assert not (await export_payouts(machines[1], number)).is_new
-    assert list_amounts(await export_payouts(machines[1], 3, is_confirmed_unpaid=True)) == [30]
+    export = await export_payouts(machines[1], 3, is_confirmed_unpaid=True, paid_paths=paths)
+    assert list_amounts(export) == [30]
     withdraw_credits(driver, 7)
     assert list_amounts(await export_payouts(machines[0], 4)) == [7]
 
@@ -139,8 +151,9 @@ async def test_false_confirmation_after_a_restore_is_detected(driver, machines):
 
 @pytest.mark.parametrize("seed", range(20))
 async def test_random_histories_pay_each_account_its_highest_withdrawn_total(
-    driver, machines, seed
+    driver, machines, seed, tmp_path
 ):
+    paid_paths = []
     generator, first_count = random.Random(seed), len(driver.entries)
     paid_totals, highest_totals, payment_ids, number = Counter(), Counter(), [], 1
 
@@ -150,14 +163,18 @@ async def test_random_histories_pay_each_account_its_highest_withdrawn_total(
     async def pay_next_batch(machine):
         nonlocal number
         try:
-            payments = (await export_payouts(machine, number)).payments
+            export = await export_payouts(machine, number)
         except PayoutError:  # Its remedy: copy the files of the other machine, and confirm.
             for path in machine.directory.parent.glob("*/payouts/payouts-*"):
                 (machine.directory / "payouts").mkdir(parents=True, exist_ok=True)
                 (machine.directory / "payouts" / path.name).write_bytes(path.read_bytes())
-            payments = (await export_payouts(machine, number, is_confirmed_unpaid=True)).payments
-        number += bool(payments)
-        for payment in payments:
+            export = await export_payouts(
+                machine, number, is_confirmed_unpaid=True, paid_paths=paid_paths
+            )
+        if export.payments:
+            number += 1
+            paid_paths.extend(write_paid_files(tmp_path, [export]))
+        for payment in export.payments:
             paid_totals[payment.account_id] += payment.amount
             payment_ids.append(payment.payment_id)
 

@@ -34,6 +34,8 @@ from mirelay.storage.files import create_directory, write_file_atomically
 _ARCHIVE_DIRECTORY = "payouts"
 # A batch number, if that column still precedes it, and a `payment_id`.
 _PAYMENT_PATTERN = re.compile(rb"(\d{0,16})\W{0,3}(pay-[0-9a-f]{32})")
+# A `payment_id` and, after the `account_id`, its amount.
+_AMOUNT_PATTERN = re.compile(rb"(pay-[0-9a-f]{32})\W+[0-9a-f]{64}\W+(\d{1,20})")
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -80,8 +82,7 @@ class PayoutBook:
         return sorted(payments, key=lambda payment: payment.account_id)
 
     def record_payments(self, payments: Iterable[Payment]) -> None:
-        for payment in payments:
-            self._paid_totals[payment.account_id] += payment.amount
+        self._paid_totals.update(_sum_by_account(payments))
 
     def copy_paid_totals(self) -> "PayoutBook":
         """Return a book without withdrawals, which suffices for `is_next_batch`."""
@@ -119,28 +120,34 @@ async def export_payouts(
     number: int,
     *,
     is_confirmed_unpaid: bool = False,
+    paid_paths: Sequence[Path] = (),
     paid_total: int | None = None,
     output_path: Path | None = None,
 ) -> PayoutExport:
     """Return batch `number`, and record it if it is the next one. Repetitions return the same.
 
     The caller names the number, because only the payment system knows which batches it has had.
-    After the ledger may have lost entries, the first new batch needs `is_confirmed_unpaid`.
+    After the ledger may have lost entries, the first new batch needs `is_confirmed_unpaid`, and
+    `paid_paths`, the payment system's files of the batches directly before `number`, in order.
     Lost batches without a hash file need `paid_total`, their sum according to the payment system.
     `output_path` is only read: a file that the caller would overwrite can prove a lost batch.
     """
-    origin = PayoutOrigin.CONFIRMED if is_confirmed_unpaid else PayoutOrigin.NEW
+    if len(paid_paths) >= number:
+        raise PayoutError(
+            f"Got {len(paid_paths)} --paid-file, but {number - 1} batches precede batch {number}."
+        )
+    paths_by_number = dict(enumerate(paid_paths, number - len(paid_paths)))
     # Before the ledger is read, which then has the batch that a concurrent export wrote there.
-    output_ids = _load_payment_ids(output_path) if output_path else {}
+    rows = _load_rows(output_path) if output_path else []
     async with operator.connect() as client:
-        exporter = _Exporter(operator, client, paid_total, output_path, output_ids)
+        exporter = _Exporter(operator, client, paths_by_number, paid_total, output_path, rows)
         try:
-            return await exporter.export_batch(number, origin)
+            return await exporter.export_batch(number, is_confirmed_unpaid)
         except RequestError as error:
             if error.code is not ErrorCode.STATE_CONFLICT:
                 raise
             # Another machine has recorded that number in the meantime.
-            return await exporter.export_batch(number, origin)
+            return await exporter.export_batch(number, is_confirmed_unpaid)
 
 
 class _Exporter:
@@ -148,18 +155,21 @@ class _Exporter:
         self,
         operator: Operator,
         client: NetworkClient,
+        paid_paths: dict[int, Path],
         paid_total: int | None,
         output_path: Path | None,
-        output_ids: dict[str, int],
+        output_rows: list[bytes],
     ) -> None:
-        self._output_ids = output_ids
+        self._output_ids = _parse_payment_ids(output_rows)
+        self._output_amounts = _parse_amounts(output_rows)
+        self._paid_paths = paid_paths
         self._paid_total = paid_total
         self._output_path = output_path
         self._operator = operator
         self._client = client
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
 
-    async def export_batch(self, number: int, origin: PayoutOrigin) -> PayoutExport:
+    async def export_batch(self, number: int, is_confirmed_unpaid: bool) -> PayoutExport:
         batches = await _read_pages(self._client.get_payout_batches)
         withdrawals = await _read_pages(self._client.get_withdrawals)
         self._require_known_output(PayoutBook(self._client.network_id, withdrawals), batches)
@@ -171,6 +181,8 @@ class _Exporter:
                 lost_batches = self._load_lost_batches(book, current, number)
             if current <= len(batches):
                 payments = self._recover_payments(book, batches[current - 1])
+                self._require_same_paid_file(current, payments, is_recorded=True)
+                self._require_same_output_amounts(current, payments)
             elif current in lost_batches:
                 # A restore has removed the batch. It pays no further withdrawal of this ledger.
                 payments = lost_batches[current]
@@ -178,7 +190,9 @@ class _Exporter:
                     current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
                 )
             elif payments := book.list_due_payments(len(withdrawals)):
-                await self._record_batch(current, len(withdrawals), payments, origin)
+                await self._record_new_batch(
+                    current, len(withdrawals), payments, batches, is_confirmed_unpaid
+                )
                 is_new = True
             else:
                 break
@@ -203,6 +217,8 @@ class _Exporter:
         while (payments := self._load_payments(book, current)) is not None:
             self._require_next_batch(book, current, payments, batches)
             self._require_stored_hash(current, payments)
+            self._require_same_paid_file(current, payments, is_recorded=False)
+            self._require_same_output_amounts(current, payments)
             book.record_payments(payments)
             batches[current] = payments
             current += 1
@@ -286,7 +302,7 @@ class _Exporter:
         """The output file may be overwritten only if each of its payments has another record."""
         unknown_ids = set(self._output_ids)
         for path in self._archive_directory.glob("payouts-*.csv") if unknown_ids else ():
-            unknown_ids.difference_update(_load_payment_ids(path))
+            unknown_ids.difference_update(_parse_payment_ids(_load_rows(path)))
         for batch in batches:
             if not unknown_ids:
                 break
@@ -300,6 +316,17 @@ class _Exporter:
                 ". Otherwise remove it, or choose another output path."
             )
 
+    def _require_same_output_amounts(self, number: int, payments: list[Payment]) -> None:
+        """Two histories of the ledger can have different amounts under one `payment_id`."""
+        for payment in payments:
+            amount = self._output_amounts.get(payment.payment_id, payment.amount)
+            if amount != payment.amount:
+                raise PayoutError(
+                    f"{self._output_path} has amount={amount} for {payment.payment_id}, but batch "
+                    f"{number} has amount={payment.amount}. Keep that file if it was paid, and "
+                    "choose another output path."
+                )
+
     def _require_no_later_file(self, number: int) -> None:
         for path in self._archive_directory.glob("payouts-*.csv"):
             suffix = path.stem.removeprefix("payouts-")
@@ -309,25 +336,81 @@ class _Exporter:
                     f"restored. Copy its file to {self._get_path(number)}."
                 )
 
+    def _require_same_paid_file(
+        self, number: int, payments: list[Payment], *, is_recorded: bool
+    ) -> None:
+        """Later batches depend only on each account's total, so the rows may differ."""
+        if (path := self._paid_paths.get(number)) is None:
+            return
+        if path.resolve().parent == self._archive_directory.resolve():
+            raise PayoutError(
+                f"--paid-file {path} does not show what was paid, because {path.parent} also "
+                "stores batches that were only exported. Pass your payment system's copy."
+            )
+        paid_totals = _sum_by_account(decode_payments(number, path.read_bytes(), path))
+        batch_totals = _sum_by_account(payments)
+        for account_id in paid_totals | batch_totals:
+            if paid_totals[account_id] == (batch_total := batch_totals[account_id]):
+                continue
+            prefix = f"{path} pays {paid_totals[account_id]} credits to account {account_id}, and"
+            if not is_recorded:
+                raise PayoutError(
+                    f"{prefix} {self._get_path(number)} pays {batch_total}. If the first file was "
+                    f"paid, copy it over the second, and delete {self._get_hash_path(number)}."
+                )
+            raise PayoutError(
+                f"{prefix} the ledger's batch {number} pays {batch_total}. If that file was paid, "
+                "its number was exported in two histories of the ledger, and later batches could "
+                f"repeat payments. Export batch {number} to another path, and settle the "
+                "difference of each account in your payment system. Only then pass that export "
+                "as --paid-file."
+            )
+
+    async def _record_new_batch(
+        self,
+        number: int,
+        withdrawal_count: int,
+        payments: list[Payment],
+        batches: list[PayoutBatch],
+        is_confirmed_unpaid: bool,
+    ) -> None:
+        try:
+            await self._record_batch(number, withdrawal_count, payments, PayoutOrigin.NEW)
+        except RequestError as error:
+            if error.code is not ErrorCode.PAYOUTS_HELD:
+                raise
+            required_numbers = range(_find_last_new_number(batches), number)
+            if not is_confirmed_unpaid or any(
+                item not in self._paid_paths for item in required_numbers
+            ):
+                message = self._describe_confirmation(number, required_numbers)
+                raise PayoutError(f"{error.body.message} {message}") from error
+            await self._record_batch(number, withdrawal_count, payments, PayoutOrigin.CONFIRMED)
+
+    def _describe_confirmation(self, number: int, required_numbers: range) -> str:
+        options = "".join(f" --paid-file FILE_{item}" for item in required_numbers)
+        text = (
+            f"If your payment system has had it, copy its file to {self._get_path(number)}. "
+            f"Otherwise repeat the command with --confirm-unpaid{options}."
+        )
+        if options:
+            text += (
+                " FILE_N is the file that your payment system paid as batch N. Do not take it "
+                "from a backup, which can have another batch of that number."
+            )
+        return text
+
     async def _record_batch(
         self, number: int, withdrawal_count: int, payments: list[Payment], origin: PayoutOrigin
     ) -> None:
         batch = PayoutBatch(number, withdrawal_count, compute_file_hash(number, payments))
         hold_path = self._operator.directory / PAYOUT_HOLD_FILE
-        try:
-            if origin is PayoutOrigin.NEW and hold_path.exists():
-                raise RequestError(
-                    ErrorCode.PAYOUTS_HELD,
-                    f"The ledger was restored, so batch {number} may have been exported already.",
-                )
-            await self._client.submit_request(self._operator.key, RecordPayouts(batch, origin))
-        except RequestError as error:
-            if error.code is not ErrorCode.PAYOUTS_HELD:
-                raise
-            raise PayoutError(
-                f"{error.body.message} If your payment system has had it, copy its file to "
-                f"{self._get_path(number)}. Otherwise repeat the command with --confirm-unpaid."
-            ) from error
+        if origin is PayoutOrigin.NEW and hold_path.exists():
+            raise RequestError(
+                ErrorCode.PAYOUTS_HELD,
+                f"The ledger was restored, so batch {number} may have been exported already.",
+            )
+        await self._client.submit_request(self._operator.key, RecordPayouts(batch, origin))
         if origin is PayoutOrigin.CONFIRMED:
             hold_path.unlink(missing_ok=True)
 
@@ -347,12 +430,39 @@ class _Exporter:
         return self._archive_directory / get_file_name(number)
 
 
-def _load_payment_ids(path: Path) -> dict[str, int]:
-    """Return the batch number, or 0, by `payment_id`, even if the file is no longer valid CSV."""
-    data = path.read_bytes().replace(b"\0", b"") if path.is_file() else b""  # NUL is from UTF-16.
+def _find_last_new_number(batches: list[PayoutBatch]) -> int:
+    """Return the last batch that was not recorded from a lost batch's file, or 1.
+
+    Its export implies that its predecessors were paid. It and its successors may never have been,
+    so another history of the ledger can have paid other batches under their numbers.
+    """
+    count = batches[-1].withdrawal_count if batches else 0  # A lost batch does not raise it.
+    return next((batch.number for batch in batches if batch.withdrawal_count == count), 1)
+
+
+def _sum_by_account(payments: Iterable[Payment]) -> Counter[str]:
+    totals: Counter[str] = Counter()
+    for payment in payments:
+        totals[payment.account_id] += payment.amount
+    return totals
+
+
+def _load_rows(path: Path) -> list[bytes]:
+    data = path.read_bytes() if path.is_file() else b""
+    return data.replace(b"\0", b"").splitlines()  # NUL is from UTF-16.
+
+
+def _parse_payment_ids(rows: list[bytes]) -> dict[str, int]:
+    """Return the batch number, or 0, by `payment_id`, even if `rows` are no longer valid CSV."""
     # A later match in a row is from its `payout_reference`, which a contributor chooses.
-    matches = filter(None, map(_PAYMENT_PATTERN.search, data.splitlines()))
+    matches = filter(None, map(_PAYMENT_PATTERN.search, rows))
     return {match[2].decode(): int(match[1] or 0) for match in matches}
+
+
+def _parse_amounts(rows: list[bytes]) -> dict[str, int]:
+    """Return the amount by `payment_id`, for the `rows` that keep the exported column order."""
+    matches = filter(None, map(_AMOUNT_PATTERN.search, rows))
+    return {match[1].decode(): int(match[2]) for match in matches}
 
 
 async def _read_pages(read_page: Callable[[int], Awaitable[list[T]]]) -> list[T]:

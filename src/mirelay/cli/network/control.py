@@ -116,6 +116,7 @@ def accept_restore(directory: Path, as_json: bool) -> None:
     operator = Operator.load(directory)
     print_restore(run_command(operator.accept_restore()), as_json, advice)
     click.echo("The next new batch of `network payouts` needs --confirm-unpaid.", err=True)
+    click.echo("Unless it is batch 1, it also needs --paid-file.", err=True)
     if (operator.directory / PAYOUT_HOLD_FILE).exists():
         click.echo(
             "Only this directory knows of the restore, because rules version 2 cannot record it. "

@@ -88,6 +88,14 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
     help="Your payment system has never had batch NUMBER. Needed once after a restore.",
 )
 @click.option(
+    "--paid-file",
+    "paid_paths",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    multiple=True,
+    help="With --confirm-unpaid: the file that was paid as the previous batch. Repeat the option "
+    "for several batches, oldest first.",
+)
+@click.option(
     "--paid-total",
     type=POSITIVE_INTEGER,
     metavar="CREDITS",
@@ -98,6 +106,7 @@ async def write_payouts(
     number: int,
     output: Path | None,
     is_confirmed_unpaid: bool,
+    paid_paths: tuple[Path, ...],
     paid_total: int | None,
 ) -> Output:
     """Export batch NUMBER of payments for withdrawals, as CSV.
@@ -110,6 +119,7 @@ async def write_payouts(
         operator,
         number,
         is_confirmed_unpaid=is_confirmed_unpaid,
+        paid_paths=paid_paths,
         paid_total=paid_total,
         output_path=output,
     )
