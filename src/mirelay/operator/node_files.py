@@ -12,6 +12,7 @@ from mirelay.operator import layout as names
 from mirelay.operator.layout import OperatorConfig, save_invite
 from mirelay.operator.service_units import format_unit, get_unit_name
 from mirelay.operator.specification import ReplicaSpecification
+from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.network import Member
 from mirelay.protocol.node_config import Peer, ReplicaConfig, ValidatorConfig
 from mirelay.protocol.signing import SigningKey
@@ -20,6 +21,8 @@ from mirelay.protocol.tokens import Invite
 from mirelay.storage.directories import PRIVATE_DIRECTORY_MODE
 from mirelay.storage.files import (
     create_directory,
+    find_temporary_file_target,
+    fsync_directory,
     open_atomically,
     write_file_atomically,
 )
@@ -126,11 +129,38 @@ def _write_private_text(path: Path, text: str) -> None:
 
 
 def copy_private_data(source: Path, destination: Path) -> None:
-    """Durably copy a dataset, which is a file or a directory tree."""
+    """Durably copy a dataset, which is a file or a directory tree. It is repeatable.
+
+    Raise `ConfigError` before any write if `destination` has an entry that `source` lacks, because
+    a task may read it. A symbolic link to a file in `destination` is replaced, and not its target.
+    """
+    for path in _list_interrupted_copies(source, destination):
+        path.unlink()
+        fsync_directory(path.parent)
+    _copy_tree(source, destination)
+
+
+def _list_interrupted_copies(source: Path, destination: Path) -> list[Path]:
+    """Return the temporary files in `destination` of the files of `source`."""
+    paths: list[Path] = []
+    for path in sorted(destination.iterdir()) if source.is_dir() and destination.is_dir() else ():
+        if (source / path.name).exists():
+            paths += _list_interrupted_copies(source / path.name, path)
+        elif (name := find_temporary_file_target(path)) and (source / name).is_file():
+            paths.append(path)
+        else:
+            raise ConfigError(
+                f"{path} is not part of the dataset, and could change the hash of its copy. "
+                f"Move it out of {destination}, and repeat this command."
+            )
+    return paths
+
+
+def _copy_tree(source: Path, destination: Path) -> None:
     if source.is_dir():
         create_directory(destination)
         for child in source.iterdir():
-            copy_private_data(child, destination / child.name)
+            _copy_tree(child, destination / child.name)
         return
     with source.open("rb") as reader, open_atomically(destination, mode=PRIVATE_FILE_MODE) as file:
         shutil.copyfileobj(reader, file)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import secrets
 import stat
 import sys
@@ -103,6 +104,12 @@ def open_atomically(path: Path, *, mode: int = 0o644) -> Iterator[BinaryIO]:
     finally:
         temporary_path.unlink(missing_ok=True)
     fsync_directory(path.parent)
+
+
+def find_temporary_file_target(path: Path) -> str | None:
+    """Return the name of the target, if `path` is a temporary file of `open_atomically`."""
+    match = re.fullmatch(rf"\.(.+)\.[0-9a-f]{{8}}{re.escape(TEMPORARY_SUFFIX)}", path.name)
+    return match[1] if match and stat.S_ISREG(path.lstat().st_mode) else None
 
 
 def is_special_file(path: Path) -> bool:
