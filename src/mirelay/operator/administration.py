@@ -1,5 +1,7 @@
 """Operations that need the operator's signing key."""
 
+import asyncio
+import logging
 import re
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -44,6 +46,7 @@ from mirelay.operator.parameter_rules import (
     compute_min_slack_ms,
 )
 from mirelay.operator.preconditions import require_common_history, require_restorable_weights
+from mirelay.operator.revert_limits import create_revert_record
 from mirelay.operator.specification import derive_durations
 from mirelay.protocol.commands import (
     AcceptRestore,
@@ -80,9 +83,11 @@ from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
 _MEMBERS_TIMEOUT_S = 2.0
+_WIDENING_TIMEOUT_S = 60.0
 _DEPOSIT_WARNING = "A queued contributor gets no turn before agreeing to the higher deposit."
 
 _Message = TypeVar("_Message", bound=Message)
+_logger = logging.getLogger(__name__)
 
 
 class Change(msgspec.Struct, Generic[T], frozen=True):
@@ -330,7 +335,34 @@ class Operator:
         """Append a version that restores the weights of the parent of `version`."""
         async with self.connect() as client:
             await require_restorable_weights(client, version - 1)
-        return await self._submit_request(RevertVersion(version, explanation))
+            request = _validate_message(RevertVersion(version, explanation))
+            # First, because a turn on the restored weights keeps the limits of its assignment.
+            await self._widen_limits(client, version)
+        return await self._submit_request(request)
+
+    async def _widen_limits(self, client: NetworkClient, version: int) -> None:
+        """Record limits for the parent of `version`. A failure must not prevent the revert."""
+        try:
+            async with asyncio.timeout(_WIDENING_TIMEOUT_S):
+                status = await client.get_status()
+                if (record := await create_revert_record(client, status, version)) is None:
+                    return
+                explanation = f"Wider limits for the weights of version {version - 1}."
+                await self.change_recipe(status.recipe_revision + 1, record, explanation)
+        except (OSError, RequestError, ValueError) as error:
+            _logger.warning(
+                "The gate's limits may not suit the weights of version %d, so honest turns could "
+                "fail. Run `mirelay network pause`, `recalibrate` and `resume`. Cause: %r",
+                version - 1,
+                error,
+            )
+        else:
+            _logger.warning(
+                "Recipe revision %d widens the gate's limits, which were measured after version "
+                "%d. After the revert, run `mirelay network recalibrate` to measure them again.",
+                status.recipe_revision + 1,
+                version - 1,
+            )
 
     async def set_mirrors(self, urls: tuple[str, ...]) -> Receipt:
         return await self._submit_request(SetMirrors(urls))

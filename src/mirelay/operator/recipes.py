@@ -18,6 +18,7 @@ from mirelay.operator.minimum_turn import (
     measure_minimum_turn_ms,
     save_minimum_turn_ms,
 )
+from mirelay.operator.revert_limits import has_deep_revert
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
@@ -177,6 +178,11 @@ async def _require_unchanged_inputs(operator: Operator, previous: NetworkStatus)
     """A calibration can take an hour, during which other commands may commit."""
     async with operator.connect() as client:
         status = await client.get_status()
+        if await has_deep_revert(client, previous.version, status.version):
+            raise ConfigError(
+                f"Version {previous.version} was reverted during the calibration. "
+                "Repeat the command."
+            )
     differences = find_differences(previous, status)
     differences |= find_differences(previous.parameters, status.parameters)
     for key in ("secret_data_hash", "turn_duration_ms", "pipeline_depth"):
