@@ -4,10 +4,13 @@ import asyncio
 import os
 import stat
 import threading
+from types import SimpleNamespace
 
 import pytest
 
+from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.exports import export_ledger, export_model
+from mirelay.client.synchronizer import WeightsSynchronizer
 from tests.contributor.test_commands import run_python
 
 EXPORTS = {"ledger": export_ledger, "model": lambda client, path: export_model(client, path, 0)}
@@ -77,3 +80,17 @@ async def test_model_directory_that_would_contain_the_output_is_refused(tmp_path
     arguments = ("-m", "mirelay", "model", "export", "--model-directory", tmp_path)
     exit_code, _, stderr = await run_python(tmp_path, *arguments, "-o", tmp_path / "model")
     assert (exit_code, "must stay empty" in stderr) == (2, True)
+
+
+async def test_mean_with_a_lost_ancestor_names_the_remedy(network, tmp_path, monkeypatch):
+    async def get_lineage(self, version, count):
+        return [SimpleNamespace(version=number) for number in (130, 127)]
+
+    async def get_weights(self, version):
+        raise NetworkUnavailableError("No replica serves it")
+
+    monkeypatch.setattr(WeightsSynchronizer, "get_lineage", get_lineage)
+    monkeypatch.setattr(WeightsSynchronizer, "get_weights", get_weights)
+    with pytest.raises(NetworkUnavailableError, match=r"version 127.*--version 130.*No replica"):
+        await export_model(network.client, tmp_path / "model", 130, 2)
+    assert not (tmp_path / "model").exists()

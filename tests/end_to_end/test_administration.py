@@ -33,6 +33,7 @@ async def run_network_command(network, *arguments, run=run_mirelay_json):
 def ignore_signal_handlers(monkeypatch):
     """Commands run in a thread beside the test's event loop, where they cannot handle signals."""
     monkeypatch.setattr(asyncio.SelectorEventLoop, "add_signal_handler", lambda *arguments: None)
+    monkeypatch.setattr("signal.signal", lambda *arguments: None)
 
 
 async def list_finding_codes(network):

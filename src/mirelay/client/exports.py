@@ -16,7 +16,7 @@ import filelock
 import msgspec
 from blake3 import blake3
 
-from mirelay.client.errors import InvalidResponseError
+from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.protocol.api import MAX_PAGE_SIZE, Head
@@ -143,7 +143,16 @@ async def _write_mean(
     def iterate_weights() -> Iterator[Weights]:
         # One version at a time, because eight copies of a large model do not fit in memory.
         for number in (*versions[:-1], version):  # A restore outlasts its archived source.
-            yield asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop).result()
+            future = asyncio.run_coroutine_threadsafe(synchronizer.get_weights(number), loop)
+            try:
+                yield future.result()
+            except NetworkUnavailableError as error:
+                if number == version:
+                    raise
+                raise NetworkUnavailableError(
+                    f"The mean needs version {number}. If it is lost with an archive, export the "
+                    f"head alone with `--version {version}`. Cause: {error}"
+                ) from error
 
     weights = await asyncio.to_thread(average_weights, iterate_weights())
     async with _open_export(path) as file:

@@ -8,6 +8,7 @@ from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, NonceVector, Rejection
 
 MAX_WINDOW_BATCHES = 256
+_MIN_WINDOW_BATCHES = 32
 MAX_WINDOW_BYTES = 8 * MAX_BATCH_BYTES
 MAX_BACKOFF_FACTOR = 8
 # Fewer bytes in flight do not delay a heartbeat on any usable link.
@@ -40,9 +41,9 @@ class Progress:
         self._resume_index = next_index
         self._is_probing = True
         self._window: deque[_Batch] = deque()
+        self._max_batch_count = MAX_WINDOW_BATCHES
         self._retry_interval_ms = retry_interval_ms
         self._expedited_ms = 0
-        self._gap_retry_ms = 0  # A gap counts if its reply answers a request of this time or later.
         self._backoff_factor = 1
 
     @property
@@ -54,7 +55,7 @@ class Progress:
         if self._is_probing and self.next_index > self._resume_index:
             return False
         return (
-            len(self._window) < MAX_WINDOW_BATCHES
+            len(self._window) < self._max_batch_count
             and sum(batch.payload_size for batch in self._window) < MAX_WINDOW_BYTES
         )
 
@@ -80,25 +81,27 @@ class Progress:
         self.reply = reply
         while self._window and self._window[0].last_index <= reply.durable_index:
             self._window.popleft()
+        if reply.matched_index == log.last_index:
+            self._max_batch_count = MAX_WINDOW_BATCHES
         if reply.matched_index >= self._resume_index:
             self._resume_index = reply.matched_index + 1
             self.next_index = max(self.next_index, self._resume_index)
             self._is_probing = False
             self._backoff_factor = 1
         if reply.rejection and reply.rejection.previous_index > reply.matched_index:
-            self._handle_rejection(reply.rejection, log, reply.request_sent_ms)
+            self._handle_rejection(reply.rejection, log)
         if self._is_batch_overdue(reply.ordered_sent_ms or reply.request_sent_ms):
             self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
             self._rewind_window()
 
-    def _handle_rejection(self, rejection: Rejection, log: BufferedLog, answered_ms: int) -> None:
+    def _handle_rejection(self, rejection: Rejection, log: BufferedLog) -> None:
         if rejection.previous_index == self._resume_index - 1:
             self._resume_index = log.find_last_index(rejection.hint_index, rejection.hint_term) + 1
             self._backoff_factor = 1
             self._rewind_window()
-        elif not self._is_probing and answered_ms >= self._gap_retry_ms:
-            # Each reordered batch reports a gap, and each rewind sends a whole window again.
-            self._gap_retry_ms = answered_ms + self._retry_interval_ms
+        elif not self._is_probing:
+            # Each reordered batch reports a gap, and each rewind sends the whole window again.
+            self._max_batch_count = max(self._max_batch_count // 2, _MIN_WINDOW_BATCHES)
             self._rewind_window()
 
     def _is_batch_overdue(self, answered_ms: int) -> bool:
