@@ -8,7 +8,6 @@ from mirelay.consensus.buffered_log import BufferedLog
 from mirelay.consensus.messages import MAX_BATCH_BYTES, AppendReply, Entry, NonceVector, Rejection
 
 MAX_WINDOW_BATCHES = 256
-_MIN_WINDOW_BATCHES = 32
 MAX_WINDOW_BYTES = 8 * MAX_BATCH_BYTES
 MAX_BACKOFF_FACTOR = 8
 # Fewer bytes in flight do not delay a heartbeat on any usable link.
@@ -41,7 +40,6 @@ class Progress:
         self._resume_index = next_index
         self._is_probing = True
         self._window: deque[_Batch] = deque()
-        self._max_batch_count = MAX_WINDOW_BATCHES
         self._retry_interval_ms = retry_interval_ms
         self._expedited_ms = 0
         self._backoff_factor = 1
@@ -55,7 +53,7 @@ class Progress:
         if self._is_probing and self.next_index > self._resume_index:
             return False
         return (
-            len(self._window) < self._max_batch_count
+            len(self._window) < MAX_WINDOW_BATCHES
             and sum(batch.payload_size for batch in self._window) < MAX_WINDOW_BYTES
         )
 
@@ -81,8 +79,6 @@ class Progress:
         self.reply = reply
         while self._window and self._window[0].last_index <= reply.durable_index:
             self._window.popleft()
-        if reply.matched_index == log.last_index:
-            self._max_batch_count = MAX_WINDOW_BATCHES
         if reply.matched_index >= self._resume_index:
             self._resume_index = reply.matched_index + 1
             self.next_index = max(self.next_index, self._resume_index)
@@ -100,8 +96,6 @@ class Progress:
             self._backoff_factor = 1
             self._rewind_window()
         elif not self._is_probing:
-            # Each reordered batch reports a gap, and each rewind sends the whole window again.
-            self._max_batch_count = max(self._max_batch_count // 2, _MIN_WINDOW_BATCHES)
             self._rewind_window()
 
     def _is_batch_overdue(self, answered_ms: int) -> bool:
