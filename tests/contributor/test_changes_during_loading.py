@@ -119,3 +119,34 @@ async def test_failed_load_is_repeated_only_after_a_change(
         with pytest.raises(TaskError, match="as UTF-8 text"):
             await worker.load_trainer()
     assert (len(errors), worker.has_trainer) == (1, is_being_saved)
+
+
+@pytest.mark.parametrize("has_file_stamps", [True, False])  # A custom task's dataset has none.
+@pytest.mark.parametrize("save_time", ["before_turn", "during_load", "during_failed_load"])
+async def test_file_that_a_reload_added_is_dropped_after_its_removal(
+    create_worker, monkeypatch, save_time, has_file_stamps
+):
+    worker, paths = create_worker("next-byte")
+    await worker.load_trainer()
+    task, directory = worker.trainer.runner.task, paths[0].parent
+    load_dataset, example_count = task.load_dataset, len(worker.trainer.indices) * 3 // 4
+    paths[0].unlink()
+    worker.trainer.dataset.file_stamps = None  # The turn must reload.
+    new_paths = [write_file(directory, "next-byte", 9)] if save_time == "before_turn" else []
+
+    def save_and_load(path):
+        if not new_paths:
+            new_paths.append(write_file(directory, "next-byte", 9))
+            if save_time == "during_failed_load":
+                raise TaskError("9.txt is incomplete")
+        dataset = load_dataset(path)
+        if not has_file_stamps:
+            dataset.file_stamps = None
+        return dataset
+
+    monkeypatch.setattr(task, "load_dataset", save_and_load)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert len(worker.trainer.indices) > example_count
+    new_paths[0].unlink()
+    await worker.load_trainer()
+    assert len(worker.trainer.indices) == example_count

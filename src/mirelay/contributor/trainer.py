@@ -57,6 +57,8 @@ class Trainer:
     """One thread at a time may use it. Call `select_examples` before any training."""
 
     indices: Indices  # The unused examples, in the order of training.
+    data_stamps: frozenset[int]  # Of the files that `dataset` is known to cover.
+    additional_stamps: frozenset[int]  # Of the other files that the loader may have read.
     recipe: RecipeSettings
     calibration: Calibration
     # These exist from `start_session` to `discard_turn`.
@@ -79,8 +81,9 @@ class Trainer:
 
     def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
-        self.data_stamps, task = data_stamps, self.runner.task
+        task = self.runner.task
         for remaining_count in reversed(range(_LOAD_ATTEMPT_COUNT)):
+            self.data_stamps = data_stamps & self.data_stamps if ignores_new_files else data_stamps
             try:
                 self.dataset: Dataset = (
                     task.load_contributed_dataset(self._data_path, ignores_new_files)
@@ -93,7 +96,11 @@ class Trainer:
                 if stamps == data_stamps or not remaining_count:
                     raise
                 data_stamps = stamps
-                self.data_stamps = stamps & self.data_stamps if ignores_new_files else stamps
+        if isinstance(self.dataset, StampedDataset) and self.dataset.file_stamps is not None:
+            stamps = frozenset(np.unique(self.dataset.file_stamps).tolist())
+        else:
+            stamps = read_data_stamps(self._task, self._data_path)
+        self.additional_stamps = (data_stamps | stamps) - self.data_stamps
         self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
 

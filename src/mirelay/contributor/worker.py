@@ -92,15 +92,17 @@ class Worker:
             stamps = await self._scan_data()
             if not should_reload():
                 return
-            if ignores_new_files:
-                stamps &= self.trainer.data_stamps
-                is_changed = not self.is_dataset_outdated and stamps != self.trainer.data_stamps
-                # A reload could outlast the turn. The next call of this method runs it.
-                if is_changed and await self.run_computation(
-                    lambda: self.trainer.drop_changed_files(stamps)
-                ):
-                    return
-            if self.is_dataset_outdated or stamps != self.trainer.data_stamps:
+            trainer = self.trainer
+            is_changed = not (trainer.data_stamps <= stamps and trainer.additional_stamps <= stamps)
+            if not ignores_new_files:
+                is_changed = is_changed or stamps != trainer.data_stamps
+            elif (
+                is_changed
+                and not self.is_dataset_outdated
+                and await self.run_computation(lambda: trainer.drop_changed_files(stamps))
+            ):
+                return  # A reload could outlast the turn. The next call of this method runs it.
+            if self.is_dataset_outdated or is_changed:
                 self.set_dataset_outdated(True)
                 start_time = time.monotonic()
                 await self.run_computation(
