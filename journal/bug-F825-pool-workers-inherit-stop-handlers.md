@@ -8,6 +8,6 @@
 
 **Fix.** A forked child drops the descriptor and has the default action for SIGTERM. Signals are blocked around the fork, so that an early one is not lost. The case now passes 8 of 8 starts.
 
-**Cost.** A SIGTERM to the whole process group also ends the workers. By reading, a `Pool.map` in progress then never returns, and the process needs a second signal to exit.
+**Cost.** A SIGTERM to the whole process group also ends the workers. That caused [F834](bug-F834-group-signal-hangs-pool.md).
 
 **Test.** `tests/contributor/test_stop_signals.py::test_terminating_a_forked_child_stops_only_that_child`.

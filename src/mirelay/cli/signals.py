@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 
 from mirelay.cli.output_watchdog import create_watchdog_handler
+from mirelay.cli.pool_workers import protect_pool_workers
 
 if sys.platform == "win32":
     HANGUP_SIGNAL = signal.SIGTERM  # Windows has no SIGHUP, and never sends SIGTERM itself.
@@ -24,7 +25,7 @@ else:
         signal.pthread_sigmask(signal.SIG_SETMASK, _forking_thread.mask)
 
     def _reset_child_signals() -> None:
-        """A task's `multiprocessing.Pool` ends its workers with SIGTERM, which must stop only them.
+        """A task can end its child processes with SIGTERM, which must stop only them.
 
         The other handlers stay, because a pool whose workers die of Ctrl-C never returns.
         """
@@ -55,6 +56,7 @@ def handle_stop_signals(callback: Callable[[int], None]) -> Iterator[None]:
             numbers = [signal.SIGINT, signal.SIGTERM, signal.SIGQUIT]
             if signal.getsignal(HANGUP_SIGNAL) is not signal.SIG_IGN:  # `nohup` ignores it.
                 numbers.append(HANGUP_SIGNAL)
+            protect_pool_workers()
             start_watchdog = create_watchdog_handler(loop)
             for number in numbers:
                 loop.add_signal_handler(number, callback, number)  # Until the loop closes.
