@@ -69,3 +69,15 @@ def test_start_rebuilds_an_index_with_a_damaged_page(tmp_path):
     assert [b"JFIF" in index.cache.read_thumbnail(item) for item in index.photo_hashes] == [
         True
     ] * 30
+
+
+@pytest.mark.parametrize(
+    "assignment", ["stamp = CAST(x'ff' AS TEXT)", "photo_hash = NULL", "photo_hash = 7"]
+)
+def test_index_with_a_damaged_record_is_rebuilt(tmp_path, assignment):
+    def damage_records(path):
+        with closing(sqlite3.connect(path)) as connection, connection:
+            connection.execute(f"UPDATE files SET {assignment}")
+
+    expected = create_damaged_index(tmp_path, damage_records)
+    np.testing.assert_array_equal(read_photos(update_index(tmp_path, OPTIONS)), expected)

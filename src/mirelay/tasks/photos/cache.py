@@ -94,6 +94,14 @@ def _is_tiff_file(path: Path) -> bool:
     return False
 
 
+def _parse_result(photo_hash: object, skip_reason: str) -> bytes | SkipReason:
+    if isinstance(photo_hash, bytes):
+        return photo_hash
+    if skip_reason not in SkipReason.__members__:
+        raise DamagedCacheError(f"a record has {photo_hash=} and {skip_reason=}")
+    return SkipReason[skip_reason]
+
+
 class ThumbnailCache:
     """Several processes may use one cache. Opening it removes the obsolete ones."""
 
@@ -134,7 +142,7 @@ class ThumbnailCache:
             "FROM files LEFT JOIN contents USING (path, stamp)"
         )
         return {
-            path: FileRecord(stamp, photo_hash or SkipReason[skip_reason], content_hash)
+            path: FileRecord(stamp, _parse_result(photo_hash, skip_reason), content_hash)
             for path, stamp, photo_hash, skip_reason, content_hash in rows
         }
 

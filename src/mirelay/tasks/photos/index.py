@@ -102,7 +102,9 @@ def update_index(
         try:
             return update_cache()
         except sqlite3.DatabaseError as error:
-            if not error.sqlite_errorname.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+            # Text that is not UTF-8 raises an error without this attribute.
+            error_name = getattr(error, "sqlite_errorname", "SQLITE_CORRUPT")
+            if not error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
                 raise
             remove_cache(cache_path)
             return update_cache()
