@@ -24,6 +24,8 @@ _VALIDATOR_TIMEOUT_MS = 2 * MAX_WAIT_MS
 _MAX_SHARED_BACKLOG = 2  # With more unaudited turns, gates leave the auditing validator.
 _SEARCHED_VERSION_COUNT = 32
 _MAX_CLAIM_COUNT = 3
+# In turn durations. The reference turns of a challenge take up to 8 at the calibrated speed.
+_TRAINING_TIMEOUT_TURN_COUNT = 32
 _ALL_KINDS = tuple(JobKind)
 
 
@@ -111,6 +113,9 @@ class JobTable:
 
     def _can_take_job(self, job_state: _JobState, validator_index: int, time_ms: int) -> bool:
         state, job = self._state, job_state.job
+        is_new_leader = time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS
+        if is_new_leader and _may_train(job):  # A validator that runs it may not have polled yet.
+            return False
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_suspicion(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
@@ -122,7 +127,7 @@ class JobTable:
             return validator_index in indexes
         gate_indexes, audit_indexes = _find_last_validators(state)
         audit_indexes = self._list_auditing_validators() or audit_indexes
-        if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
+        if job.kind is JobKind.AUDIT and is_new_leader:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
         interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
@@ -163,7 +168,10 @@ class JobTable:
                 durations[item.job.kind].record_gate(item.validator_index, item.changed_ms, time_ms)
         online_indexes = self.list_online_validators(time_ms)
         for job_state in self._job_states.values():
-            timeout_ms = self._state.get_terms(job_state.job.turn).gate_timeout_ms
+            terms = self._state.get_terms(job_state.job.turn)
+            timeout_ms = terms.gate_timeout_ms
+            if _may_train(job_state.job):
+                timeout_ms += _TRAINING_TIMEOUT_TURN_COUNT * terms.turn_duration_ms
             is_overdue = time_ms - job_state.changed_ms > timeout_ms
             is_claimed = job_state.validator_index is not None
             if is_claimed and (is_overdue or job_state.validator_index not in online_indexes):
@@ -184,6 +192,10 @@ def _find_last_validators(state: LedgerState) -> tuple[set[int], set[int]]:
         if turn.audit is not None:
             return gate_indexes, {turn.audit.validator_index}
     return gate_indexes, set()
+
+
+def _may_train(job: Job) -> bool:
+    return job.kind is JobKind.CHALLENGE and bool(job.challenge and job.challenge.evidence)
 
 
 def _get_suspicion(job: Job) -> Suspicion | None:

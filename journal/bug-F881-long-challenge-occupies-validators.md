@@ -1,0 +1,17 @@
+# F881: a long challenge occupied every validator
+
+**Found by** an independent, model-run test of the gate's fixes.
+
+**How it showed.** A challenge with evidence that ran longer than `gate_timeout_ms` went to each further validator, until audits stopped.
+
+**Cause.** Every job had the timeout of a gate, but this one trains reference turns.
+
+**Fix.** Its timeout is 32 turn durations longer. A new leader assigns it only after 4 s, so that a validator that runs it keeps it.
+It still moves if its validator is offline or reports no progress.
+
+**Cost.** Those 4 s. A challenge that outlasts the longer timeout still goes to a further validator.
+
+**Test.** `tests/scheduling/test_long_challenges.py` fails without the fix.
+
+**Remaining case.** With 2% of a core for each validator, a challenge took 72 s, over its timeout of 69 s, and two of three validators ran it.
+One of them also reported no progress for 15 s.

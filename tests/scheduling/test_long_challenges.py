@@ -1,0 +1,43 @@
+"""A challenge with evidence can train for longer than `gate_timeout_ms`, on one validator."""
+
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.scheduling.jobs import JobTable
+from tests.scheduling.harness import Harness
+from tests.scheduling.test_jobs import poll_for_job
+
+GATE_TIMEOUT_MS, TURN_DURATION_MS, START_MS = 2000, 1000, 10_000
+
+
+def open_challenge(evidence):
+    """Validator 0 has gated turn 1, and may take its challenge."""
+    harness = Harness(gate_timeout_ms=GATE_TIMEOUT_MS, turn_duration_ms=TURN_DURATION_MS)
+    harness.accept_turn(harness.assign_turn(harness.accounts[0]))
+    harness.report_audit(harness.state.turns[1])
+    harness.apply_request(harness.accounts[1], commands.OpenChallenge(1, 100, evidence))
+    return harness.state
+
+
+@pytest.mark.parametrize(("evidence", "turn_count"), [("trigger", 32), ("", 0)])
+def test_renewed_challenge_moves_only_after_its_timeout(evidence, turn_count):
+    table = JobTable(open_challenge(evidence))
+    assert poll_for_job(table, 0, START_MS) == "challenge-1"
+    end_ms = START_MS + GATE_TIMEOUT_MS + turn_count * TURN_DURATION_MS
+    for time_ms in range(START_MS, end_ms + 1, 1000):
+        assert table.record_poll(0, "challenge-1", time_ms) is not None
+        assert poll_for_job(table, 1, time_ms) is None
+    assert poll_for_job(table, 1, end_ms + 1) == "challenge-1"
+
+
+def test_challenge_of_a_silent_validator_moves_to_another():
+    table = JobTable(open_challenge("trigger"))
+    assert poll_for_job(table, 0, START_MS) == "challenge-1"
+    assert poll_for_job(table, 1, START_MS + 4000) == "challenge-1"
+
+
+def test_new_leader_waits_for_the_validator_that_runs_the_challenge():
+    table = JobTable(state := open_challenge("trigger"))
+    assert poll_for_job(table, 1, state.time_ms) is None
+    assert table.record_poll(0, "challenge-1", state.time_ms + 3999) is not None
+    assert poll_for_job(table, 1, state.time_ms + 4000) is None
