@@ -1,4 +1,4 @@
-# F881: a long challenge occupied every validator
+# F881: a long challenge occupied every validator (partly fixed)
 
 **Found by** an independent, model-run test of the gate's fixes.
 
@@ -9,9 +9,11 @@
 **Fix.** Its timeout is 32 turn durations longer. A new leader assigns it only after 4 s, so that a validator that runs it keeps it.
 It still moves if its validator is offline or reports no progress.
 
+**Result.** With 6% of a core for each of three validators, all three ran the challenge before the fix, and one after it.
+
 **Cost.** Those 4 s. A challenge that outlasts the longer timeout still goes to a further validator.
 
 **Test.** `tests/scheduling/test_long_challenges.py` fails without the fix.
 
 **Remaining case.** With 2% of a core for each validator, a challenge took 72 s, over its timeout of 69 s, and two of three validators ran it.
-One of them also reported no progress for 15 s.
+One of them also reported no progress for 15 s. `test_very_long_challenge_leaves_one_validator_for_audits` is expected to fail.

@@ -41,3 +41,15 @@ def test_new_leader_waits_for_the_validator_that_runs_the_challenge():
     assert poll_for_job(table, 1, state.time_ms) is None
     assert table.record_poll(0, "challenge-1", state.time_ms + 3999) is not None
     assert poll_for_job(table, 1, state.time_ms + 4000) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F881: each timeout adds a validator")
+def test_very_long_challenge_leaves_one_validator_for_audits():
+    table, job_ids = JobTable(open_challenge("trigger")), [None, None, None]
+    for time_ms in range(START_MS, START_MS + 100 * TURN_DURATION_MS, 1000):
+        for index, job_id in enumerate(job_ids):
+            if job_id is None:
+                job_ids[index] = poll_for_job(table, index, time_ms)
+            else:
+                table.record_poll(index, job_id, time_ms)
+    assert None in job_ids
