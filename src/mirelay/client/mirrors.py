@@ -132,6 +132,10 @@ class MirrorSet:
         urls = network.mirror_urls + ((network.archive.url,) if network.archive else ())
         self._retry_times = {url: self._retry_times.get(url, 0.0) for url in urls}
 
+    def reset_retry_times(self) -> None:
+        """Make the next `fetch_file` include the mirrors that have failed."""
+        self._retry_times = dict.fromkeys(self._retry_times, 0.0)
+
     async def fetch_file(
         self, key: str, path: Path, size_bytes: int, read_verified: Callable[[Path], T]
     ) -> T | None:

@@ -56,14 +56,18 @@ async def archive_versions(
     ):
         status, previous = await client.get_status(), (await client.get_network()).archive
         archived_count = previous.version_count if previous else 0
-        publisher = Publisher(client, store, is_verified=True, archived_count=archived_count)
+        is_move = previous is not None and previous.url != url
+        publisher = Publisher(
+            client, store, is_verified=True, archived_count=archived_count, is_move=is_move
+        )
         first_needed = await _find_first_needed_version(publisher, status, archived_count)
         max_version = min(max(status.version + 1 - keep_count, 0), first_needed)
         limit = get_archive_limit(max_version, status.open_turns)
-        is_extension = previous is not None and previous.url == url and not is_full_check
+        is_extension = previous is not None and not is_move and not is_full_check
         first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
         stored_sizes = await store.list_sizes("v1") if is_extension else {}
         await _repair_archived_versions(client, publisher, archived_count, stored_sizes)
+        await publisher.retry_lost_files()
         _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
         # The archive also has the weights at `stop`, from which an empty replica starts.
         async for version in publisher.iterate_versions(archived_count, stop + 1):

@@ -18,6 +18,8 @@ from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.records import Version
 
+_LOST_FILE_RETRY_DELAY_S = 2.0
+
 _logger = logging.getLogger(__name__)
 
 
@@ -25,6 +27,7 @@ class Publisher:
     """With `is_verified`, every object is read back and hashed, and a corrupt one is replaced.
 
     The files of versions below `archived_count` may have no other copy, and then join `lost_keys`.
+    `is_move` means that `store` replaces an archive with another URL.
     """
 
     def __init__(
@@ -34,14 +37,32 @@ class Publisher:
         *,
         is_verified: bool,
         archived_count: int = 0,
+        is_move: bool = False,
     ) -> None:
         self.uploaded_count = 0
-        self.lost_keys: list[str] = []
+        self._lost_file_retries: dict[str, Callable[[], Awaitable[None]]] = {}  # By key.
+        self._is_move = is_move
         self._archived_count = archived_count
         self._client = client
         self._store = store
         self._is_verified = is_verified
         self._next_version = 0
+
+    @property
+    def lost_keys(self) -> list[str]:
+        return list(self._lost_file_retries)
+
+    async def retry_lost_files(self) -> None:
+        """Request `lost_keys` again until a pass recovers none, since an outage may have ended."""
+        while keys := self.lost_keys:
+            await asyncio.sleep(_LOST_FILE_RETRY_DELAY_S)
+            for index, key in enumerate(keys):
+                # In a move, one corrupt file must not exclude the old archive for the other keys.
+                if index == 0 or self._is_move:
+                    self._client.mirrors.reset_retry_times()
+                await self._lost_file_retries.pop(key)()
+            if self.lost_keys == keys:
+                return
 
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
@@ -63,6 +84,8 @@ class Publisher:
                 blob.size_bytes,
                 partial(transfers.download_blob, self._client, blob, is_mirrored=True),
                 partial(transfers.read_verified_blob, blob.hash),
+                # An archive that lacks the segment cannot supply it to a replica after a delay.
+                has_retry_delay=self._is_move,
             )
 
     async def publish_weights(self, version: Version) -> None:
@@ -96,6 +119,9 @@ class Publisher:
         size_bytes: int,
         download: Callable[[Path], Awaitable[object]],
         read_verified: Callable[[Path], object],
+        *,
+        has_retry_delay: bool = True,
+        should_ask_replicas: bool = True,
     ) -> None:
         with tempfile.TemporaryDirectory() as name:
             path = Path(name) / "object"
@@ -106,20 +132,37 @@ class Publisher:
                     return
             if version.source_version < self._archived_count:
                 path.write_bytes(b"")
-                if (
+                is_mirrored = (
                     await self._client.mirrors.fetch_file(key, path, size_bytes, read_verified)
-                    is None
+                    is not None
+                )
+                if not is_mirrored and not (
+                    should_ask_replicas and await self._probe_replicas(key, has_retry_delay)
                 ):
-                    try:  # `download` would retry the replicas' refusals until its timeout.
-                        await self._client.wait_for_file(f"/{key}")
-                    except NetworkUnavailableError as error:
-                        _logger.warning("%s", error)
-                        self.lost_keys.append(key)
-                        return
+                    self._lost_file_retries[key] = lambda: self._publish_file(
+                        version,
+                        key,
+                        size_bytes,
+                        download,
+                        read_verified,
+                        has_retry_delay=False,
+                        # In a move, they would repeat their timeouts for the old archive.
+                        should_ask_replicas=not self._is_move,
+                    )
+                    return
             await download(path)
             await self._store.upload_object(key, path)
             self.uploaded_count += 1
             await self._verify_object(key, path, read_verified)
+
+    async def _probe_replicas(self, key: str, has_retry_delay: bool) -> bool:
+        """Return whether a replica serves `key`. A download retries refusals until its timeout."""
+        try:
+            await self._client.wait_for_file(f"/{key}", has_retry_delay=has_retry_delay)
+        except NetworkUnavailableError as error:
+            _logger.warning("%s", error)
+            return False
+        return True
 
     async def _verify_object(
         self, key: str, path: Path, read_verified: Callable[[Path], object]
