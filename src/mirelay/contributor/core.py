@@ -55,6 +55,7 @@ class ContributorCore:
         self._is_usage_current = False
         self._is_prepared = False
         self._has_been_ready = False
+        self._is_assignment_possible = False  # A practice turn could then overlap a real one.
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
         self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
@@ -205,6 +206,7 @@ class ContributorCore:
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping
+        self._is_assignment_possible = reply.is_assigning or bool(self._announcement.ready_hash)
         if reply.revision is None:  # Otherwise the leader holds the next poll.
             self._poll_ms += reply.poll_interval_ms
         if turn is not None and self._known_turn_ids is not None:
@@ -277,7 +279,7 @@ class ContributorCore:
         elif reply.state is QueueState.IDLE and reply is not self._idle_reply:
             start_effect(effects.RequestTicket())
         elif not self._is_prepared and (
-            (self._is_called and not self._is_account_in_use)
+            (self._is_called and not self._is_account_in_use and not self._is_assignment_possible)
             or (machine is not None and machine.phase is Phase.TRAINING)
         ):
             start_effect(effects.PrepareTraining())

@@ -302,7 +302,8 @@ class Contributor(Worker):
         # An assigned turn can no longer be declined at no cost.
         if is_budget_suspect or (has_new_terms and self.core.turn is None):
             await self.measure_practice_budget()
-        await self._measure_uplink(self.client.leader_id or 0)
+        if self.core.turn is None or not self.client.link.uplink.is_measured:
+            await self._measure_uplink(self.client.leader_id or 0)
         await self._wait_until_deadline_fits()
 
     async def _measure_uplink(self, replica_id: int) -> None:

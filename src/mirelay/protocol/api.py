@@ -220,6 +220,7 @@ class PresenceReply(Message, frozen=True):
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
+    is_assigning: bool = False  # An assignment to this account is proposed, and may still commit.
 
 
 class UploadDeclaration(Message, frozen=True):
