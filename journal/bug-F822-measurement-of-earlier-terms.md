@@ -14,3 +14,5 @@ A called device then withdraws its weights hash and prepares again. Both reprodu
 A turn that is assigned within one round trip of the change still rests on the old measurement. So does the next turn of a called device while the leader runs an earlier release.
 
 **Test.** `tests/contributor/test_outdated_measurement.py`. All four cases fail without the fix.
+
+**Two regressions.** The practice turn could overlap a real one ([F835](bug-F835-practice-inside-turn.md)). CI also showed that simulated cheaters without a trainer crashed, which `tests/simulation/test_protocol_cheaters.py` covers.

@@ -298,7 +298,7 @@ class Contributor(Worker):
         # The machine may only have been busy during the last measurement.
         is_budget_suspect = self.has_trainer and await self.exceeds_max_latency()
         await self.load_trainer()
-        has_new_terms = await fetch_terms(self.client) != self.practice_terms
+        has_new_terms = self.has_trainer and await fetch_terms(self.client) != self.practice_terms
         # An assigned turn can no longer be declined at no cost.
         if is_budget_suspect or (has_new_terms and self.core.turn is None):
             await self.measure_practice_budget()
