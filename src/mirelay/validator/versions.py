@@ -65,7 +65,9 @@ class VersionReader:
 
     async def get_weights(self, version: int, weights_hash: str) -> HashedWeights:
         if (weights := self.recent.find_weights(weights_hash)) is None:
-            weights = await self._download_weights(version)
+            weights = await self._lost_versions.limit_read_time(
+                version, self.recent.size_bytes, self._download_weights(version)
+            )
             if self._updates_recent:
                 self.recent.add_weights(HashedWeights(weights_hash, weights))
         else:
