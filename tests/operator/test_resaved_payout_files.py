@@ -1,71 +1,109 @@
-"""A spreadsheet has saved the payout file of a batch that a restore has lost."""
+"""Payout files that another program saved again (F902), or altered without a hash file (F903)."""
+
+import csv
+import io
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from mirelay.operator.payout_files import PayoutError, encode_payments
+from mirelay.operator.payout_files import Payment, PayoutError, decode_payments, encode_payments
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol.commands import WithdrawCredits
-from tests.ledger.driver import HOLDER, LedgerDriver
+from tests.ledger.driver import CONTRIBUTORS, HOLDER, LedgerDriver
 from tests.operator.test_edited_payout_files import lose_first_batch
-from tests.operator.test_payouts import MockMachine, withdraw_credits
+from tests.operator.test_payouts import MockMachine, list_amounts, restore_ledger, withdraw_credits
 
-EQUIVALENT_ENCODERS = {
-    "no_byte_order_mark": lambda text: text.encode(),
-    "line_feeds": lambda text: text.replace("\r\n", "\n").encode("utf-8-sig"),
-    "semicolons": lambda text: text.replace(",", ";").encode(),
-    "tabs": lambda text: text.replace(",", "\t").encode(),
-    "quotes": lambda text: "".join(
-        '"' + line.replace(",", '","') + '"\n' for line in text.splitlines()
-    ).encode(),
-    "empty_rows": lambda text: (text + ",,,,,\r\n\r\n").encode(),
-    "no_apostrophes": lambda text: text.replace("'", "").encode(),
-    "added_column": lambda text: text.replace("\r\n", ",paid\r\n").encode(),
-}
-OTHER_ENCODERS = {
-    "utf_16": lambda text: text.encode("utf-16"),
-    "title_row": lambda text: ("Payments\r\n" + text).encode(),
-    "last_row": lambda text: text.splitlines()[-1].encode(),
+CONVERSIONS = {
+    "header_case": lambda header, body: header.upper() + body,
+    "header_words": lambda header, body: header.replace("_", " ").title() + body,
+    "header_spaces": lambda header, body: header.replace(",", " , ") + body,
+    "space_after_delimiter": lambda header, body: (header + body).replace(",", ", "),
+    "space_before_delimiter": lambda header, body: header + body.replace(",", " ,"),
+    "blank_lines": lambda header, body: f" \r\n{header}  \r\n{body} , \r\n".replace(",", ";"),
+    "decimal_point": lambda header, body: header + body.replace(",100,", ",100.00,"),
+    "decimal_comma": lambda header, body: header + body.replace(",100,", ',"100,00",'),
+    "exponent": lambda header, body: (
+        header + body.replace("1,1,", "1,1E+00,").replace(",70,", ",7.00E+01,")
+    ),
 }
 
 
-def save_payments(path, payments, encode_text):
-    path.write_bytes(encode_text(encode_payments(1, payments).decode("utf-8-sig")))
-
-
-@pytest.mark.parametrize("name", [*EQUIVALENT_ENCODERS, *OTHER_ENCODERS])
-async def test_resaved_output_refutes_a_false_confirmation(tmp_path, name):
-    driver, payments = await lose_first_batch(tmp_path / "exporter")
-    machine, path = MockMachine(driver, tmp_path / "other"), tmp_path / "batch.csv"
-    save_payments(path, payments, (EQUIVALENT_ENCODERS | OTHER_ENCODERS)[name])
-    with pytest.raises(PayoutError, match="holds a batch 1 that the ledger lacks"):
-        await export_payouts(machine, 1, is_confirmed_unpaid=True, output_path=path)
-    assert not driver.state.payout_batches
-
-
-@pytest.mark.parametrize("name", EQUIVALENT_ENCODERS)
-async def test_resaved_file_restores_its_batch(tmp_path, name):
+@pytest.mark.parametrize("name", CONVERSIONS)
+async def test_resaved_file_works_as_stored_file_and_paid_file(tmp_path, name):
     driver, payments = await lose_first_batch(tmp_path)
-    save_payments(tmp_path / "payouts/payouts-1.csv", payments, EQUIVALENT_ENCODERS[name])
-    export = await export_payouts(MockMachine(driver, tmp_path), 1)
-    assert (export.is_new, export.payments) == (False, payments)
+    header, *rows = encode_payments(1, payments).decode("utf-8-sig").splitlines(keepends=True)
+    machine, paid_path = MockMachine(driver, tmp_path), tmp_path / "paid.csv"
+    for path in (paid_path, tmp_path / "payouts/payouts-1.csv"):
+        path.write_bytes(CONVERSIONS[name](header, "".join(rows)).encode())
+    withdraw_credits(driver, 7)
+    export = await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_paths=[paid_path])
+    assert list_amounts(export) == [7]
+    assert (await export_payouts(machine, 1)).payments == payments
 
 
-async def test_resaved_output_of_a_recorded_batch_is_overwritten(tmp_path):
-    driver, path = LedgerDriver.create_funded(), tmp_path / "batch.csv"
-    for number in (1, 2):
-        withdraw_credits(driver, 100)
-        export = await export_payouts(MockMachine(driver, tmp_path / "exporter"), number)
-    withdraw_credits(driver, 5)
-    path.write_bytes(encode_payments(2, export.payments).decode("utf-8-sig").encode("utf-16"))
-    machine = MockMachine(driver, tmp_path / "other")
-    assert not (await export_payouts(machine, 1, output_path=path)).is_new
-    assert (await export_payouts(machine, 3, output_path=path)).is_new
+@pytest.mark.parametrize("prefix", [b"'", b""])
+def test_whitespace_in_a_reference_is_preserved(prefix):
+    payments = [Payment("id", "account", 5, " reference ")]
+    data = encode_payments(1, payments).replace(b"'", prefix)
+    assert decode_payments(1, data, Path("paid.csv")) == payments
 
 
-async def test_reference_is_no_payment_id(tmp_path):
-    driver, path = LedgerDriver.create_funded(), tmp_path / "batch.csv"
-    driver.send(HOLDER, WithdrawCredits(70, "pay-" + "a" * 32))
-    export = await export_payouts(MockMachine(driver, tmp_path / "exporter"), 1)
-    path.write_bytes(encode_payments(1, export.payments))
-    machine = MockMachine(driver, tmp_path / "other")
-    assert (await export_payouts(machine, 1, output_path=path)).payments == export.payments
+@pytest.mark.parametrize("amount", ["1.000", "1,000", "2.5", "1.25E+01", "-5", "$5", "NaN", ""])
+def test_invalid_amount_is_refused_with_its_line_and_value(amount):
+    csv.writer(row := io.StringIO()).writerow([1, 1, "id", "account", amount, "'reference"])
+    with pytest.raises(PayoutError) as error:
+        decode_payments(1, encode_payments(1, []) + row.getvalue().encode(), Path("paid.csv"))
+    assert f"line 2 has amount={amount!r}" in str(error.value)
+
+
+def test_duplicate_column_is_refused():
+    data = encode_payments(1, []).replace(b"amount", b"amount,Amount")
+    with pytest.raises(PayoutError, match="repeats the columns amount"):
+        decode_payments(1, data, Path("paid.csv"))
+
+
+def store_without_hash(directory, payments):
+    (directory / "payouts/payouts-1.csv").write_bytes(encode_payments(1, payments))
+    (directory / "payouts/payouts-1.blake3").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("has_paid_file", [False, True])
+@pytest.mark.parametrize("reference", ["edited", "reference ", ""])
+async def test_altered_reference_without_a_hash_is_refused(tmp_path, reference, has_paid_file):
+    driver, (first, last) = await lose_first_batch(tmp_path)
+    machine, path = MockMachine(driver, tmp_path), tmp_path / "paid.csv"
+    path.write_bytes(encode_payments(1, [first, last]))
+    store_without_hash(tmp_path, [first, replace(last, payout_reference=reference)])
+    with pytest.raises(PayoutError, match=f"payout_reference={reference!r} for {last.payment_id}"):
+        await export_payouts(machine, 2, paid_total=170, paid_paths=[path] * has_paid_file)
+    assert not driver.state.payout_batches
+    store_without_hash(tmp_path, [first, last])
+    assert (await export_payouts(machine, 1, paid_total=170)).payments == [first, last]
+
+
+async def test_amount_moved_between_accounts_is_refused(tmp_path):
+    driver = LedgerDriver.create_funded()
+    for key in CONTRIBUTORS[:2]:
+        withdraw_credits(driver, 100, key)
+    machine, entry_count = MockMachine(driver, tmp_path), len(driver.entries)
+    first, last = (await export_payouts(machine, 1)).payments
+    restore_ledger(driver, entry_count)
+    store_without_hash(tmp_path, [replace(first, amount=130), replace(last, amount=70)])
+    with pytest.raises(PayoutError, match=r"amount=130 .* amount=100"):
+        await export_payouts(machine, 1, paid_total=200)
+
+
+async def test_paid_file_confirms_a_row_whose_withdrawal_was_repeated(tmp_path):
+    driver, payments = await lose_first_batch(tmp_path)
+    restore_ledger(driver, len(LedgerDriver.create_funded().entries))
+    driver.send(HOLDER, WithdrawCredits(177, "new reference"))
+    machine, path = MockMachine(driver, tmp_path), tmp_path / "paid.csv"
+    store_without_hash(tmp_path, payments)
+    with pytest.raises(PayoutError, match=r"export batch 2 with --paid-file FILE_1,"):
+        await export_payouts(machine, 1, paid_total=170)
+    path.write_bytes(encode_payments(1, payments))
+    export = await export_payouts(
+        machine, 2, is_confirmed_unpaid=True, paid_paths=[path], paid_total=170
+    )
+    assert list_amounts(export) == [7]

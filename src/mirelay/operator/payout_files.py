@@ -2,7 +2,9 @@
 
 import csv
 import io
-from collections.abc import Iterable
+import re
+from collections.abc import Iterable, Iterator
+from decimal import Decimal
 from pathlib import Path
 from urllib.parse import quote, unquote
 
@@ -14,6 +16,8 @@ _COLUMNS = ("format_version", "batch", "payment_id", "account_id", "amount", "pa
 # Spreadsheets detect UTF-8 only by its byte order mark.
 _ENCODING = "utf-8-sig"
 _DELIMITERS = ",;\t"  # A spreadsheet saves with that of its locale.
+# Three digits after a separator are excluded, because "1.000" is 1000 in some locales.
+_NUMBER_PATTERN = re.compile(r"\d+([.,]00?)?|\d([.,]\d+)?[Ee]\+?\d\d?")
 
 
 class PayoutError(ValueError):
@@ -53,27 +57,58 @@ def _escape_text(text: str) -> str:
 def decode_payments(number: int, data: bytes, path: Path) -> list[Payment]:
     """Accept the file as a spreadsheet saves it. The caller verifies the payments themselves."""
     try:
-        text = data.decode(_ENCODING)
-        delimiter = max(_DELIMITERS, key=text.partition("\n")[0].count)
-        reader = csv.DictReader(io.StringIO(text, newline=""), delimiter=delimiter)
-        if missing_columns := [name for name in _COLUMNS if name not in (reader.fieldnames or ())]:
-            raise ValueError(f"its first row lacks the columns {', '.join(missing_columns)}")
-        rows = [[row[name] for name in _COLUMNS] for row in reader if any(row.values())]
-        if any(None in row for row in rows):
-            raise ValueError("a row has fewer columns than the first one")
-        payments = [
-            Payment(payment_id, account_id, int(amount), unquote(reference.removeprefix("'")))
-            for _, _, payment_id, account_id, amount, reference in rows
-        ]
+        rows = list(_parse_rows(data.decode(_ENCODING)))
     except (ValueError, csv.Error) as error:
         raise PayoutError(f"{path} is not a payout file: {error}") from error
-    for version, batch, *_ in rows:
-        if (version, batch) != (str(FORMAT_VERSION), str(number)):
+    for version, batch, _ in rows:
+        if (version, batch) != (FORMAT_VERSION, number):
             raise PayoutError(
                 f"{path} is not batch {number} as it was exported: a row has "
-                f"format_version={version!r} and batch={batch!r}."
+                f"format_version='{version}' and batch='{batch}'."
             )
-    return sorted(payments, key=lambda payment: payment.account_id)
+    return sorted((payment for _, _, payment in rows), key=lambda payment: payment.account_id)
+
+
+def _parse_rows(text: str) -> Iterator[tuple[int, int, Payment]]:
+    """Yield the `format_version`, the `batch` and the payment of each row that is not blank."""
+    first_line = text.lstrip().partition("\n")[0]
+    delimiter = max(_DELIMITERS, key=first_line.count)
+    reader = csv.reader(
+        io.StringIO(text, newline=""),
+        delimiter=delimiter,
+        skipinitialspace=f"{delimiter} " in first_line,
+    )
+    rows = (row for row in reader if any(map(str.strip, row)))
+    indexes = _find_column_indexes(next(rows, []))
+    for row in rows:
+        if len(row) <= max(indexes.values()):
+            raise ValueError(f"line {reader.line_num} has fewer columns than the first row")
+        cells = {name: row[index].strip() for name, index in indexes.items()}
+        version, batch, amount = (
+            _parse_integer(cells[name], name, reader.line_num)
+            for name in ("format_version", "batch", "amount")
+        )
+        # Not stripped: whitespace can be part of a `payout_reference`.
+        reference = unquote(row[indexes["payout_reference"]].removeprefix("'"))
+        yield version, batch, Payment(cells["payment_id"], cells["account_id"], amount, reference)
+
+
+def _find_column_indexes(header: list[str]) -> dict[str, int]:
+    names = ["_".join(cell.lower().split()) for cell in header]
+    if missing_columns := [name for name in _COLUMNS if name not in names]:
+        raise ValueError(f"its first row lacks the columns {', '.join(missing_columns)}")
+    if duplicate_columns := [name for name in _COLUMNS if names.count(name) > 1]:
+        raise ValueError(f"its first row repeats the columns {', '.join(duplicate_columns)}")
+    return {name: names.index(name) for name in _COLUMNS}
+
+
+def _parse_integer(text: str, column: str, line_number: int) -> int:
+    if _NUMBER_PATTERN.fullmatch(text) and (value := Decimal(text.replace(",", "."))) == int(value):
+        return int(value)
+    raise ValueError(
+        f"line {line_number} has {column}={text!r}, expected a non-negative integer without "
+        "a thousands separator"
+    )
 
 
 def get_file_name(number: int) -> str:

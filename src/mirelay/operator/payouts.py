@@ -179,6 +179,7 @@ class _Exporter:
             is_new = False
             if current == len(batches) + 1:
                 lost_batches = self._load_lost_batches(book, current, number)
+                self._require_known_payments(lost_batches, withdrawals)
             if current <= len(batches):
                 payments = self._recover_payments(book, batches[current - 1])
                 self._require_same_paid_file(current, payments, is_recorded=True)
@@ -298,6 +299,33 @@ class _Exporter:
             "shows for the batches named here. Remove the file of a batch that was never paid."
         )
 
+    def _require_known_payments(
+        self, batches: dict[int, list[Payment]], withdrawals: list[Withdrawal]
+    ) -> None:
+        """Without a hash file, a row that contradicts `withdrawals` must be in the paid file."""
+        if not (numbers := [number for number in batches if self._load_hash(number) is None]):
+            return
+        book = PayoutBook(self._client.network_id, withdrawals)
+        ledger_rows = {item.payment_id: item for item in book.list_due_payments(len(withdrawals))}
+        for number in numbers:
+            path = self._paid_paths.get(number)
+            paid_rows = set(decode_payments(number, path.read_bytes(), path) if path else ())
+            for row in batches[number]:
+                expected = ledger_rows.get(row.payment_id, row)
+                if row == expected or row in paid_rows:
+                    continue
+                next_number = max(batches) + 1
+                options = _format_paid_options(range(number, next_number))
+                raise PayoutError(
+                    f"{self._get_path(number)} has amount={row.amount} and payout_reference="
+                    f"{row.payout_reference!r} for {row.payment_id}, but the ledger's withdrawal "
+                    f"has amount={expected.amount} and payout_reference="
+                    f"{expected.payout_reference!r}. Replace it with the file that was paid. If it "
+                    "is that file, the account withdrew again after the restore: export batch "
+                    f"{next_number} with{options}, where FILE_N is your payment system's copy of "
+                    "batch N."
+                )
+
     def _require_known_output(self, book: PayoutBook, batches: list[PayoutBatch]) -> None:
         """The output file may be overwritten only if each of its payments has another record."""
         unknown_ids = set(self._output_ids)
@@ -388,7 +416,7 @@ class _Exporter:
             await self._record_batch(number, withdrawal_count, payments, PayoutOrigin.CONFIRMED)
 
     def _describe_confirmation(self, number: int, required_numbers: range) -> str:
-        options = "".join(f" --paid-file FILE_{item}" for item in required_numbers)
+        options = _format_paid_options(required_numbers)
         text = (
             f"If your payment system has had it, copy its file to {self._get_path(number)}. "
             f"Otherwise repeat the command with --confirm-unpaid{options}."
@@ -438,6 +466,10 @@ def _find_last_new_number(batches: list[PayoutBatch]) -> int:
     """
     count = batches[-1].withdrawal_count if batches else 0  # A lost batch does not raise it.
     return next((batch.number for batch in batches if batch.withdrawal_count == count), 1)
+
+
+def _format_paid_options(numbers: range) -> str:
+    return "".join(f" --paid-file FILE_{number}" for number in numbers)
 
 
 def _sum_by_account(payments: Iterable[Payment]) -> Counter[str]:
