@@ -116,3 +116,13 @@ async def test_unpaid_stored_file_is_not_recorded_against_the_paid_file(tmp_path
         machine, 2, is_confirmed_unpaid=True, paid_paths=paths, paid_total=300
     )
     assert list_amounts(export) == [7]
+
+
+async def test_paid_file_with_a_subset_of_the_rows_is_not_overwritten(tmp_path):
+    driver, path = LedgerDriver.create_funded(), tmp_path / "paid.csv"
+    withdraw_credits(driver, 100, ALICE)
+    withdraw_credits(driver, 50, BOB)
+    paid, unpaid = (await export_payouts(machine := MockMachine(driver, tmp_path), 1)).payments
+    path.write_bytes(encode_payments(1, [paid]))
+    with pytest.raises(PayoutError, match=f"lacks {unpaid.payment_id}"):
+        await export_payouts(machine, 1, output_path=path)

@@ -345,8 +345,15 @@ class _Exporter:
             )
 
     def _require_same_output_amounts(self, number: int, payments: list[Payment]) -> None:
-        """Two histories of the ledger can have different amounts under one `payment_id`."""
+        """Two histories of the ledger can have different rows and amounts under one `number`."""
+        has_same_number = number in self._output_ids.values()
         for payment in payments:
+            if has_same_number and payment.payment_id not in self._output_ids:
+                raise PayoutError(
+                    f"{self._output_path} holds a batch {number} that lacks {payment.payment_id} "
+                    f"with amount={payment.amount}. Keep that file if it was paid, and choose "
+                    "another output path."
+                )
             amount = self._output_amounts.get(payment.payment_id, payment.amount)
             if amount != payment.amount:
                 raise PayoutError(
