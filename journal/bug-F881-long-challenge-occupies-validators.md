@@ -6,12 +6,14 @@
 
 **Cause.** Every job had the timeout of a gate, but this one trains reference turns.
 
-**Fix.** Its timeout is 32 turn durations longer. A new leader assigns it only after 4 s, so that a validator that runs it keeps it.
+**Fix.** Its timeout is 32 turn durations longer.
 It still moves if its validator is offline or reports no progress.
 
 **Result.** With 6% of a core for each of three validators, all three ran the challenge before the fix, and one after it.
 
-**Cost.** Those 4 s. A challenge that outlasts the longer timeout still goes to a further validator.
+**Undone.** A new leader also waited 4 s for the validator that ran the challenge. In CI, later audits then preceded a challenge.
+
+**Cost.** A slow validator keeps a challenge for longer. One that outlasts the longer timeout, or a leader, still goes to a further validator.
 
 **Test.** `tests/scheduling/test_long_challenges.py` fails without the fix.
 

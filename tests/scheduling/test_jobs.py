@@ -40,12 +40,12 @@ def test_first_audit_goes_to_a_validator_that_does_not_gate():
 
 
 def test_challenges_of_one_turn_run_in_order_so_that_a_copy_cannot_take_the_award():
-    harness = Harness(window_ms=60_000)
+    harness = Harness()
     harness.accept_turn(harness.assign_turn(harness.accounts[0]))
     for account_id in harness.accounts:
         harness.apply_request(account_id, commands.OpenChallenge(1, 200, "trigger"))
-    table, time_ms = JobTable(harness.state), harness.state.time_ms + 4000
-    job_ids = [poll_for_job(table, index, time_ms) for index in range(1, 4)]
+    table = JobTable(harness.state)
+    job_ids = [poll_for_job(table, index, 0) for index in range(1, 4)]
     assert job_ids == ["audit-1", "challenge-1", None]
 
 

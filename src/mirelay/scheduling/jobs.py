@@ -113,9 +113,6 @@ class JobTable:
 
     def _can_take_job(self, job_state: _JobState, validator_index: int, time_ms: int) -> bool:
         state, job = self._state, job_state.job
-        is_new_leader = time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS
-        if is_new_leader and _may_train(job):  # A validator that runs it may not have polled yet.
-            return False
         indexes = self.list_online_validators(time_ms) | {validator_index}
         if suspicion := _get_suspicion(job):
             indexes = {item for item in indexes if can_confirm(state, job.turn, suspicion, item)}
@@ -127,7 +124,7 @@ class JobTable:
             return validator_index in indexes
         gate_indexes, audit_indexes = _find_last_validators(state)
         audit_indexes = self._list_auditing_validators() or audit_indexes
-        if job.kind is JobKind.AUDIT and is_new_leader:
+        if job.kind is JobKind.AUDIT and time_ms - self._start_ms < _VALIDATOR_TIMEOUT_MS:
             indexes |= audit_indexes  # It may not have found this leader yet.
         indexes = indexes - job_state.earlier_indexes or indexes
         interval_ms = state.parameters.turn_duration_ms // state.parameters.pipeline_depth
