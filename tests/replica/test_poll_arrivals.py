@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock, MagicMock
 import msgspec
 import pytest
 
+from mirelay.ledger.rules.turns import _is_refundable
 from mirelay.protocol.errors import RequestError
 from mirelay.replica.disk.poll_record import PollRecord
 from mirelay.replica.routes import cut_off_polls
@@ -173,3 +174,24 @@ async def test_poll_excludes_the_turns_that_ended_while_the_follower_was_connect
     follower.core.applied_index += entry_count
     follower.polls._record_poll("account", APPLIED_MS)
     assert [poll.min_turn_id for *_, poll in follower.record.list_polls()] == [expected_id]
+
+
+DRIFT_XFAIL = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="F810: the estimate of a cut-off follower advances while ledger time is stopped",
+)
+
+
+@pytest.mark.parametrize("drift_ms", [0, pytest.param(2 * LEASE_MS, marks=DRIFT_XFAIL)])
+async def test_signed_refund_is_valid_after_a_long_partition(monkeypatch, follower, drift_ms):
+    await follower.measure_offset(APPLIED_MS)
+    follower.clock.return_value += 120_000
+    token_time_ms = APPLIED_MS + 120_000 - drift_ms - 1000  # The poll arrives 1 s later.
+    monkeypatch.setattr(cut_off_polls, "find_token_time_ms", lambda *_: token_time_ms)
+    sign_request = follower.polls._sign_request = MagicMock()
+    follower.polls._attach_refund(MagicMock(), "account")
+    turn = MagicMock(turn_id=50, assigned_ms=token_time_ms, submission=None)
+    turn.settlement.forfeited, turn.settlement.time_ms = 100, token_time_ms + LEASE_MS
+    follower.state.get_terms(turn).lease_ms = LEASE_MS
+    assert _is_refundable(follower.state, turn, sign_request.call_args.args[0])

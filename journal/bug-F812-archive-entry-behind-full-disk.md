@@ -1,0 +1,11 @@
+# F812: `mirror archive` frees nothing on a follower without space for a segment
+
+**Found by** an independent, model-run test of the fix of F802 (the reproduction `archive_frees_nothing_on_full_disk`; promises O18 and O22).
+
+**Symptom.** In two of three runs, the peers deleted 127 blobs, and the full follower deleted none within 60 s. It stayed `catching_up`, with `cannot store blob` as its `repair_error`.
+
+**Cause.** A follower appends an entry only after it has stored the entry's blobs. The archive's entry follows one whose segment does not fit.
+
+**Open.** No fix was tried: it would change replication or blob retention, with no time left to test that. The remedy is to [free other space](../docs/recovery.md) on that disk.
+
+**Test.** None yet.
