@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried: it would change replication or blob retention, with no time left to test that. The remedy is to [free other space](../docs/recovery.md) on that disk.
 
-**Test.** None yet.
+**Test.** `test_archive_frees_a_follower_without_space_for_a_segment` in `tests/end_to_end/test_archive.py` is expected to fail with a full disk, and passes without.

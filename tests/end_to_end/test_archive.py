@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import os
 import shutil
 from functools import partial
 from unittest.mock import patch
@@ -292,3 +293,33 @@ async def test_archive_frees_a_full_disk_unless_it_lacks_the_base_checkpoint(
             await wait_for_files(network, 0, range(2, 6), checkpoints=(2,))
         assert "No space left" in (await network.client.get_replica_status(0)).repair_error
     await wait_for_files(network, 0, range(2, 6), checkpoints=(2, 4))
+
+
+FULL_DISK_XFAIL = pytest.mark.xfail(
+    strict=True,
+    raises=TimeoutError,
+    reason="F812: the archive's entry follows one whose segment the follower cannot store",
+)
+
+
+@pytest.mark.parametrize("network", [3], indirect=True)
+@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=FULL_DISK_XFAIL)])
+async def test_archive_frees_a_follower_without_space_for_a_segment(
+    network, tmp_path, monkeypatch, is_full
+):
+    follower_id = ((await network.client.get_replica_status(0)).leader_id + 1) % 3
+    await wait_for_files(network, follower_id, range(6), checkpoints=(2, 4))
+    directory, replace_file = network.get_data_directory(follower_id).blob_directory, os.replace
+    archived_path = get_blob_path(directory, network.versions[1].segments[0].hash)
+
+    def replace_on_full_disk(source, destination):
+        if is_full and str(destination).startswith(str(archived_path.parent)):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace_file(source, destination)
+
+    monkeypatch.setattr(os, "replace", replace_on_full_disk)
+    await network.pay_turn(network.holders[-1])
+    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+        await archive_versions(network.operator, ObjectStore(location), url, keep_count=3)
+    async with asyncio.timeout(15):
+        await wait_until(lambda: asyncio.sleep(0, result=not archived_path.exists()))
