@@ -13,3 +13,5 @@ The same case took 10 s on a loaded machine. I rejected concurrent probes, becau
 By reading, a paused replica costs a timeout for each probe, so now two for each lost file.
 
 **Test.** `end_to_end/test_archive_outages.py::test_lost_segments_have_no_individual_retry_delay`.
+
+An independent, model-run test measured 10 lost files: 3 s instead of 21 s, but 84 s instead of 42 s beside a paused replica.

@@ -12,3 +12,5 @@ An outage that outlasts the last pass still counts as the loss that the flag acc
 **Cost.** 2 s for each pass. In a move, also 3 s for each lost file and unresponsive mirror.
 
 **Test.** `end_to_end/test_archive_outages.py::test_briefly_unavailable_segment_is_not_lost`.
+
+**Still open.** In an independent, model-run test, the old archive answered in 4 s and was down for 8 s. Three intact files were omitted, because the last pass has only the mirrors' timeout of 3 s. No test shows it.

@@ -70,8 +70,26 @@ continues. Otherwise it stops and asks for `--accept-data-loss`, as [F09](bug-F0
 | The changelog's upgrades of live networks, from 4cd41ba and 6b06b76, each with a custom task and with photos | 9c1d673 to 698156a | **Failed** at first: [F683](bug-F683-upgrade-omits-operator-machine.md) and [F602](bug-F602-recalibrate-refuses-slow-head.md). All four then reached paid turns under rules version 3. |
 | F102 to F105, by their steps | After 9c1d673 | Passed |
 | Promise check | 7941849 | Passed |
-| `scenarios/faults.toml` | 7941849 | **Failed:** it stalled at 172 of 800 turns, through [F701](bug-F701-fault-injection-fails-self-test.md). No complete run follows yet. |
+| `scenarios/faults.toml` | 7941849 | **Failed:** it stalled at 172 of 800 turns, through [F701](bug-F701-fault-injection-fails-self-test.md). |
 | The five reproductions of verdicts, and `slow_archive_blocks_newcomers` | 7941849 | Passed |
 | CI | 698156a | **Failed** one test, which expected the simulator to cover the handover of [F692](bug-F692-fenced-leader-keeps-leading.md). It has no certificates, so that cause is exempt. |
 
 The fix of F601 relaxed two tests, and an independent reader judged their replacements less strict. The former limits remain as expected failures of F68: 2% for wrong labels on seed 0, which now has 3.6%, and an ascent without a slope.
+
+## After the fixes F801 to F913
+
+The last change of the source is 3881138. The promise check, `scenarios/faults.toml`, 100,000 seeds and the reproductions were started on it, and have no result here unless a row names that commit.
+
+| Test | Source | First result |
+|---|---|---|
+| `scenarios/faults.toml` | 6cfbd84 | No violation in 1,010 faults |
+| An independent record | 6cfbd84 | No violation in 104,364 attempts and 164 faults |
+| Another | 378ae7a | No violation in 70,476 attempts and 143 faults. Its checker counts only fees that were not refunded, and after a first run it permitted a replica's exit for a damaged log. |
+| The simulator of consensus | 378ae7a | **Failed** one of 20,000 seeds from 71000000: [F806](bug-F806-retransmission-storm.md) |
+| The deterministic simulator | 7a7f5e0, with the first attempt at F806 | No failure in 20,000 seeds from 72000000 |
+| The controls of 103 reproductions | 616d5f3 | 101 passed. `payouts_accept_other_networks_file` and `loss_limit_ignores_unconfirmed_refusals` no longer apply, as above. Those of F62 to F67 passed twice more. |
+| `recalibrate_enables_label_counts` | 5960c23 | **Exit code 2**, because `init` refuses its network. An independent test found that refusal right, and saw `test_recalibration_keeps_empty_label_counts` fail without its fix. |
+| `run-server-faults` | 32fe2ad | Passed |
+| `hostile-tickets.toml`, `protocol-cheaters.toml` and `home-links-heavy-tailed.toml` | 3ca5dd1 | No violation, and no honest fee |
+| CI | 616d5f3 | **Failed** three tests: [F822](bug-F822-measurement-of-earlier-terms.md) |
+| CI | 3ca5dd1 | **Failed** one test: [F881](bug-F881-long-challenge-occupies-validators.md) |

@@ -55,4 +55,4 @@ A last audit checked the outcomes. **Run** means that it ran the test on the fix
 | **Weakened checks** | | |
 | B1: the scripted backdoor had four times the margin | The default is ordinary again, and `test_ordinary_backdoors_are_overturned` covers it: [F67](bug-F67-ordinary-backdoor.md). Three older tests still pass `temperature=4`. | Run |
 | B2: the promise check admitted harmful turns | Restored: no turn with the behavior `harm` may be accepted, so the check can fail through [F68](bug-F68-poison-in-lineage.md). Its mutation tests only the additional bound on the loss. | Read |
-| B6: two scenarios avoided convergence | Restored: neither sets `prototypes_per_class`. [The final runs](final-runs.md) include `hostile-tickets.toml`, but not `home-links-heavy-tailed.toml`. | Read |
+| B6: two scenarios avoided convergence | Restored: neither sets `prototypes_per_class`. [The final runs](final-runs.md) include both. | Read |
