@@ -42,12 +42,12 @@ A last audit checked the outcomes. **Run** means that it ran the test on the fix
 | D2: an unconfirmed refusal costs the minimum | **Open:** [F272](bug-F272-late-refusal-fee.md) | Run |
 | D3: an outage costs no fee | Fixed: [F274](bug-F274-withdrawal-after-fault.md). **Open:** [F271](bug-F271-low-bandwidth-everywhere.md), [F278](bug-F278-partial-outage.md) | Run |
 | D4: a minority's clients pay nothing | Mostly fixed, and the rest is **open**: [F273](bug-F273-late-minority-partition.md) | Expected failure run; fix read |
-| D5: a turn survives a replica's failure | [136 of 136 did](final-runs.md) with one fault at a time, but 33 of 59 with overlapping faults. **The manual took the weaker statement, and no expected failure shows this.** | Read |
-| D6: a refused request never applies | **The manual took the weaker statement, without an expected failure.** Repeating a refused request is intended: `test_refused_submission_costs_nothing_and_can_be_repeated` | Run |
+| D5: a turn survives a replica's failure | [136 of 136 did](final-runs.md) with one fault at a time, but 33 of 59 with overlapping faults. The manual took the weaker statement. **Open:** [F906](bug-F906-replica-failure-voids-turn.md) | Read |
+| D6: a refused request never applies | The manual took the weaker statement. **Open:** [F907](bug-F907-copy-of-refused-request.md). Repeating a refused request is intended: `test_refused_submission_costs_nothing_and_can_be_repeated` | Run |
 | D7: a refusal costs nothing | True of requests, by that test. Fees of refused honest turns are **open**: [F71](bug-F71-honest-refusals.md) | Run; F71 read |
 | D8: poison loses money | **Open:** [F68](bug-F68-poison-in-lineage.md), [F70](bug-F70-paid-without-new-examples.md), [F109](bug-F109-damage-inside-training.md) | Read |
 | D9: a slow device waits instead of paying | Fixed: [F275](bug-F275-slow-device-in-empty-pipeline.md) | Run |
-| D10: an earlier network opens whole | True of its ledger, versions and accepted turns: `tests/releases/test_open_turns.py`. **The upgrade from 0.1.0 still voids unsubmitted turns, at no cost, and no expected failure shows this.** Rejected turns' blobs were not checked. | Read |
+| D10: an earlier network opens whole | True of its ledger, versions and accepted turns: `tests/releases/test_open_turns.py`. The upgrade from 0.1.0 still voids unsubmitted turns, at no cost. **Open:** [F908](bug-F908-upgrade-voids-unsubmitted-turn.md). Rejected turns' blobs were not checked. | Read |
 | D11: a machine never returns after a power loss | Both pages now name the empty replica first, which needs no assertion. | Read |
 | D12: a confirmation has its own examples | True since [F351](bug-F351-evidence-confirmation-shares-examples.md). Published metrics have a third, overlapping sample. | Run |
 | D13: 100 examples or 1,024 sequences | Wording: a task may have a higher minimum. | Read |

@@ -117,3 +117,10 @@ def test_payment_without_a_command_fails_verification_at_the_end_of_format_1(dir
     line = json.dumps({**entry, "hash": compute_entry_hash(entry)}).encode()
     with pytest.raises(LedgerVerificationError, match="do not follow from its commands"):
         verify_ledger([*lines, line])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F908: turn 4 is voided")
+async def test_unsubmitted_turn_stays_open_after_the_upgrade(directory):
+    async with start_stored_network(directory) as network:
+        await network.operator.fund_pool(1, "barrier")  # Commits after the upgrade's entries.
+        assert (await network.client.get_turn(4)).settlement is None

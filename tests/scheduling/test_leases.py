@@ -164,3 +164,11 @@ def test_upload_quota_is_two_submissions_and_ignores_retries(harness, sizes):
         harness.declare_upload(f"segment-{index}", size_bytes)
     with pytest.raises(RequestError, match="request_too_large"):
         harness.declare_upload("last", sizes[-1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F906: the turn is voided")
+def test_honest_turn_survives_a_slow_reconnection_after_a_leader_failure(harness):
+    harness.run_for(500, harness.accounts)
+    harness.change_leader()
+    harness.run_for(1800, [harness.other])  # The holder's poll still waits for the failed leader.
+    assert harness.outcome is None

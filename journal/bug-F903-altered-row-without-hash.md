@@ -1,0 +1,16 @@
+# F903: an altered row of a file without a hash was recorded
+
+**Found by** a model-run test with generated variants of a payout file, on a ledger in memory.
+
+**How it showed.** A lost batch's file without its `.blake3` was recorded with an altered `payout_reference`.
+
+**Cause.** Neither `payment_id` nor `--paid-total` covers a reference, or an amount moved between the last rows of two accounts.
+
+**Fix.** Each row must equal the ledger's withdrawal with its `payment_id`. An account can withdraw differently after a restore, so a row
+that is also in the batch's `--paid-file` is accepted.
+
+**What remains.** If the restore also lost the withdrawal, only the id and the total verify its row. No expected failure shows this.
+
+**Cost.** After such a repeated withdrawal, a correct file without a hash needs `--paid-file` too.
+
+**Test.** `tests/operator/test_resaved_payout_files.py`.
