@@ -78,8 +78,6 @@ The fix of F601 relaxed two tests, and an independent reader judged their replac
 
 ## After the fixes F801 to F913
 
-The last change of the source is 3881138. The promise check, `scenarios/faults.toml`, 100,000 seeds and the reproductions were started on it, and have no result here unless a row names that commit.
-
 | Test | Source | First result |
 |---|---|---|
 | `scenarios/faults.toml` | 6cfbd84 | No violation in 1,010 faults |
@@ -93,3 +91,8 @@ The last change of the source is 3881138. The promise check, `scenarios/faults.t
 | `hostile-tickets.toml`, `protocol-cheaters.toml` and `home-links-heavy-tailed.toml` | 3ca5dd1 | No violation, and no honest fee |
 | CI | 616d5f3 | **Failed** three tests: [F822](bug-F822-measurement-of-earlier-terms.md) |
 | CI | 3ca5dd1 | **Failed** one test: [F881](bug-F881-long-challenge-occupies-validators.md) |
+| Promise check | 3881138 | Passed |
+| `scenarios/faults.toml` | 3881138 | No violation |
+| The deterministic simulator | 3881138 | No failure in 100,000 seeds from 81000000 |
+| `make test` on two cores | 3881138 | Passed |
+| 103 reproductions | 3881138 | 96 passed. Six no longer apply, as above, and **`resends_use_up_write_quota` timed out** under load. |
