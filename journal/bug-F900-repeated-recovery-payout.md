@@ -15,17 +15,16 @@ variants. Those files are required, usually one. A file in `operator/payouts/` i
 
 **What failed.** A model-run review found two gaps in the first fix.
 - `payouts 1` overwrote the paid file with the unpaid variant, which has the same `payment_id`. The output check now compares amounts too.
-- A lost batch was recorded from an unpaid stored file before the comparison with `--paid-file`. The comparison now comes first,
-  but only if that option is given ([F909](bug-F909-paid-file-required-too-late.md)).
+- A lost batch was recorded from an unpaid stored file before the comparison with `--paid-file`. The comparison now comes first
+  (see also [F909](bug-F909-paid-file-required-too-late.md)).
 
 **Rejected.**
 - A total of all payments: two histories can pay the same sum to different accounts.
 - Only the previous batch's file: a lost batch 2 for other accounts would hide a reused number 1.
 - Continuing from the paid file after a mismatch: the ledger keeps the other hash, so a second machine would compute other totals.
 
-**What remains.** After a mismatch, the operator settles the difference by hand. Passing a file that was not paid is a false confirmation.
-If the other history also paid a later batch to an affected account, the ids of that file do not follow from this ledger, and it is refused
-([F905](bug-F905-two-paid-batches-block-payouts.md)).
+**What remains.** Passing a file that was not paid is a false confirmation. A mismatch first needed a settlement by hand, which
+[F905](bug-F905-two-paid-batches-block-payouts.md) replaced.
 
 **Cost.** A new option, which the first batch after a hold needs unless it is batch 1. The operator keeps paid files, or exports them again and compares
 them with the payment system. A confirmed export sends one more request. No format changes.

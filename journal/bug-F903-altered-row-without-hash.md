@@ -9,8 +9,10 @@
 **Fix.** Each row must equal the ledger's withdrawal with its `payment_id`. An account can withdraw differently after a restore, so a row
 that is also in the batch's `--paid-file` is accepted.
 
-**What remains.** If the restore also lost the withdrawal, only the id and the total verify its row. No expected failure shows this.
+The first fix skipped a row whose withdrawal the restore had lost too. Such a row must now be in the `--paid-file`. On three real replicas,
+an altered reference was recorded before that change, and refused after it. If the paid file itself is altered too, no other record exists.
 
-**Cost.** After such a repeated withdrawal, a correct file without a hash needs `--paid-file` too.
+**Cost.** After a lost or repeated withdrawal, a correct file without a hash needs `--paid-file` too. One case of
+`test_sorted_payout_files.py` now passes it.
 
 **Test.** `tests/operator/test_resaved_payout_files.py`.

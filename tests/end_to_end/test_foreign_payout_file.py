@@ -52,5 +52,5 @@ async def test_foreign_file_repeats_no_payment_and_blocks_no_batch(start_network
     exit_code, error, path = await run_payouts(network, 1, "--paid-total", 777)
     assert exit_code == 0, error
     assert path.read_bytes() == own_content
-    exit_code, error, path = await run_payouts(network, 2, "--confirm-unpaid")
+    exit_code, error, path = await run_payouts(network, 2, "--confirm-unpaid", "--paid-file", path)
     assert (exit_code, path.exists()) == (0, False), error

@@ -44,7 +44,9 @@ async def test_edited_last_row_is_not_recorded(tmp_path, name, changes):
         await export_payouts(machine, 2, is_confirmed_unpaid=True)
     assert not driver.state.payout_batches
     path.write_bytes(encode_payments(1, [first, last]))
-    assert (await export_payouts(machine, 2, is_confirmed_unpaid=True)).payments == []
+    paths = [shutil.copy(path, tmp_path / "paid.csv")]
+    export = await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_paths=paths)
+    assert export.payments == []
 
 
 @pytest.mark.parametrize("changes", [None, {"amount": 7}])
@@ -56,7 +58,10 @@ async def test_paid_total_verifies_a_file_without_a_hash(tmp_path, changes):
     with pytest.raises(PayoutError, match="do not add up to --paid-total 170"):
         await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_total=170)
     path.write_bytes(encode_payments(1, [first, last]))
-    export = await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_total=170)
+    paths = [shutil.copy(path, tmp_path / "paid.csv")]
+    export = await export_payouts(
+        machine, 2, is_confirmed_unpaid=True, paid_paths=paths, paid_total=170
+    )
     assert (export.payments, len(driver.state.payout_batches)) == ([], 1)
 
 

@@ -13,6 +13,7 @@ import pytest
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger, create_genesis_entry
+from mirelay.ledger.overview import create_network_status
 from mirelay.operator.payout_files import Payment, PayoutError, encode_payments
 from mirelay.operator.payouts import PayoutBook, export_payouts
 from mirelay.protocol import commands
@@ -34,6 +35,10 @@ class MockMachine:
 
     def connect(self):
         return contextlib.nullcontext(self)
+
+    async def get_status(self):
+        await asyncio.sleep(0)
+        return create_network_status(self.driver.state)
 
     async def get_withdrawals(self, start):
         await asyncio.sleep(0)
@@ -231,6 +236,9 @@ async def test_foreign_file_is_refused_and_not_recorded(driver, machines, source
         await export_payouts(machines[1], 2, is_confirmed_unpaid=True)
 
     path.write_bytes(encode_payments(1, original.payments))
-    export = await export_payouts(machines[1], 2, is_confirmed_unpaid=True, paid_total=100)
+    paths = write_paid_files(machines[1].directory, [original])
+    export = await export_payouts(
+        machines[1], 2, is_confirmed_unpaid=True, paid_paths=paths, paid_total=100
+    )
     assert export.payments == []
     assert (await export_payouts(machines[1], 1)).payments == original.payments

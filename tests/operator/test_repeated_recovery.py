@@ -56,7 +56,7 @@ async def test_other_paid_batch_is_refused(tmp_path, withdrawal):
 async def test_lost_batch_does_not_hide_a_reused_number(tmp_path):
     machine, paths = await recover_twice(tmp_path, [[(300, ALICE)], [(50, BOB)]])
     (machine.directory / "payouts/payouts-2.csv").write_bytes(paths[1].read_bytes())
-    for _ in range(2):  # The first call records batch 2.
+    for _ in range(2):
         with pytest.raises(PayoutError, match=r"--paid-file FILE_1 --paid-file FILE_2\."):
             await export_payouts(
                 machine, 3, is_confirmed_unpaid=True, paid_paths=paths[1:], paid_total=50

@@ -107,3 +107,18 @@ async def test_paid_file_confirms_a_row_whose_withdrawal_was_repeated(tmp_path):
         machine, 2, is_confirmed_unpaid=True, paid_paths=[path], paid_total=170
     )
     assert list_amounts(export) == [7]
+
+
+@pytest.mark.parametrize("number", [1, 2])
+async def test_altered_reference_of_a_lost_withdrawal_is_refused(tmp_path, number):
+    driver, (first, last) = await lose_first_batch(tmp_path)
+    restore_ledger(driver, len(LedgerDriver.create_funded().entries))
+    machine, path = MockMachine(driver, tmp_path), tmp_path / "paid.csv"
+    path.write_bytes(encode_payments(1, [first, last]))
+    store_without_hash(tmp_path, [first, replace(last, payout_reference="edited")])
+    with pytest.raises(PayoutError, match="neither a withdrawal in the ledger nor a --paid-file"):
+        await export_payouts(machine, number, paid_total=170, paid_paths=[path] * (number - 1))
+    assert not driver.state.payout_batches
+    store_without_hash(tmp_path, [first, last])
+    await export_payouts(machine, 2, paid_total=170, paid_paths=[path])
+    assert (await export_payouts(machine, 1)).payments == [first, last]

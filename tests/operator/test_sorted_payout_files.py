@@ -1,6 +1,8 @@
 """A spreadsheet has sorted the rows of a payout file."""
 
+import shutil
 from itertools import permutations
+from pathlib import Path
 
 import pytest
 
@@ -27,6 +29,11 @@ async def test_any_row_order_yields_the_exported_batches(tmp_path, source):
             path.write_bytes(encode_payments(number, [payments[index] for index in indexes]))
             if source == "paid_total":
                 path.with_suffix(".blake3").unlink()
+        if source == "paid_total":  # The restore has lost the withdrawals too.
+            paths = [
+                shutil.copy(tmp_path / f"payouts/payouts-{item}.csv", tmp_path) for item in batches
+            ]
+            await export_payouts(machine, 3, paid_paths=list(map(Path, paths)), paid_total=130)
         export = await export_payouts(machine, 2, paid_total=130)
         assert (export.is_new, export.payments) == (False, batches[2])
 

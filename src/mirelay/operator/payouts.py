@@ -3,6 +3,10 @@
 A batch is a function of the ledger's withdrawals and of the earlier batches, and the ledger records
 its hash before the file exists. The operator's directory keeps a copy of every file, which is
 needed only after the ledger has been restored from a backup that lacks it.
+
+A repeated recovery can return to a ledger whose batch differs from the one that was paid under its
+number. The paid version is then a correction: it replaces that batch in the paid totals, and the
+hashes of later batches cover it (journal/bug-F905-two-paid-batches-block-payouts.md).
 """
 
 import codecs
@@ -26,7 +30,9 @@ from mirelay.operator.payout_files import (
     get_file_name,
 )
 from mirelay.protocol.commands import PayoutOrigin, RecordPayouts
+from mirelay.protocol.entries import GENESIS_INDEX
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.events import PayoutHoldChanged
 from mirelay.protocol.records import PayoutBatch, Withdrawal
 from mirelay.protocol.types import T
 from mirelay.storage.files import create_directory, write_file_atomically
@@ -36,6 +42,10 @@ _ARCHIVE_DIRECTORY = "payouts"
 _PAYMENT_PATTERN = re.compile(rb"(\d{0,16})\W{0,3}(pay-[0-9a-f]{32})")
 # A `payment_id` and, after the `account_id`, its amount.
 _AMOUNT_PATTERN = re.compile(rb"(pay-[0-9a-f]{32})\W+[0-9a-f]{64}\W+(\d{1,20})")
+_CORRECTION_HINT = (
+    " If an earlier batch was paid in another version than the ledger's, pass the paid files from "
+    "that batch on with --paid-file, oldest first."
+)
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -59,6 +69,9 @@ class PayoutBook:
         self._paid_totals: Counter[str] = Counter()
         # Each withdrawal that is not fully paid, with the account's withdrawn total after it.
         self._unpaid: dict[str, deque[tuple[int, Withdrawal]]] = defaultdict(deque)
+        self.corrections: dict[int, list[Payment]] = {}  # By ascending batch number.
+        self.replaced_payments: dict[int, list[Payment]] = {}  # The ledger's rows of those batches.
+        self._covered_count = 0  # How many `corrections` the hash of a ledger's batch covers.
 
     def list_due_payments(self, withdrawal_count: int) -> list[Payment]:
         """Return what the first `withdrawal_count` withdrawals are still owed."""
@@ -83,6 +96,32 @@ class PayoutBook:
 
     def record_payments(self, payments: Iterable[Payment]) -> None:
         self._paid_totals.update(_sum_by_account(payments))
+
+    def create_batch(self, number: int, payments: list[Payment]) -> PayoutBatch:
+        file_hash = self._compute_batch_hash(number, payments, len(self.corrections))
+        return PayoutBatch(number, self.withdrawal_count, file_hash)
+
+    def verify_batch(self, batch: PayoutBatch, payments: list[Payment]) -> bool:
+        """A lost batch can have been recorded before the newest `corrections` were known."""
+        for count in range(len(self.corrections) + 1):
+            if self._compute_batch_hash(batch.number, payments, count) == batch.file_hash:
+                self._covered_count = max(self._covered_count, count)
+                return True
+        return False
+
+    def list_uncovered_corrections(self) -> list[int]:
+        return list(self.corrections)[self._covered_count :]
+
+    def _compute_batch_hash(
+        self, number: int, payments: list[Payment], correction_count: int
+    ) -> str:
+        """A machine that lacks a correction cannot verify the batch, so it exports no later one."""
+        file_hash = compute_file_hash(number, payments)
+        totals = [
+            (corrected_number, sorted(_sum_by_account(rows).items()))
+            for corrected_number, rows in list(self.corrections.items())[:correction_count]
+        ]
+        return blake3(msgspec.json.encode([file_hash, totals])).hexdigest() if totals else file_hash
 
     def copy_paid_totals(self) -> "PayoutBook":
         """Return a book without withdrawals, which suffices for `is_next_batch`."""
@@ -129,7 +168,8 @@ async def export_payouts(
     The caller names the number, because only the payment system knows which batches it has had.
     After the ledger may have lost entries, the first new batch needs `is_confirmed_unpaid`, and
     `paid_paths`, the payment system's files of the batches directly before `number`, in order.
-    Lost batches without a hash file need `paid_total`, their sum according to the payment system.
+    Lost batches without a hash file, and `paid_paths` that differ from the ledger's batches, need
+    `paid_total`, their sum according to the payment system.
     `output_path` is only read: a file that the caller would overwrite can prove a lost batch.
     """
     if len(paid_paths) >= number:
@@ -168,38 +208,110 @@ class _Exporter:
         self._operator = operator
         self._client = client
         self._archive_directory = operator.directory / _ARCHIVE_DIRECTORY
+        self._hold_path = operator.directory / PAYOUT_HOLD_FILE
 
     async def export_batch(self, number: int, is_confirmed_unpaid: bool) -> PayoutExport:
+        """Make every check before the first request, so that a refusal records nothing."""
+        is_held = await self._fetch_hold_state()
         batches = await _read_pages(self._client.get_payout_batches)
         withdrawals = await _read_pages(self._client.get_withdrawals)
         self._require_known_output(PayoutBook(self._client.network_id, withdrawals), batches)
         book = PayoutBook(self._client.network_id, withdrawals)
-        lost_batches: dict[int, list[Payment]] = {}
-        for current in range(1, number + 1):
-            is_new = False
-            if current == len(batches) + 1:
-                lost_batches = self._load_lost_batches(book, current, number)
-                self._require_known_payments(lost_batches, withdrawals)
-            if current <= len(batches):
-                payments = self._recover_payments(book, batches[current - 1])
-                self._require_same_paid_file(current, payments, is_recorded=True)
-                self._require_same_output_amounts(current, payments)
-            elif current in lost_batches:
-                # A restore has removed the batch. It pays no further withdrawal of this ledger.
-                payments = lost_batches[current]
-                await self._record_batch(
-                    current, book.withdrawal_count, payments, PayoutOrigin.ARCHIVED
-                )
-            elif payments := book.list_due_payments(len(withdrawals)):
-                await self._record_new_batch(
-                    current, len(withdrawals), payments, batches, is_confirmed_unpaid
-                )
-                is_new = True
-            else:
-                break
-            book.record_payments(payments)
-            self._save_batch(current, payments)
+        for batch in batches[:number]:
+            recorded_payments = self._recover_payments(book, batch)
+            payments = self._add_paid_batch(book, batch.number, recorded_payments)
+            self._require_same_output_amounts(batch.number, payments)
+            self._save_batch(batch.number, recorded_payments)
+        uncovered_numbers = book.list_uncovered_corrections()
+        new_corrections = {
+            item: book.corrections[item]
+            for item in uncovered_numbers
+            if not self._get_correction_path(item).exists()
+        }
+        if number <= len(batches):
+            self._refuse_corrections(list(new_corrections))
+            self._save_corrections(book)
+            return PayoutExport(number, False, payments)
+
+        required_numbers = range(_find_last_new_number(batches), number)
+        self._refuse_corrections(
+            [item for item in uncovered_numbers if not is_held or item not in required_numbers]
+        )
+        lost_batches = self._load_lost_batches(book, len(batches) + 1, number)
+        self._require_paid_total(lost_batches, new_corrections, book)
+        self._require_known_payments(lost_batches, withdrawals)
+        lost_records = []
+        for current in filter(lambda item: item <= number, lost_batches):
+            # A restore has removed the batch. It pays no further withdrawal of this ledger.
+            lost_records.append(book.create_batch(current, lost_batches[current]))
+            payments = self._add_paid_batch(book, current, lost_batches[current])
+        if number not in lost_batches:
+            payments = book.list_due_payments(len(withdrawals))
+            if is_held:  # An empty batch repeats nothing, but it also depends on the paid files.
+                self._require_confirmation(required_numbers, is_confirmed_unpaid or not payments)
+
+        self._save_corrections(book)  # First, because the ledger does not have their rows.
+        for batch in lost_records:
+            await self._record_batch(batch, PayoutOrigin.ARCHIVED)
+            self._save_batch(batch.number, lost_batches[batch.number])
+        if is_new := number not in lost_batches and bool(payments):
+            batch = book.create_batch(number, payments)
+            await self._record_new_batch(batch, required_numbers, is_confirmed_unpaid)
+            self._save_batch(number, payments)
         return PayoutExport(number, is_new, payments)
+
+    async def _fetch_hold_state(self) -> bool:
+        if self._hold_path.exists():
+            return True
+        if (is_held := (await self._client.get_status()).are_payouts_held) is not None:
+            return is_held
+        is_held, start = False, GENESIS_INDEX
+        while entries := await self._client.get_ledger(start):
+            for event in (event for entry in entries for event in entry.events):
+                if isinstance(event, PayoutHoldChanged):
+                    is_held = event.is_held
+            start += len(entries)
+        return is_held
+
+    def _add_paid_batch(
+        self, book: PayoutBook, number: int, payments: list[Payment]
+    ) -> list[Payment]:
+        """Add `payments` to `book`, or the correction that replaces them, and return those rows.
+
+        Later batches depend only on each account's total, so other rows are no correction.
+        """
+        stored_path = self._get_correction_path(number)
+        path = stored_path if stored_path.exists() else self._paid_paths.get(number)
+        if path is not None:
+            paid_payments = book.sort_payments(decode_payments(number, path.read_bytes(), path))
+            if difference := self._describe_paid_difference(number, paid_payments, str(path)):
+                raise PayoutError(
+                    f"{difference} An earlier export stored the second file as the paid batch "
+                    f"{number}. Pass the file that was paid, or delete the second if it was not."
+                )
+            if _sum_by_account(paid_payments) != _sum_by_account(payments):
+                self._require_next_batch(book, number, paid_payments, path)
+                book.replaced_payments[number] = payments
+                book.corrections[number] = payments = paid_payments
+        book.record_payments(payments)
+        return payments
+
+    def _refuse_corrections(self, numbers: list[int]) -> None:
+        """An export that did not know a correction may have repeated its payments already."""
+        for number in numbers:
+            path = self._paid_paths.get(number, self._get_correction_path(number))
+            raise PayoutError(
+                f"{path} differs from the ledger's batch {number}, but payouts are not held, or a "
+                "later batch was exported without that file. If the ledger was rolled back, run "
+                "`mirelay network accept-restore`. If the refusal remains, move that file away, "
+                f"export batch {number} to another path, and settle each account's difference in "
+                "your payment system, under new idempotency keys."
+            )
+
+    def _save_corrections(self, book: PayoutBook) -> None:
+        for number, payments in book.corrections.items():
+            if not (path := self._get_correction_path(number)).exists():
+                write_file_atomically(path, encode_payments(number, payments))
 
     def _save_batch(self, number: int, payments: list[Payment]) -> None:
         """The ledger has verified `payments`, so a file of an earlier release gets its hash too."""
@@ -216,11 +328,12 @@ class _Exporter:
         book, current = book.copy_paid_totals(), first_number
         batches: dict[int, list[Payment]] = {}
         while (payments := self._load_payments(book, current)) is not None:
-            self._require_next_batch(book, current, payments, batches)
+            self._require_next_batch(book, current, payments, self._get_path(current), batches)
             self._require_stored_hash(current, payments)
-            self._require_same_paid_file(current, payments, is_recorded=False)
-            self._require_same_output_amounts(current, payments)
-            book.record_payments(payments)
+            if not self._get_correction_path(current).exists():
+                self._require_same_paid_file(current, payments)
+            paid_payments = self._add_paid_batch(book, current, payments)
+            self._require_same_output_amounts(current, paid_payments)
             batches[current] = payments
             current += 1
         if current < number:
@@ -231,26 +344,25 @@ class _Exporter:
             )
         if current == number:
             self._require_no_later_file(number)
-        self._require_paid_total(batches)
         return batches
 
     def _recover_payments(self, book: PayoutBook, batch: PayoutBatch) -> list[Payment]:
         payments = book.list_due_payments(batch.withdrawal_count)
         archived = self._load_payments(book, batch.number)
         payments = payments if archived is None else archived
-        if compute_file_hash(batch.number, payments) == batch.file_hash:
+        if book.verify_batch(batch, payments):
             return payments
         path = self._get_path(batch.number)
         if archived is None:
             raise PayoutError(
                 f"Batch {batch.number} was exported before the ledger was restored. Copy its file "
-                f"to {path}."
+                f"to {path}.{_CORRECTION_HINT * (batch.number > 1)}"
             )
-        self._require_next_batch(book, batch.number, archived)
+        self._require_next_batch(book, batch.number, archived, path)
         raise PayoutError(
             f"{path} differs from the ledger's batch {batch.number}, so that number was exported "
-            "again after a restore. Move the file away, export that number, and reconcile the two "
-            "by payment_id."
+            f"again after a restore. Move the file out of {self._archive_directory}. If it was "
+            f"paid, pass it with --paid-file.{_CORRECTION_HINT * (batch.number > 1)}"
         )
 
     def _require_next_batch(
@@ -258,15 +370,17 @@ class _Exporter:
         book: PayoutBook,
         number: int,
         payments: list[Payment],
+        path: Path,
         unrecorded_numbers: Iterable[int] = (),
     ) -> None:
         if not book.is_next_batch(payments):
             file_names = ", ".join(map(get_file_name, unrecorded_numbers))
             raise PayoutError(
-                f"{self._get_path(number)} is not batch {number} of this network: it has no "
+                f"{path} is not batch {number} of this network: it has no "
                 f"payments, or a payment_id does not follow from network {self._client.network_id} "
                 "and the earlier batches. Replace it with the file that was exported for this one."
                 + (f" If it is that file, replace the earlier {file_names}." if file_names else "")
+                + _CORRECTION_HINT * (number > 1)
             )
 
     def _require_stored_hash(self, number: int, payments: list[Payment]) -> None:
@@ -279,13 +393,36 @@ class _Exporter:
                 f"If it is that file, delete {hash_path}."
             )
 
-    def _require_paid_total(self, batches: dict[int, list[Payment]]) -> None:
+    def _require_paid_total(
+        self,
+        lost_batches: dict[int, list[Payment]],
+        corrections: dict[int, list[Payment]],
+        book: PayoutBook,
+    ) -> None:
         """A file without its last rows is a valid batch, so only another source can verify it."""
-        numbers = [number for number in batches if self._load_hash(number) is None]
-        total = sum(payment.amount for number in numbers for payment in batches[number])
-        if not numbers or total == self._paid_total:
+        batches = corrections | {
+            number: rows for number, rows in lost_batches.items() if self._load_hash(number) is None
+        }
+        total = sum(payment.amount for rows in batches.values() for payment in rows)
+        if not batches or total == self._paid_total:
             return
-        file_names = ", ".join(map(get_file_name, numbers))
+        if corrections:
+            number = min(corrections)
+            difference = self._describe_paid_difference(
+                number, book.replaced_payments[number], f"the ledger's batch {number}"
+            )
+            raise PayoutError(
+                f"{difference} If that file was paid, its number was exported in two histories of "
+                "the ledger. To continue from the paid files, repeat the command with --paid-total "
+                "CREDITS, the sum that your payment system, not the files, shows for these "
+                f"batches: {', '.join(map(str, batches))}. Settle nothing by hand."
+                + (
+                    ""
+                    if self._paid_total is None
+                    else f" Their files do not add up to --paid-total {self._paid_total}."
+                )
+            )
+        file_names = ", ".join(map(get_file_name, batches))
         if self._paid_total is not None:
             raise PayoutError(
                 f"The amounts in {file_names} do not add up to --paid-total {self._paid_total}. "
@@ -302,28 +439,31 @@ class _Exporter:
     def _require_known_payments(
         self, batches: dict[int, list[Payment]], withdrawals: list[Withdrawal]
     ) -> None:
-        """Without a hash file, a row that contradicts `withdrawals` must be in the paid file."""
+        """Without a hash file, a row that `withdrawals` do not confirm must be in the paid file."""
         if not (numbers := [number for number in batches if self._load_hash(number) is None]):
             return
         book = PayoutBook(self._client.network_id, withdrawals)
         ledger_rows = {item.payment_id: item for item in book.list_due_payments(len(withdrawals))}
         for number in numbers:
-            path = self._paid_paths.get(number)
-            paid_rows = set(decode_payments(number, path.read_bytes(), path) if path else ())
+            paid_rows = set(self._load_paid_file(number) or ())
             for row in batches[number]:
-                expected = ledger_rows.get(row.payment_id, row)
+                expected = ledger_rows.get(row.payment_id)
                 if row == expected or row in paid_rows:
                     continue
                 next_number = max(batches) + 1
                 options = _format_paid_options(range(number, next_number))
+                evidence = (
+                    f"the ledger's withdrawal has amount={expected.amount} and payout_reference="
+                    f"{expected.payout_reference!r}"
+                    if expected
+                    else "neither a withdrawal in the ledger nor a --paid-file has that row"
+                )
                 raise PayoutError(
                     f"{self._get_path(number)} has amount={row.amount} and payout_reference="
-                    f"{row.payout_reference!r} for {row.payment_id}, but the ledger's withdrawal "
-                    f"has amount={expected.amount} and payout_reference="
-                    f"{expected.payout_reference!r}. Replace it with the file that was paid. If it "
-                    "is that file, the account withdrew again after the restore: export batch "
-                    f"{next_number} with{options}, where FILE_N is your payment system's copy of "
-                    "batch N."
+                    f"{row.payout_reference!r} for {row.payment_id}, but {evidence}. Replace it "
+                    "with the file that was paid. If it is that file, the restore lost the "
+                    f"withdrawal: export batch {next_number} with{options}, where FILE_N is your "
+                    "payment system's copy of batch N."
                 )
 
     def _require_known_output(self, book: PayoutBook, batches: list[PayoutBatch]) -> None:
@@ -334,7 +474,9 @@ class _Exporter:
         for batch in batches:
             if not unknown_ids:
                 break
-            book.record_payments(payments := self._recover_payments(book, batch))
+            self._add_paid_batch(
+                book, batch.number, payments := self._recover_payments(book, batch)
+            )
             unknown_ids -= {payment.payment_id for payment in payments}
         if unknown_ids:
             number = max(len(batches) + 1, min(self._output_ids[item] for item in unknown_ids))
@@ -371,83 +513,73 @@ class _Exporter:
                     f"restored. Copy its file to {self._get_path(number)}."
                 )
 
-    def _require_same_paid_file(
-        self, number: int, payments: list[Payment], *, is_recorded: bool
-    ) -> None:
-        """Later batches depend only on each account's total, so the rows may differ."""
+    def _require_same_paid_file(self, number: int, payments: list[Payment]) -> None:
+        if difference := self._describe_paid_difference(
+            number, payments, str(self._get_path(number))
+        ):
+            raise PayoutError(
+                f"{difference} If the first file was paid, copy it over the second, and delete "
+                f"{self._get_hash_path(number)}."
+            )
+
+    def _describe_paid_difference(
+        self, number: int, payments: list[Payment], source: str
+    ) -> str | None:
+        """Name the first account whose total in `payments` differs from that in the paid file."""
+        if (paid_payments := self._load_paid_file(number)) is None:
+            return None
+        paid_totals, totals = _sum_by_account(paid_payments), _sum_by_account(payments)
+        for account_id in paid_totals | totals:
+            if paid_totals[account_id] != totals[account_id]:
+                return (
+                    f"{self._paid_paths[number]} pays {paid_totals[account_id]} credits to account "
+                    f"{account_id}, and {source} pays {totals[account_id]}."
+                )
+        return None
+
+    def _load_paid_file(self, number: int) -> list[Payment] | None:
         if (path := self._paid_paths.get(number)) is None:
-            return
+            return None
         if path.resolve().parent == self._archive_directory.resolve():
             raise PayoutError(
                 f"--paid-file {path} does not show what was paid, because {path.parent} also "
                 "stores batches that were only exported. Pass your payment system's copy."
             )
-        paid_totals = _sum_by_account(decode_payments(number, path.read_bytes(), path))
-        batch_totals = _sum_by_account(payments)
-        for account_id in paid_totals | batch_totals:
-            if paid_totals[account_id] == (batch_total := batch_totals[account_id]):
-                continue
-            prefix = f"{path} pays {paid_totals[account_id]} credits to account {account_id}, and"
-            if not is_recorded:
-                raise PayoutError(
-                    f"{prefix} {self._get_path(number)} pays {batch_total}. If the first file was "
-                    f"paid, copy it over the second, and delete {self._get_hash_path(number)}."
-                )
-            raise PayoutError(
-                f"{prefix} the ledger's batch {number} pays {batch_total}. If that file was paid, "
-                "its number was exported in two histories of the ledger, and later batches could "
-                f"repeat payments. Export batch {number} to another path, and settle the "
-                "difference of each account in your payment system. Only then pass that export "
-                "as --paid-file."
-            )
+        return decode_payments(number, path.read_bytes(), path)
 
     async def _record_new_batch(
-        self,
-        number: int,
-        withdrawal_count: int,
-        payments: list[Payment],
-        batches: list[PayoutBatch],
-        is_confirmed_unpaid: bool,
+        self, batch: PayoutBatch, required_numbers: range, is_confirmed_unpaid: bool
     ) -> None:
-        try:
-            await self._record_batch(number, withdrawal_count, payments, PayoutOrigin.NEW)
-        except RequestError as error:
-            if error.code is not ErrorCode.PAYOUTS_HELD:
-                raise
-            required_numbers = range(_find_last_new_number(batches), number)
-            if not is_confirmed_unpaid or any(
-                item not in self._paid_paths for item in required_numbers
-            ):
-                message = self._describe_confirmation(number, required_numbers)
-                raise PayoutError(f"{error.body.message} {message}") from error
-            await self._record_batch(number, withdrawal_count, payments, PayoutOrigin.CONFIRMED)
+        if not self._hold_path.exists():
+            try:
+                await self._record_batch(batch, PayoutOrigin.NEW)
+                return
+            except RequestError as error:
+                if error.code is not ErrorCode.PAYOUTS_HELD:
+                    raise
+        self._require_confirmation(required_numbers, is_confirmed_unpaid)  # A hold can be new.
+        await self._record_batch(batch, PayoutOrigin.CONFIRMED)
+        self._hold_path.unlink(missing_ok=True)
 
-    def _describe_confirmation(self, number: int, required_numbers: range) -> str:
-        options = _format_paid_options(required_numbers)
+    def _require_confirmation(self, required_numbers: range, is_confirmed: bool) -> None:
+        if is_confirmed and all(item in self._paid_paths for item in required_numbers):
+            return
+        number, options = required_numbers.stop, _format_paid_options(required_numbers)
         text = (
-            f"If your payment system has had it, copy its file to {self._get_path(number)}. "
-            f"Otherwise repeat the command with --confirm-unpaid{options}."
+            "Payouts are held after a restore or a reboot of most replicas, so batch "
+            f"{number} may have been exported already. If your payment system has had it, copy "
+            f"its file to {self._get_path(number)}. Otherwise repeat the command with "
+            f"--confirm-unpaid{options}."
         )
         if options:
             text += (
                 " FILE_N is the file that your payment system paid as batch N. Do not take it "
                 "from a backup, which can have another batch of that number."
             )
-        return text
+        raise PayoutError(text)
 
-    async def _record_batch(
-        self, number: int, withdrawal_count: int, payments: list[Payment], origin: PayoutOrigin
-    ) -> None:
-        batch = PayoutBatch(number, withdrawal_count, compute_file_hash(number, payments))
-        hold_path = self._operator.directory / PAYOUT_HOLD_FILE
-        if origin is PayoutOrigin.NEW and hold_path.exists():
-            raise RequestError(
-                ErrorCode.PAYOUTS_HELD,
-                f"The ledger was restored, so batch {number} may have been exported already.",
-            )
+    async def _record_batch(self, batch: PayoutBatch, origin: PayoutOrigin) -> None:
         await self._client.submit_request(self._operator.key, RecordPayouts(batch, origin))
-        if origin is PayoutOrigin.CONFIRMED:
-            hold_path.unlink(missing_ok=True)
 
     def _load_payments(self, book: PayoutBook, number: int) -> list[Payment] | None:
         if not (path := self._get_path(number)).exists():
@@ -460,6 +592,9 @@ class _Exporter:
 
     def _get_hash_path(self, number: int) -> Path:
         return self._get_path(number).with_suffix(".blake3")
+
+    def _get_correction_path(self, number: int) -> Path:
+        return self._get_path(number).with_suffix(".paid.csv")
 
     def _get_path(self, number: int) -> Path:
         return self._archive_directory / get_file_name(number)

@@ -92,14 +92,15 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
     "paid_paths",
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     multiple=True,
-    help="With --confirm-unpaid: the file that was paid as the previous batch. Repeat the option "
+    help="After a restore: the file that was paid as the previous batch. Repeat the option "
     "for several batches, oldest first.",
 )
 @click.option(
     "--paid-total",
     type=POSITIVE_INTEGER,
     metavar="CREDITS",
-    help="What your payment system shows for lost batches that have no .blake3 file.",
+    help="What your payment system shows for lost batches that have no .blake3 file, and for "
+    "paid files that differ from the ledger's batches.",
 )
 async def write_payouts(
     operator: Operator,
