@@ -6,11 +6,17 @@
 
 **Cause.** A file's first failure was final. The client also skipped the old archive for 300 s after one error.
 
-**Fix.** Before it records anything, the command requests each lost file again, also from skipped mirrors, until a pass recovers none. The same case lost no file.
-An outage that outlasts the last pass still counts as the loss that the flag accepts. The old store keeps those files.
+**First fix.** Before it records anything, the command requests each lost file again, until a pass recovers none.
+An independent, model-run test still lost 3 intact files with an archive that answered in 4 s and was down for 8 s: those passes had only the
+mirrors' timeout of 3 s, and did not ask the replicas. The checkpoint of a revert to an archived version had no retry at all.
 
-**Cost.** 2 s for each pass. In a move, also 3 s for each lost file and unresponsive mirror.
+**Fix.** `ArchiveReader` asks the archive and every mirror with a timeout of 30 s, and resumes a download that makes progress. Each pass also asks the replicas.
+If a request of a pass fails without a definite answer, the passes continue until one starts 60 s after the last recovered file.
+On three replica processes, the second case lost 3 of 4 files before, and none now.
 
-**Test.** `end_to_end/test_archive_outages.py::test_briefly_unavailable_segment_is_not_lost`.
+**Limit.** A longer outage, or one in which the server answers 403, 404 or with other content, counts as the loss that the flag accepts. The old store keeps those files.
 
-**Still open.** In an independent, model-run test, the old archive answered in 4 s and was down for 8 s. Three intact files were omitted, because the last pass has only the mirrors' timeout of 3 s. No test shows it.
+**Cost.** With a lost file and an unreachable archive or mirror, the command takes at least 60 s longer.
+
+**Tests.** In `end_to_end/test_archive_outages.py`: `test_briefly_unavailable_segment_is_not_lost`, `test_slow_archive_with_an_outage_loses_no_file`
+and `test_checkpoint_of_a_revert_is_requested_again`.

@@ -1,4 +1,4 @@
-# F914: a move from an unresponsive archive waits for every file (open)
+# F914: a move from an unresponsive archive waited for every file
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -6,9 +6,14 @@
 
 **Cause.** The command asks the replicas for each file, and each replica waits for its own timeouts on the old archive.
 
-**Why it is open.** Skipping the remaining files after some timeouts would omit those that only a replica has, and all of them after a short outage
-([F913](bug-F913-outage-during-archive-move.md)). A replica serializes concurrent probes. A safe fix needs a request for only a replica's own copy, and a minimum outage duration.
+**Fix.** After a slow failure, each [retry pass](bug-F913-outage-during-archive-move.md) requests the remaining files from that server 64 at a time.
+Once a replica has timed out on the archive too, the replicas get `Cache-Control: only-if-cached` for the unanswered files of that pass, and serve only their own copies.
+On three replica processes, the move of 127 files took 283 s. If the old URL refused connections, it took 71 s.
 
-**Workaround,** by reading. If the old URL refuses connections or answers 404, a file costs about 2 s.
+**Rejected.** Skipping the remaining files after some timeouts. A cache in front of a dead origin answers for only some files, so every file needs its own request.
+The expected failure demanded such skipping. Its replacement requires concurrent requests, and that replicas wait for only one file.
 
-**Test.** `end_to_end/test_archive_outages.py::test_unresponsive_archive_is_not_asked_for_every_file`, an expected failure.
+**Limit.** A replica of an earlier release ignores the header, and is as slow as before. If only the replicas can reach the archive, and it never answers them for one file,
+the later files count as lost.
+
+**Tests.** In `end_to_end/test_archive_outages.py`: `test_unresponsive_archive_costs_no_timeout_for_each_file`. The two tests after it require that no available file is omitted.

@@ -247,15 +247,18 @@ class BaseClient:
             await self.get_network()
         return self._genesis
 
-    async def wait_for_file(self, path: str, *, has_retry_delay: bool = True) -> None:
+    async def wait_for_file(
+        self, path: str, *, has_retry_delay: bool = True, is_cached_only: bool = False
+    ) -> None:
         """Return once a replica serves `path`. One that must rebuild it first sends nothing.
 
         Raise `NetworkUnavailableError` as soon as every replica has failed or refused.
         Without `has_retry_delay`, the one retry after `storage_unavailable` is immediate.
+        With `is_cached_only`, the replicas do not read the archive.
         """
         replica_ids, failures = range(self.replica_count), []
         tasks = [
-            asyncio.create_task(self._poll_file(path, item, has_retry_delay))
+            asyncio.create_task(self._poll_file(path, item, has_retry_delay, is_cached_only))
             for item in replica_ids
         ]
         try:
@@ -273,8 +276,13 @@ class BaseClient:
         details = "; ".join(dict.fromkeys(failures))
         raise NetworkUnavailableError(f"No replica serves {path} ({details})")
 
-    async def _poll_file(self, path: str, replica_id: int, has_retry_delay: bool = True) -> None:
-        call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
+    async def _poll_file(
+        self, path: str, replica_id: int, has_retry_delay: bool = True, is_cached_only: bool = False
+    ) -> None:
+        headers = {"Range": "bytes=0-0"}
+        if is_cached_only:
+            headers["Cache-Control"] = "only-if-cached"
+        call = Call("GET", path, lambda _: None, headers=headers, is_immutable=True)
         has_read_error = False
         while True:
             await self._call_replica(REPLICA_STATUS_CALL, replica_id)  # A paused one is silent too.

@@ -54,11 +54,12 @@ async def archive_versions(
             timeout_s=_CLIENT_TIMEOUT_S,
         ) as client,
     ):
-        status, previous = await client.get_status(), (await client.get_network()).archive
+        status, network = await client.get_status(), await client.get_network()
+        previous = network.archive
         archived_count = previous.version_count if previous else 0
         is_move = previous is not None and previous.url != url
         publisher = Publisher(
-            client, store, is_verified=True, archived_count=archived_count, is_move=is_move
+            client, store, is_verified=True, archive=previous, mirror_urls=network.mirror_urls
         )
         first_needed = await _find_first_needed_version(publisher, status, archived_count)
         max_version = min(max(status.version + 1 - keep_count, 0), first_needed)
@@ -74,6 +75,8 @@ async def archive_versions(
             number = version.version
             if lineage.is_checkpoint(version):
                 await publisher.publish_weights(version)
+                if mirrors.get_weights_key(version) in publisher.lost_keys:  # Of a revert.
+                    await publisher.retry_lost_files()
                 _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
             is_boundary = number % lineage.CHECKPOINT_INTERVAL == 0
             if is_boundary and number > archived_count:

@@ -4,21 +4,24 @@ import asyncio
 import contextlib
 import logging
 import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from pathlib import Path
 
 from mirelay.client import transfers
 from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.mirrors import get_blob_key, get_weights_key
+from mirelay.client.mirrors import TIMEOUT_MESSAGE, get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import is_checkpoint
+from mirelay.operator.archive_reader import ArchiveReader
 from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import MAX_PAGE_SIZE, SNAPSHOT_INTERVAL
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Version
+from mirelay.protocol.records import Archive, Version
 
 _LOST_FILE_RETRY_DELAY_S = 2.0
+_OUTAGE_TIMEOUT_S = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -26,8 +29,8 @@ _logger = logging.getLogger(__name__)
 class Publisher:
     """With `is_verified`, every object is read back and hashed, and a corrupt one is replaced.
 
-    The files of versions below `archived_count` may have no other copy, and then join `lost_keys`.
-    `is_move` means that `store` replaces an archive with another URL.
+    A file of a version in `archive` joins `lost_keys` if no replica, `archive.url` or any of
+    `mirror_urls` supplies it.
     """
 
     def __init__(
@@ -36,13 +39,14 @@ class Publisher:
         store: ObjectStore,
         *,
         is_verified: bool,
-        archived_count: int = 0,
-        is_move: bool = False,
+        archive: Archive | None = None,
+        mirror_urls: Sequence[str] = (),
     ) -> None:
         self.uploaded_count = 0
         self._lost_file_retries: dict[str, Callable[[], Awaitable[None]]] = {}  # By key.
-        self._is_move = is_move
-        self._archived_count = archived_count
+        self._archive = archive
+        self._reader = ArchiveReader((archive.url, *mirror_urls) if archive else ())
+        self._has_replica_timeout = False  # Whether the archive has caused one in this pass.
         self._client = client
         self._store = store
         self._is_verified = is_verified
@@ -53,16 +57,25 @@ class Publisher:
         return list(self._lost_file_retries)
 
     async def retry_lost_files(self) -> None:
-        """Request `lost_keys` again until a pass recovers none, since an outage may have ended."""
+        """Request `lost_keys` again until a pass recovers none, since an outage may have ended.
+
+        If a server fails in it, that pass must start `_OUTAGE_TIMEOUT_S` after the last recovery.
+        """
+        deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
         while keys := self.lost_keys:
             await asyncio.sleep(_LOST_FILE_RETRY_DELAY_S)
-            for index, key in enumerate(keys):
-                # In a move, one corrupt file must not exclude the old archive for the other keys.
-                if index == 0 or self._is_move:
-                    self._client.mirrors.reset_retry_times()
+            is_overdue = time.monotonic() > deadline
+            self._reader.start_pass(keys)
+            self._has_replica_timeout = False
+            for key in keys:
                 await self._lost_file_retries.pop(key)()
-            if self.lost_keys == keys:
+            if self.lost_keys != keys:
+                deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
+            elif is_overdue or not self._reader.failures:
                 return
+            else:
+                causes = "; ".join(self._reader.failures.values())
+                _logger.info("Requesting %d files again: %s", len(keys), causes)
 
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
@@ -84,8 +97,7 @@ class Publisher:
                 blob.size_bytes,
                 partial(transfers.download_blob, self._client, blob, is_mirrored=True),
                 partial(transfers.read_verified_blob, blob.hash),
-                # An archive that lacks the segment cannot supply it to a replica after a delay.
-                has_retry_delay=self._is_move,
+                has_retry_delay=False,  # `retry_lost_files` has one delay for all segments.
             )
 
     async def publish_weights(self, version: Version) -> None:
@@ -121,7 +133,7 @@ class Publisher:
         read_verified: Callable[[Path], object],
         *,
         has_retry_delay: bool = True,
-        should_ask_replicas: bool = True,
+        is_retry: bool = False,
     ) -> None:
         with tempfile.TemporaryDirectory() as name:
             path = Path(name) / "object"
@@ -130,14 +142,13 @@ class Publisher:
                     await self._verify_object(key, path, read_verified)
                     await self._store.sync_object(key)  # Its writer may have been killed first.
                     return
-            if version.source_version < self._archived_count:
+            if (archive := self._archive) and version.source_version < archive.version_count:
                 path.write_bytes(b"")
-                is_mirrored = (
-                    await self._client.mirrors.fetch_file(key, path, size_bytes, read_verified)
-                    is not None
-                )
-                if not is_mirrored and not (
-                    should_ask_replicas and await self._probe_replicas(key, has_retry_delay)
+                arguments = (key, path, size_bytes, read_verified)
+                if not (
+                    await self._client.mirrors.fetch_file(*arguments) is not None
+                    or await self._reader.fetch_file(*arguments)
+                    or await self._probe_replicas(archive, key, has_retry_delay, is_retry)
                 ):
                     self._lost_file_retries[key] = lambda: self._publish_file(
                         version,
@@ -146,8 +157,7 @@ class Publisher:
                         download,
                         read_verified,
                         has_retry_delay=False,
-                        # In a move, they would repeat their timeouts for the old archive.
-                        should_ask_replicas=not self._is_move,
+                        is_retry=True,
                     )
                     return
             await download(path)
@@ -155,12 +165,23 @@ class Publisher:
             self.uploaded_count += 1
             await self._verify_object(key, path, read_verified)
 
-    async def _probe_replicas(self, key: str, has_retry_delay: bool) -> bool:
+    async def _probe_replicas(
+        self, archive: Archive, key: str, has_retry_delay: bool, is_retry: bool
+    ) -> bool:
         """Return whether a replica serves `key`. A download retries refusals until its timeout."""
+        # The replicas may reach an archive that this machine cannot, so they must time out too.
+        is_cached_only = self._has_replica_timeout and self._reader.is_unresponsive(
+            archive.url, key
+        )
         try:
-            await self._client.wait_for_file(f"/{key}", has_retry_delay=has_retry_delay)
+            await self._client.wait_for_file(
+                f"/{key}",
+                has_retry_delay=has_retry_delay and not is_cached_only,
+                is_cached_only=is_cached_only,
+            )
         except NetworkUnavailableError as error:
-            _logger.warning("%s", error)
+            _logger.log(logging.DEBUG if is_retry else logging.WARNING, "%s", error)
+            self._has_replica_timeout |= TIMEOUT_MESSAGE in str(error)
             return False
         return True
 
