@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from mirelay.operator.layout import TASK_FILE
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.packs import convert_write_error
 from mirelay.tasks.source import read_file_source
 from mirelay.tasks.task import PackingTask, Task, TaskError
 
@@ -61,7 +62,8 @@ def pack_directory(task: Task, source: Path, destination: Path) -> Path:
     if not (source.is_dir() and isinstance(task, PackingTask)):
         return source
     try:
-        task.pack_dataset(source, destination)
+        with convert_write_error(destination):
+            task.pack_dataset(source, destination)
     except TaskError as error:
         raise ConfigError(f"{destination.name} is invalid: {error}") from error
     return destination

@@ -1,12 +1,28 @@
-"""Reads a pack, which is a dataset in one safetensors file."""
+"""Reads a pack, which is a dataset in one safetensors file, and reports failed writes of one."""
 
-from collections.abc import Mapping
+import os
+import re
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from safetensors import SafetensorError, safe_open
 
 from mirelay.tasks.task import TaskError
+
+
+@contextmanager
+def convert_write_error(path: Path) -> Iterator[None]:
+    """Raise `OSError` for a failed write of `path`. safetensors has the errno only in its text."""
+    try:
+        yield
+    except SafetensorError as error:
+        if (match := re.search(r"\(os error (\d+)\)", str(error))) is None:
+            raise
+        if os.name != "posix":  # The number is not an errno.
+            raise OSError(f"Cannot write {path}: {error}") from error
+        raise OSError(int(match[1]), os.strerror(int(match[1])), str(path)) from error
 
 
 def read_pack_tensors(

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from mirelay.protocol.config_files import ConfigError
+from mirelay.tasks.packs import convert_write_error
 from mirelay.tasks.task import Dataset, Task
 
 
@@ -24,10 +25,11 @@ def repack_secret_data(
     task: Task, source: Path, pack_path: Path, expected_hash: str
 ) -> Dataset | None:
     """An earlier release selected other files of a directory, which may have `expected_hash`."""
-    for name in ("pack_format2_dataset", "pack_format1_dataset"):
+    for name in ("pack_format3_dataset", "pack_format2_dataset", "pack_format1_dataset"):
         if source.is_dir() and (write_pack := getattr(task, name, None)):
             with suppress(ValueError):  # That selection is empty or invalid.
-                write_pack(source, pack_path)
+                with convert_write_error(pack_path):
+                    write_pack(source, pack_path)
                 if (dataset := task.load_dataset(pack_path)).compute_fingerprint() == expected_hash:
                     return dataset
     return None
@@ -48,9 +50,17 @@ def load_secret_data(task: Task, configured_path: Path, secret_data_hash: str) -
         if fingerprint == secret_data_hash:
             return dataset
         problem = f"has hash {fingerprint}"
-    with suppress(OSError), tempfile.TemporaryDirectory() as name:
-        if repacked := repack_secret_data(task, path, Path(name, "pack"), secret_data_hash):
-            return repacked
+    try:
+        if path.is_dir():
+            with tempfile.TemporaryDirectory() as name:
+                if repacked := repack_secret_data(task, path, Path(name, "pack"), secret_data_hash):
+                    return repacked
+    except OSError as error:
+        raise ConfigError(
+            f"secret_data {path} {problem}. An earlier release's selection of its files may have "
+            f"the ledger's hash {secret_data_hash}, but packing it for that check failed: {error}. "
+            f"Remove that cause, or copy the ledger's dataset to {rotated_path}."
+        ) from error
     raise ConfigError(
         f"secret_data {path} {problem}, but the ledger commits to {secret_data_hash}. "
         f"Copy that dataset to {rotated_path}. If a restore has lost a rotation, repeat it instead."
