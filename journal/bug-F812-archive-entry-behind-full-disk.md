@@ -6,6 +6,12 @@
 
 **Cause.** A follower appends an entry only after it has stored the entry's blobs. The archive's entry follows one whose segment does not fit.
 
-**Open.** No fix was tried: it would change replication or blob retention, with no time left to test that. The remedy is to [free other space](../docs/recovery.md) on that disk.
+**Open.** By reading, neither possible fix is safe, so none was tried:
+
+- Appending the entry without its segment breaks the rule that an entry in a log implies its blobs, on which commits and elections rely.
+- Deleting on a peer's report, before the archive's entry is in the log, leaves earlier entries without their blobs. The follower's `acknowledgment_limit` would fall below
+  entries that it has acknowledged, at the latest after a restart. It may also lack the base checkpoint, which it must verify before it deletes the segments.
+
+No data is lost, and the other replicas continue. The remedy is to [free other space](../docs/recovery.md) on that disk.
 
 **Test.** `test_archive_frees_a_follower_without_space_for_a_segment` in `tests/end_to_end/test_archive.py` is expected to fail with a full disk, and passes without.

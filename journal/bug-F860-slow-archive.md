@@ -18,3 +18,7 @@ a budget of 108 minutes. Those figures are computed, not measured.
 **Test.** `tests/validator/test_slow_archive.py`.
 
 An independent, model-run test measured stalls of 27 s with a healthy archive, 67 s at a latency of 5 s, and 170 s at 0.9 s, which is within the allowance.
+
+**Still open.** A developer measured 169 s again. The chain resumes by itself, with every ancestor. No fix was tried, because both candidates can weaken the tests for copies
+where they are complete today. A limit on the sum of the allowances drops ancestors of a healthy archive on a loaded validator. Concurrent reads exceed the allowance
+if bandwidth limits the archive. `test_reads_within_the_allowance_have_a_total_limit` is an expected failure.

@@ -1,6 +1,8 @@
 """The readers of a validator share one time budget for slow reads of archived versions."""
 
 import asyncio
+import time
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -57,3 +59,14 @@ async def test_allowance_grows_with_the_model(chain, tmp_path):
 async def test_budget_resets_between_isolated_slow_reads(chain, tmp_path, monkeypatch):
     monkeypatch.setattr(lost_versions, "_BUDGET_RESET_INTERVAL_S", 0)
     await read_versions(chain, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F860: nothing limits the sum of the allowances"
+)
+async def test_reads_within_the_allowance_have_a_total_limit(chain, tmp_path, monkeypatch):
+    monkeypatch.setattr(lost_versions, "_MIN_READ_ALLOWANCE_S", 100 * READ_DELAY_S)
+    start_time = time.monotonic()
+    with suppress(NetworkUnavailableError):
+        await read_versions(chain, tmp_path)
+    assert time.monotonic() - start_time < (VERSION_COUNT - 1) * READ_DELAY_S
