@@ -1,26 +1,81 @@
-"""`rotate-secret` loads its dataset with `asyncio.to_thread`, under `run_command`."""
+"""A stop signal ends the commands that load a dataset in a thread, and their cleanup runs."""
 
+import asyncio
 import os
-import subprocess
+import signal
 import sys
+import threading
+import time
 
+import numpy as np
 import pytest
 
-_COMMAND_SOURCE = """
-import asyncio, os, signal, time
-from mirelay.cli.common import run_command
+from mirelay.operator.threads import run_cancellable_thread
+from tests.operator import test_rotation
+from tests.operator.regression_network import create_rows
+from tests.support.waiting import TIMEOUT_S
 
-def load_dataset():
-    os.kill(os.getpid(), signal.SIGTERM)
-    time.sleep(8)
-    print("loaded")
+network = test_rotation.network
 
-run_command(asyncio.to_thread(load_dataset))
+_LOADER_SOURCE = """
+import os, time
+
+
+def load_table(task, path):
+    if number := os.environ.get("TEST_SIGNAL_NUMBER"):
+        os.kill(os.getpid(), int(number))
+        time.sleep(30)
+        print("The load has continued.")
+    return TableDataset(path)
+
+
+RegressionTask.load_dataset = load_table
 """
 
 
+@pytest.fixture(autouse=True)
+def replace_loader(monkeypatch):
+    monkeypatch.setattr(test_rotation, "_LOADER_SOURCE", _LOADER_SOURCE)
+
+
 @pytest.mark.skipif(os.name != "posix", reason="It needs SIGTERM.")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F883: it waits for its thread.")
-def test_signal_ends_a_command_before_its_thread_returns():
-    command = [sys.executable, "-c", _COMMAND_SOURCE]
-    assert b"loaded" not in subprocess.run(command, capture_output=True, check=False).stdout
+async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path):
+    np.save(tmp_path / "new.npy", create_rows(1024, seed=3))
+    directory, secret_option = tmp_path / "network", "--secret-data=secret.npy"
+    expected_paths = set(directory.rglob("*secret*"))
+    for number, arguments in (
+        (signal.SIGINT, ("rotate-secret", "new.npy")),
+        (
+            signal.SIGINT,
+            ("recalibrate", "--training-data=new.npy", secret_option, "--explanation=x"),
+        ),
+    ):
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-m", "mirelay", "network", *arguments),
+            cwd=tmp_path,
+            env={**os.environ, "TEST_SIGNAL_NUMBER": str(int(number))},
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.STDOUT,
+        )
+        output, _ = await process.communicate()
+        assert (process.returncode, output) == (128 + number, b""), arguments
+        assert set(directory.rglob("*secret*")) == expected_paths
+
+
+async def test_cancellation_unwinds_the_thread():
+    is_started, is_unwound = threading.Event(), threading.Event()
+
+    def load_dataset():
+        try:
+            is_started.set()
+            while True:
+                time.sleep(0.01)
+        finally:
+            is_unwound.set()
+
+    task = asyncio.create_task(run_cancellable_thread(load_dataset))
+    assert await asyncio.to_thread(is_started.wait, TIMEOUT_S)
+    task.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await task
+    assert await asyncio.to_thread(is_unwound.wait, TIMEOUT_S)

@@ -1,6 +1,5 @@
 """Changes the recipe and the calibration of a running network."""
 
-import asyncio
 import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -19,6 +18,7 @@ from mirelay.operator.minimum_turn import (
     save_minimum_turn_ms,
 )
 from mirelay.operator.revert_limits import has_deep_revert
+from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
@@ -93,7 +93,7 @@ async def recalibrate_network(
         previous = await _fetch_revision(operator, client)
         status, fields = previous.status, _collect_fixed_settings(previous, values)
         task = await _load_task(operator, client)
-        training_examples = await asyncio.to_thread(task.load_dataset, training_data)
+        training_examples = await run_cancellable_thread(task.load_dataset, training_data)
         with tempfile.TemporaryDirectory(dir=operator.directory) as name:
             head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
     parameters, runner = status.parameters, ModelRunner(task)
@@ -205,7 +205,7 @@ async def _fetch_revision(operator: Operator, client: NetworkClient) -> _Revisio
 
 async def _load_task(operator: Operator, client: NetworkClient) -> Task:
     specification = (await client.get_genesis()).task
-    return await asyncio.to_thread(load_pinned_task, specification, operator.find_task_file())
+    return await run_cancellable_thread(load_pinned_task, specification, operator.find_task_file())
 
 
 def _replace_settings(recipe: RecipeSettings, values: Mapping[str, object]) -> RecipeSettings:

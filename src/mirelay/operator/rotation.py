@@ -1,6 +1,5 @@
 """Replaces the secret dataset of a running network. Requires torch."""
 
-import asyncio
 import glob
 import tempfile
 from pathlib import Path
@@ -11,6 +10,7 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.layout import CONFIG_FILE, SECRET_DATA_NAME
 from mirelay.operator.node_files import copy_private_data
 from mirelay.operator.secret_check import load_secret_file, stage_secret_file
+from mirelay.operator.threads import run_cancellable_thread
 from mirelay.operator.used_examples import UsedExamples
 from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
@@ -68,7 +68,7 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             file_name = get_rotated_path(names[0], secret_data_hash).name
             return Rotation(secret_data_hash, file_name, tuple(map(str, paths)))
 
-        rotation = await asyncio.to_thread(distribute_dataset)
+        rotation = await run_cancellable_thread(distribute_dataset)
     async with operator.connect() as client:
         if (await client.get_status()).secret_data_hash != rotation.secret_data_hash:
             await operator.rotate_secret(rotation.secret_data_hash)
