@@ -1,4 +1,4 @@
-# F853: a restore makes revoked keys valid again (open)
+# F853: a restore makes revoked keys valid again (partly fixed)
 
 **Found by** reasoning in the journal, and reproduced on a real replica by a model-run audit of the suspected bugs.
 
@@ -9,8 +9,17 @@
 
 **No complete fix is possible.** If the operator's directory is as old as the backup, nothing records the revocation. Even with a current one, the keys are valid from the replicas' start until the operator's first command.
 
-**A partial fix is left to finish.** In a prototype, `accept-restore` replaced each validator whose generation in `issued-validators.json` exceeded the ledger's, with a discarded key.
-The test below then passed, and so did seven cases of `test_revocation.py`. It was not kept, for lack of time to test it on real processes. By reading, that file also records a replacement that never committed,
-so the command could revoke the only working validator. It omits replicas, because a restored network may need an old replica's keys to elect a leader.
+**Partial fix.** Under rules version 3, `accept-restore` replaces a validator with a discarded key if a committed generation exceeds the ledger's. There are two sources:
+`committed-validators.json`, which `network replace` writes after its commit, and the certificates that the replicas have seen.
+On three real replicas, the revoked validator kept running without the fix. With it, the process exited for each source, and a repeated replacement accepted a turn.
 
-**Test.** `tests/end_to_end/test_restore_limits.py::test_revoked_validator_stays_revoked_after_a_restore` is expected to fail.
+**Rejected.**
+- `issued-validators.json`, which a prototype used. It also records a replacement that never committed, so the only working validator could be revoked.
+- Restoring the lost successor's key, which another lost entry may have revoked.
+- Revoking replicas. A restored network can need an old replica's keys for its majority.
+
+**What remains.** Replicas, the time before `accept-restore`, and a validator whose replacement neither source has. Earlier releases did not write the file.
+
+**Cost.** The lost successor is revoked too. It got no jobs before either. The validator is absent until the operator repeats the replacement.
+
+**Test.** `tests/end_to_end/test_lost_revocations.py`. Two tests in `tests/end_to_end/test_restore_limits.py` are expected to fail: for a replica, and for an old operator directory.

@@ -333,7 +333,7 @@ The header is compact JSON padded with spaces to a multiple of 8 bytes. It has t
 | Invites; vouchers | 1; 2 | The prefix, such as `mirelay-invite-1:` |
 | A process's identity, in its certificate | 1 | The URI, which starts with `urn:mirelay:node:1:` |
 | `config.toml`, network specifications and replacement plans | 1 | `format_version` |
-| Known and issued generations, `generations.json` and `issued-*.json` | 1 | `format_version` |
+| Known and issued generations, `generations.json`, `issued-*.json` and `committed-validators.json` | 1 | `format_version` |
 | The earlier addresses of replaced replicas, `earlier-urls.json` | 1 | `format_version` |
 | A contributor's `index.marker` and `index.lock`; a replica's `restored` and `log-replaced` | None | They are empty |
 | Backups | 1 | `format_version` in `backup.json` |

@@ -6,6 +6,7 @@ import pytest
 
 from mirelay.operator.payout_files import PayoutError
 from mirelay.operator.payouts import export_payouts
+from mirelay.operator.replacement import replace_replica
 from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
@@ -66,13 +67,25 @@ async def test_false_confirmation_repeats_no_payment(start_network):
     assert paid_total + await export_total(second_operator, is_confirmed_unpaid=True) <= 777 + 6
 
 
-@expect_failure("F853: a restore loses the revocation with the replacement")
-async def test_revoked_validator_stays_revoked_after_a_restore(start_network, tmp_path):
+@expect_failure("F853: neither the ledger nor the operator's directory has the revocation")
+async def test_old_operator_directory_keeps_a_validator_revoked(start_network, tmp_path):
     network = await start_network(1)
     revoked_directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
     await back_up_network(network)
-    secret_path = tmp_path / "secret_data.txt"
+    old_operator, secret_path = copy_operator(network), tmp_path / "secret_data.txt"
     await replace_stub_validator(network.operator, 0, tmp_path / "new", secret_path)
     await restore_network(network)
-    await network.operator.accept_restore()
+    await old_operator.accept_restore()
     assert not await is_poll_accepted(revoked_directory)
+
+
+@expect_failure("F853: the restored network can need a revoked replica for its majority")
+async def test_revoked_replica_stays_revoked_after_a_restore(start_network, tmp_path):
+    network = await start_network(3)
+    await back_up_network(network)
+    successor = await replace_replica(network.operator, 2, tmp_path / "new", {})
+    await restore_network(network)
+    await network.operator.accept_restore()
+    async with network.operator.connect() as client:
+        members = {(item.role, item.index): item for item in (await client.get_network()).members}
+    assert members[Role.REPLICA, 2].generation >= successor.generation

@@ -32,6 +32,7 @@ from mirelay.operator.layout import (
     load_invite,
     save_invite,
 )
+from mirelay.operator.lost_revocations import repeat_lost_revocations
 from mirelay.operator.minimum_turn import (
     check_minimum_turn,
     extend_turn_timeout,
@@ -214,6 +215,7 @@ class Operator:
             if (await client.get_status()).rules_version >= 3:
                 await client.submit_request(self.key, AcceptRestore())
                 hold_path.unlink(missing_ok=True)
+                await repeat_lost_revocations(client, self.key, self.directory)
             else:
                 write_file_atomically(self.directory / RESTORE_MARKER_FILE, b"")
                 write_file_atomically(hold_path, b"")

@@ -24,6 +24,7 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
+from mirelay.operator.lost_revocations import COMMITTED_VALIDATORS_FILE
 from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter
 from mirelay.operator.specification import (
     ReplicaSpecification,
@@ -212,6 +213,9 @@ class _Replacement:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
+        if plan.member.role is Role.VALIDATOR:
+            committed_file = GenerationFile(self._operator.directory, COMMITTED_VALIDATORS_FILE)
+            committed_file.advance_generations(Counter({plan.member.index: plan.member.generation}))
         await self._client.get_network()
         self._operator.save_urls(self._client.urls)
         self._plan_file.path.unlink()
