@@ -1,7 +1,9 @@
 """A follower loses its peers. Later, the holder's heartbeats reach only that follower."""
 
+import asyncio
 import itertools
 import json
+import time
 from contextlib import AsyncExitStack, ExitStack
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -9,7 +11,13 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from mirelay.protocol.api import PRIORITY_HEADER, REFUND_HEADER, Presence
+from mirelay.protocol.api import (
+    MAX_WAIT_MS,
+    MIN_INDEX_HEADER,
+    PRIORITY_HEADER,
+    REFUND_HEADER,
+    Presence,
+)
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
@@ -107,6 +115,23 @@ async def cut_off_follower(network, links, partition):
     return follower_id
 
 
+async def test_follower_without_a_leader_does_not_wait_for_the_clients_index(start_network):
+    network = await start_network(3)
+    follower_id = (await network.cluster.wait_until_serving() + 1) % 3
+    await network.fetch_raw(follower_id, "/v1/status")
+
+    async def measure_refusal_ms():
+        start_time = time.monotonic()
+        response = await network.send_raw(follower_id, "GET", "/v1/head", {MIN_INDEX_HEADER: "999"})
+        assert response.decode_error().code is ErrorCode.REPLICA_BEHIND
+        return 1000 * (time.monotonic() - start_time)
+
+    await wait_until(measure_refusal_ms, lambda duration_ms: duration_ms > MAX_WAIT_MS / 2)
+    kill_replicas(network, {0, 1, 2} - {follower_id})
+    await wait_until(measure_refusal_ms, lambda duration_ms: duration_ms < MAX_WAIT_MS / 2)
+    start_replicas(network, {0, 1, 2} - {follower_id})
+
+
 async def restart_follower(network, follower_id):
     kill_replicas(network, [follower_id])
     start_replicas(network, [follower_id])
@@ -189,6 +214,15 @@ async def add_linked_contributor(network, stack):
         return await network.add_contributor(), links
 
 
+async def wait_for_signed_refund(client, turn):
+    """A scripted holder polls another replica only after `SILENCE_TIMEOUT_S`, which is a lease."""
+    refunds = client._transport.signed_refunds
+    await wait_until(
+        lambda: asyncio.sleep(0, result=max(refunds, default=0)),
+        lambda seen_time_ms: seen_time_ms >= turn.assigned_ms,
+    )
+
+
 @pytest.mark.timeout(300)
 async def test_client_claims_the_fee_if_the_follower_never_returns(start_network):
     network = await start_network(3, lease_ms=LEASE_MS)
@@ -208,6 +242,7 @@ async def test_client_claims_the_fee_if_the_follower_never_returns(start_network
                 for link in client_links[:follower_id] + client_links[follower_id + 1 :]:
                     partition.enter_context(link.block_traffic())
                 settlement = (await wait_until_closed(bystander.client, turn)).settlement
+                await wait_for_signed_refund(holder.client, turn)
                 await holder.stop_polling()
         kill_replicas(network, [follower_id])
         await network.synchronize()

@@ -231,7 +231,7 @@ class CallExecution(Generic[T]):
                 raise
             if error.code is ErrorCode.OVERLOADED:
                 self._policy.record_overload()
-            elif error.code is ErrorCode.REPLICA_RECOVERING and not self._call.needs_leader:
+            elif self._is_replica_outdated(error.code) and not self._call.needs_leader:
                 self._selector.record_failure(replica_id)
             self._schedule_retry(replica_id, error)
             if error.code is ErrorCode.OVERLOADED and self._call.needs_leader:
@@ -254,6 +254,12 @@ class CallExecution(Generic[T]):
             if latency_s > _SLOW_READ_S and not self._call.min_index:
                 self._selector.nearest_id = None  # Its link may have become slow.
         return True
+
+    def _is_replica_outdated(self, code: ErrorCode) -> bool:
+        """A current replica also answers `replica_behind`, when a long poll times out."""
+        is_long_poll = self._call.min_index > self._transport.index
+        is_behind = code is ErrorCode.REPLICA_BEHIND and not is_long_poll
+        return is_behind or code is ErrorCode.REPLICA_RECOVERING
 
     def _follow_hint(self, replica_id: int, leader_id: int | None) -> None:
         selector = self._selector

@@ -58,13 +58,13 @@ class CutOffPolls:
         self._session = session
         self._key = key
         self._record = record
-        self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `_is_cut_off`.
+        self._cut_off_ms = get_monotonic_ms()  # The last monotonic time of `is_cut_off`.
         self._connected_ms = self._cut_off_ms  # The last one without it, or the start.
         self._connected_index = 0  # The applied index at that time.
         self._max_offset_ms: int | None = None  # The ledger time less the monotonic time.
 
     @property
-    def _is_cut_off(self) -> bool:
+    def is_cut_off(self) -> bool:
         """A replica that is recovering forwards nothing, even if it has a leader."""
         node = self._core.node
         if node.leader_id is None or not self._core.is_serving:
@@ -83,7 +83,7 @@ class CutOffPolls:
         """
         core = self._core
         is_poll = (request.method, request.path) == (hdrs.METH_POST, PRESENCE_PATH)
-        if not (is_poll and core.applied_index and self._is_cut_off):
+        if not (is_poll and core.applied_index and self.is_cut_off):
             return
         body = await read_body(request, api.MAX_REQUEST_BYTES)
         message, presence = admit_message(core, body, Purpose.PRESENCE, PRESENCE_DECODER)
@@ -142,7 +142,7 @@ class CutOffPolls:
         core, start_ms = self._core, get_monotonic_ms()
         if (proposer := core.proposer) is not None:  # After a pause, both times are outdated.
             self._max_offset_ms = proposer.scheduler.clock.time_ms - core.node.quorum_contact_ms
-        elif (leader_id := core.node.leader_id) is not None and not self._is_cut_off:
+        elif (leader_id := core.node.leader_id) is not None and not self.is_cut_off:
             time_ms, _ = await self._fetch_leader_time(core.peers.get_peer(leader_id).internal_url)
             self._max_offset_ms = time_ms - start_ms
 
@@ -178,7 +178,7 @@ class CutOffPolls:
         while True:
             await asyncio.sleep(_INTERVAL_S)
             await self._record.save_changes()
-            if self._is_cut_off:
+            if self.is_cut_off:
                 self._cut_off_ms = get_monotonic_ms()
             else:
                 self._connected_ms = get_monotonic_ms()

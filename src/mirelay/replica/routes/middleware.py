@@ -107,7 +107,8 @@ class ProtocolMiddleware:
         if applied_index >= min_index:
             return
         arrival_ms = get_monotonic_ms()
-        await self._wait_for_index(request, min_index)
+        if not self._cut_off_polls.is_cut_off:  # Waiting would only delay the client's failover.
+            await self._wait_for_index(request, min_index)
         for checkpoint in pending_checkpoints:
             refuse_lost_checkpoint(core, checkpoint, arrival_ms)
             require_checkpoint(core, checkpoint)
