@@ -45,6 +45,7 @@ async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path
     expected_paths = set(directory.rglob("*secret*"))
     for number, arguments in (
         (signal.SIGINT, ("rotate-secret", "new.npy")),
+        (signal.SIGTERM, ("replace", "validator", "0", "--output=output", secret_option)),
         (
             signal.SIGINT,
             ("recalibrate", "--training-data=new.npy", secret_option, "--explanation=x"),

@@ -31,6 +31,7 @@ from mirelay.operator.specification import (
     check_distinct_ports,
     check_host_encoding,
 )
+from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus, ReplicaStatus
 from mirelay.protocol.commands import ReplaceMember
 from mirelay.protocol.entries import GENESIS_INDEX
@@ -177,8 +178,8 @@ class _Replacement:
 
         specification = (await self._client.get_genesis()).task
         task_file = self._operator.find_task_file()
-        task = await asyncio.to_thread(load_pinned_task, specification, task_file)
-        return await asyncio.to_thread(
+        task = await run_cancellable_thread(load_pinned_task, specification, task_file)
+        return await run_cancellable_thread(
             stage_committed_secret, task, source, directory, self._status.secret_data_hash
         )
 
