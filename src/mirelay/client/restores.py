@@ -103,7 +103,8 @@ async def detect_restore(
         if 2 * await client.learn_revocations() > client.replica_count:
             generation_file.replace_generations(client.generations)
     stored_checkpoint = Checkpoint(0, None)  # Stands for a damaged file.
-    with contextlib.suppress(HistoryDivergedError, CheckpointFileError):
+    read_error: NetworkUnavailableError | None = None
+    try:
         if (checkpoint := checkpoint_file.load_checkpoint()) is None:
             return None
         stored_checkpoint = checkpoint
@@ -112,8 +113,15 @@ async def detect_restore(
         ) as client:
             await client.get_network()
             return None
+    except (HistoryDivergedError, CheckpointFileError):
+        pass
+    except NetworkUnavailableError as error:
+        # Only the leader refuses a checkpoint after the ledger's end, and its URL may be unknown.
+        read_error = error
     async with NetworkClient(invite, generation_file=generation_file) as client:
         # Not the signed head: the restored ledger may name the key of no running replica.
         await confirm_current_view(client)
+        if read_error is not None and client.index >= stored_checkpoint.ledger_index:
+            raise read_error
         status = await client.get_status()
         return Restore(stored_checkpoint, cast(Checkpoint, client.checkpoint), status.version)
