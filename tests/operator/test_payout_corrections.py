@@ -1,4 +1,4 @@
-"""Payouts continue from the paid files after a repeated recovery (F905, F909, F920)."""
+"""Payouts continue from the paid files after a repeated recovery (F905, F909, F921)."""
 
 import contextlib
 import random

@@ -1,6 +1,7 @@
 """A second recovery returns to a history whose last batch was exported, but never paid."""
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.operator.payout_files import PayoutError, encode_payments
 from mirelay.operator.payouts import export_payouts
@@ -126,3 +127,32 @@ async def test_paid_file_with_a_subset_of_the_rows_is_not_overwritten(tmp_path):
     path.write_bytes(encode_payments(1, [paid]))
     with pytest.raises(PayoutError, match=f"lacks {unpaid.payment_id}"):
         await export_payouts(machine, 1, output_path=path)
+
+
+ROW_CONVERSIONS = {
+    "decimal_numbers": lambda row: [cell + ".00" * cell.isdecimal() for cell in row],
+    "reversed_columns": lambda row: row[::-1],
+    "inserted_column": lambda row: [*row[:2], "note", *row[2:4], "note", *row[4:]],
+    "deleted_columns": lambda row: [row[2], row[4]],
+}
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("conversion", ROW_CONVERSIONS)
+@pytest.mark.parametrize("difference", ["subset", "amount", None])
+async def test_resaved_output_is_overwritten_only_if_it_equals_the_batch(
+    tmp_path, difference, conversion, encoding
+):
+    driver, path = LedgerDriver.create_funded(), tmp_path / "paid.csv"
+    withdraw_credits(driver, 100, ALICE)
+    withdraw_credits(driver, 50, BOB)
+    first, last = (await export_payouts(machine := MockMachine(driver, tmp_path), 1)).payments
+    payments = {"subset": [first], "amount": [first, replace(last, amount=7)], None: [first, last]}
+    lines = encode_payments(1, payments[difference]).decode("utf-8-sig").splitlines()
+    rows = (ROW_CONVERSIONS[conversion](line.split(",")) for line in lines)
+    path.write_text("\n".join(map(",".join, rows)), encoding=encoding)
+    if difference is None and conversion != "deleted_columns":
+        assert (await export_payouts(machine, 1, output_path=path)).payments == [first, last]
+    else:
+        with pytest.raises(PayoutError, match="Keep that file if it was paid"):
+            await export_payouts(machine, 1, output_path=path)

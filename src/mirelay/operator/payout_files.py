@@ -18,6 +18,11 @@ _ENCODING = "utf-8-sig"
 _DELIMITERS = ",;\t"  # A spreadsheet saves with that of its locale.
 # Three digits after a separator are excluded, because "1.000" is 1000 in some locales.
 _NUMBER_PATTERN = re.compile(r"\d+([.,]00?)?|\d([.,]\d+)?[Ee]\+?\d\d?")
+_PAYMENT_ID_PATTERN = r"pay-[0-9a-f]{32}"
+# A `payment_id`, with the batch number and the amount if their columns keep the exported order.
+_ROW_PATTERN = re.compile(
+    rf"(\d{{0,16}})\W{{0,3}}({_PAYMENT_ID_PATTERN})(?:\W+[0-9a-f]{{64}}\W+(\d{{1,20}}))?"
+)
 
 
 class PayoutError(ValueError):
@@ -29,6 +34,12 @@ class Payment(msgspec.Struct, frozen=True):
     account_id: str
     amount: int
     payout_reference: str
+
+
+class ScannedRow(msgspec.Struct, frozen=True):
+    number: int  # Of the batch, or 0 if it is unreadable.
+    amount: int  # 0 if it is unreadable.
+    is_valid: bool  # False if the file is invalid, so the values may come from other columns.
 
 
 def encode_payments(number: int, payments: Iterable[Payment]) -> bytes:
@@ -67,6 +78,26 @@ def decode_payments(number: int, data: bytes, path: Path) -> list[Payment]:
                 f"format_version='{version}' and batch='{batch}'."
             )
     return sorted((payment for _, _, payment in rows), key=lambda payment: payment.account_id)
+
+
+def scan_payments(path: Path) -> dict[str, ScannedRow]:
+    """Return the rows of any file by `payment_id`, even if it is no longer a valid payout file."""
+    data = path.read_bytes() if path.is_file() else b""
+    # Every scanned column is ASCII. NUL is from UTF-16.
+    text = data.replace(b"\0", b"").decode("ascii", errors="ignore")
+    try:
+        return {
+            payment.payment_id: ScannedRow(number, payment.amount, is_valid=True)
+            for _, number, payment in _parse_rows(text)
+            if re.fullmatch(_PAYMENT_ID_PATTERN, payment.payment_id)
+        }
+    except (ValueError, csv.Error):
+        # A later match in a row is from its `payout_reference`, which a contributor chooses.
+        matches = filter(None, map(_ROW_PATTERN.search, re.split(r"[\r\n]", text)))
+        return {
+            match[2]: ScannedRow(int(match[1] or 0), int(match[3] or 0), is_valid=False)
+            for match in matches
+        }
 
 
 def _parse_rows(text: str) -> Iterator[tuple[int, int, Payment]]:

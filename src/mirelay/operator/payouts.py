@@ -10,7 +10,6 @@ hashes of later batches cover it (journal/bug-F905-two-paid-batches-block-payout
 """
 
 import codecs
-import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
@@ -24,10 +23,12 @@ from mirelay.operator.layout import PAYOUT_HOLD_FILE
 from mirelay.operator.payout_files import (
     Payment,
     PayoutError,
+    ScannedRow,
     compute_file_hash,
     decode_payments,
     encode_payments,
     get_file_name,
+    scan_payments,
 )
 from mirelay.protocol.commands import PayoutOrigin, RecordPayouts
 from mirelay.protocol.entries import GENESIS_INDEX
@@ -38,10 +39,6 @@ from mirelay.protocol.types import T
 from mirelay.storage.files import create_directory, write_file_atomically
 
 _ARCHIVE_DIRECTORY = "payouts"
-# A batch number, if that column still precedes it, and a `payment_id`.
-_PAYMENT_PATTERN = re.compile(rb"(\d{0,16})\W{0,3}(pay-[0-9a-f]{32})")
-# A `payment_id` and, after the `account_id`, its amount.
-_AMOUNT_PATTERN = re.compile(rb"(pay-[0-9a-f]{32})\W+[0-9a-f]{64}\W+(\d{1,20})")
 _CORRECTION_HINT = (
     " If an earlier batch was paid in another version than the ledger's, pass the paid files from "
     "that batch on with --paid-file, oldest first."
@@ -178,7 +175,7 @@ async def export_payouts(
         )
     paths_by_number = dict(enumerate(paid_paths, number - len(paid_paths)))
     # Before the ledger is read, which then has the batch that a concurrent export wrote there.
-    rows = _load_rows(output_path) if output_path else []
+    rows = scan_payments(output_path) if output_path else {}
     async with operator.connect() as client:
         exporter = _Exporter(operator, client, paths_by_number, paid_total, output_path, rows)
         try:
@@ -198,10 +195,9 @@ class _Exporter:
         paid_paths: dict[int, Path],
         paid_total: int | None,
         output_path: Path | None,
-        output_rows: list[bytes],
+        output_rows: dict[str, ScannedRow],
     ) -> None:
-        self._output_ids = _parse_payment_ids(output_rows)
-        self._output_amounts = _parse_amounts(output_rows)
+        self._output_rows = output_rows
         self._paid_paths = paid_paths
         self._paid_total = paid_total
         self._output_path = output_path
@@ -468,9 +464,9 @@ class _Exporter:
 
     def _require_known_output(self, book: PayoutBook, batches: list[PayoutBatch]) -> None:
         """The output file may be overwritten only if each of its payments has another record."""
-        unknown_ids = set(self._output_ids)
+        unknown_ids = set(self._output_rows)
         for path in self._archive_directory.glob("payouts-*.csv") if unknown_ids else ():
-            unknown_ids.difference_update(_parse_payment_ids(_load_rows(path)))
+            unknown_ids.difference_update(scan_payments(path))
         for batch in batches:
             if not unknown_ids:
                 break
@@ -479,7 +475,8 @@ class _Exporter:
             )
             unknown_ids -= {payment.payment_id for payment in payments}
         if unknown_ids:
-            number = max(len(batches) + 1, min(self._output_ids[item] for item in unknown_ids))
+            first_number = min(self._output_rows[item].number for item in unknown_ids)
+            number = max(len(batches) + 1, first_number)
             raise PayoutError(
                 f"{self._output_path} holds a batch {number} that the ledger lacks. If your "
                 f"payment system has had it from this network, move it to {self._get_path(number)}"
@@ -488,18 +485,23 @@ class _Exporter:
 
     def _require_same_output_amounts(self, number: int, payments: list[Payment]) -> None:
         """Two histories of the ledger can have different rows and amounts under one `number`."""
-        has_same_number = number in self._output_ids.values()
+        payment_ids = {payment.payment_id for payment in payments}
+        if not any(
+            row.number == number or (not row.is_valid and payment_id in payment_ids)
+            for payment_id, row in self._output_rows.items()
+        ):
+            return
         for payment in payments:
-            if has_same_number and payment.payment_id not in self._output_ids:
+            if (row := self._output_rows.get(payment.payment_id)) is None:
                 raise PayoutError(
                     f"{self._output_path} holds a batch {number} that lacks {payment.payment_id} "
                     f"with amount={payment.amount}. Keep that file if it was paid, and choose "
                     "another output path."
                 )
-            amount = self._output_amounts.get(payment.payment_id, payment.amount)
-            if amount != payment.amount:
+            if row.amount != payment.amount:
+                amount = f"amount={row.amount}" if row.amount else "no readable amount"
                 raise PayoutError(
-                    f"{self._output_path} has amount={amount} for {payment.payment_id}, but batch "
+                    f"{self._output_path} has {amount} for {payment.payment_id}, but batch "
                     f"{number} has amount={payment.amount}. Keep that file if it was paid, and "
                     "choose another output path."
                 )
@@ -619,24 +621,6 @@ def _sum_by_account(payments: Iterable[Payment]) -> Counter[str]:
     for payment in payments:
         totals[payment.account_id] += payment.amount
     return totals
-
-
-def _load_rows(path: Path) -> list[bytes]:
-    data = path.read_bytes() if path.is_file() else b""
-    return data.replace(b"\0", b"").splitlines()  # NUL is from UTF-16.
-
-
-def _parse_payment_ids(rows: list[bytes]) -> dict[str, int]:
-    """Return the batch number, or 0, by `payment_id`, even if `rows` are no longer valid CSV."""
-    # A later match in a row is from its `payout_reference`, which a contributor chooses.
-    matches = filter(None, map(_PAYMENT_PATTERN.search, rows))
-    return {match[2].decode(): int(match[1] or 0) for match in matches}
-
-
-def _parse_amounts(rows: list[bytes]) -> dict[str, int]:
-    """Return the amount by `payment_id`, for the `rows` that keep the exported column order."""
-    matches = filter(None, map(_AMOUNT_PATTERN.search, rows))
-    return {match[1].decode(): int(match[2]) for match in matches}
 
 
 async def _read_pages(read_page: Callable[[int], Awaitable[list[T]]]) -> list[T]:

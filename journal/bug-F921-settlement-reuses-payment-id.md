@@ -1,4 +1,4 @@
-# F920: the manual settlement reused a `payment_id`
+# F921: the manual settlement reused a `payment_id`
 
 **Found by** a model-run review of [F900](bug-F900-repeated-recovery-payout.md) as a lead, and reproduced on three real replicas.
 
