@@ -1,12 +1,14 @@
 """Files that change just before a turn, or while they are being loaded."""
 
 import json
+import os
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
+from mirelay.contributor import data_stamps
 from mirelay.contributor.state import StateDirectory
 from mirelay.contributor.trainer import Trainer
 from mirelay.contributor.work import WorkOptions
@@ -150,3 +152,54 @@ async def test_file_that_a_reload_added_is_dropped_after_its_removal(
     new_paths[0].unlink()
     await worker.load_trainer()
     assert len(worker.trainer.indices) == example_count
+
+
+@pytest.fixture
+def custom_loader(create_worker, monkeypatch):
+    """A task without stamps of examples. `names` has one temporary file for each further load."""
+    monkeypatch.setattr(data_stamps, "TEXT_TASK_NAME", "other")
+    monkeypatch.setattr(data_stamps, "_SCANNING_TASK_NAMES", (), raising=False)
+    worker, paths = create_worker("next-byte")
+    loader = SimpleNamespace(worker=worker, paths=paths, names=[], load_count=0)
+    (directory := paths[0].parent / "nested").mkdir()
+
+    def load_with_temporary_file(path, sequence_length):
+        loader.load_count += 1
+        temporary_paths = [directory / loader.names.pop(0)] if loader.names else []
+        for item in temporary_paths:
+            item.write_text(np.random.default_rng(9 + loader.load_count).bytes(4096).hex())
+        dataset = text_dataset.load_text(path, sequence_length)
+        dataset.file_stamps = None
+        for item in temporary_paths:
+            item.unlink()
+            os.utime(directory, (0, loader.load_count))  # The file system's clock may be coarse.
+        return dataset
+
+    monkeypatch.setattr("mirelay.tasks.text.task.load_text", load_with_temporary_file)
+    return loader
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+async def test_turn_omits_a_file_that_existed_only_during_a_load(custom_loader, file_count):
+    worker, custom_loader.names = custom_loader.worker, ["draft.txt"] * file_count
+    await worker.load_trainer()
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert len(worker.trainer.indices) == 4 * 128
+
+
+async def test_file_that_existed_only_during_a_turns_load_is_dropped_afterwards(custom_loader):
+    await (worker := custom_loader.worker).load_trainer()
+    custom_loader.paths[0].unlink()
+    custom_loader.names = ["draft.txt"]
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert custom_loader.load_count == 2  # A turn has no time for a repetition.
+    await worker.load_trainer()
+    assert len(worker.trainer.indices) == 3 * 128
+
+
+async def test_temporary_file_of_the_loader_causes_no_reload_in_a_turn(custom_loader):
+    worker, custom_loader.names = custom_loader.worker, ["database.lock"] * 10
+    await worker.load_trainer()
+    load_count = custom_loader.load_count
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert (custom_loader.load_count, worker.expected_reload_ms) == (load_count, 0)

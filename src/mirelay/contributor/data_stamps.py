@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
@@ -18,6 +19,7 @@ from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
 _RECURRENCE_WINDOW_S = 600.0
+_SCANNING_TASK_NAMES = (*PHOTO_OPTION_TYPES, TEXT_TASK_NAME)  # They record each example's file.
 
 
 @runtime_checkable
@@ -48,7 +50,7 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
     """Return a hash for each file that the task may read. It changes with its path or content."""
     paths = [data_path]
     if data_path.is_dir():
-        if task.name in (*PHOTO_OPTION_TYPES, TEXT_TASK_NAME):
+        if task.name in _SCANNING_TASK_NAMES:
             class_names = msgspec.json.decode(task.options_json).get("class_names", ())
             scan = scan_directory(data_path, class_names, is_contributed=True)
             files = scan.files
@@ -56,6 +58,17 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
                 files = [item for item in files if _has_text_suffix(item.path)]
             return frozenset(map(hash, files))
         paths = [Path(parent, name) for parent, _, names in os.walk(data_path) for name in names]
+    return _read_stamps(paths)
+
+
+def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
+    """Return hashes that also change if a file is created and removed between two scans."""
+    if task.name in _SCANNING_TASK_NAMES:
+        return frozenset()
+    return _read_stamps(Path(parent) for parent, _, _ in os.walk(data_path))
+
+
+def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:
     stamps = set()
     for path in paths:
         with contextlib.suppress(OSError):

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.contributor.copies import find_used_copies
-from mirelay.contributor.data_stamps import StampedDataset, read_data_stamps
+from mirelay.contributor.data_stamps import StampedDataset, read_data_stamps, read_directory_stamps
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
@@ -59,6 +59,7 @@ class Trainer:
     indices: Indices  # The unused examples, in the order of training.
     data_stamps: frozenset[int]  # Of the files that `dataset` is known to cover.
     additional_stamps: frozenset[int]  # Of the other files that the loader may have read.
+    has_unscanned_files: bool  # Whether the loader may have read a file that no scan has seen.
     recipe: RecipeSettings
     calibration: Calibration
     # These exist from `start_session` to `discard_turn`.
@@ -81,11 +82,30 @@ class Trainer:
 
     def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
+        previous_fingerprint = None
+        while True:
+            directory_stamps = read_directory_stamps(self._task, self._data_path)
+            dataset = self._read_dataset(data_stamps, ignores_new_files)
+            fingerprint = dataset.compute_fingerprint()
+            # A task's own temporary files, such as a database's journal, change no fingerprint.
+            self.has_unscanned_files = fingerprint != previous_fingerprint and (
+                read_directory_stamps(self._task, self._data_path) != directory_stamps
+            )
+            if not self.has_unscanned_files or ignores_new_files or previous_fingerprint:
+                break
+            del dataset  # The repetition needs its memory.
+            data_stamps, previous_fingerprint = self.read_data_stamps(), fingerprint
+        self.dataset: Dataset = dataset
+        self._random_generator = np.random.default_rng(int(fingerprint, 16))
+        self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
+
+    def _read_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool) -> Dataset:
+        """Also record the stamps of the files that the result may depend on."""
         task = self.runner.task
         for remaining_count in reversed(range(_LOAD_ATTEMPT_COUNT)):
             self.data_stamps = data_stamps & self.data_stamps if ignores_new_files else data_stamps
             try:
-                self.dataset: Dataset = (
+                dataset: Dataset = (
                     task.load_contributed_dataset(self._data_path, ignores_new_files)
                     if hasattr(task, "load_contributed_dataset")
                     else task.load_dataset(self._data_path)
@@ -96,13 +116,12 @@ class Trainer:
                 if stamps == data_stamps or not remaining_count:
                     raise
                 data_stamps = stamps
-        if isinstance(self.dataset, StampedDataset) and self.dataset.file_stamps is not None:
-            stamps = frozenset(np.unique(self.dataset.file_stamps).tolist())
+        if isinstance(dataset, StampedDataset) and dataset.file_stamps is not None:
+            stamps = frozenset(np.unique(dataset.file_stamps).tolist())
         else:
             stamps = read_data_stamps(self._task, self._data_path)
         self.additional_stamps = (data_stamps | stamps) - self.data_stamps
-        self._random_generator = np.random.default_rng(int(self.dataset.compute_fingerprint(), 16))
-        self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
+        return dataset
 
     def drop_changed_files(self, data_stamps: frozenset[int]) -> bool:
         """Keep only the examples of these files. Return False if that needs `load_dataset`."""

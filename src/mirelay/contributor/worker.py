@@ -93,7 +93,9 @@ class Worker:
             if not should_reload():
                 return
             trainer = self.trainer
-            is_changed = not (trainer.data_stamps <= stamps and trainer.additional_stamps <= stamps)
+            is_changed = trainer.has_unscanned_files or not (
+                trainer.data_stamps <= stamps and trainer.additional_stamps <= stamps
+            )
             if not ignores_new_files:
                 is_changed = is_changed or stamps != trainer.data_stamps
             elif (
@@ -123,9 +125,10 @@ class Worker:
     @property
     def expected_reload_ms(self) -> float:
         """While files keep changing, a turn must expect to start with a reload."""
-        return (
-            _STARTUP_RELOAD_COUNT * self._reload_ms if self._changes.has_recurring_changes else 0.0
+        is_expected = self._changes.has_recurring_changes or (
+            self.has_trainer and self.trainer.has_unscanned_files
         )
+        return _STARTUP_RELOAD_COUNT * self._reload_ms if is_expected else 0.0
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
         self.is_dataset_outdated = is_outdated
