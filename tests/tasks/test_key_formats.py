@@ -2,6 +2,7 @@
 
 import base64
 import json
+import textwrap
 
 import pytest
 from cryptography.hazmat.primitives import serialization
@@ -13,6 +14,7 @@ from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.text.dataset import load_unfiltered_text
 from mirelay.tasks.text.files import scan_text_files
+from mirelay.tasks.text.secrets import has_secret
 from mirelay.validator.secret_data import load_secret_data
 
 
@@ -28,6 +30,7 @@ def encode_der(key, key_format=serialization.PrivateFormat.PKCS8):
 SEED = bytes(range(32))
 BODY = encode_base64(SEED)
 EC_KEY = ec.derive_private_key(12345, ec.SECP256R1())
+EC_OID = "072a8648ce3d0201"
 PEM = f"-----BEGIN PRIVATE KEY-----\n{BODY}\n"
 JWK = json.dumps({"d": BODY[:-1], "crv": "Ed25519", "kty": "OKP"})
 KEYS = {
@@ -55,6 +58,17 @@ KEYS = {
     "PKCS 1 body": encode_base64(bytes.fromhex("308204a40201000282010100") + SEED),
     "PKCS 8 body": encode_der(EC_KEY),
     "SEC 1 body": encode_der(EC_KEY, serialization.PrivateFormat.TraditionalOpenSSL),
+    "aligned label": f"private_key{' ' * 20}\t={' ' * 20}{SEED.hex()}",
+    **{
+        f"{name} without the public key": encode_base64(bytes.fromhex(prefix) + secret)
+        for name, prefix, secret in (
+            ("P-256", f"3041020100301306{EC_OID}06082a8648ce3d030107042730250201010420", SEED),
+            ("P-384", f"304e020100301006{EC_OID}06052b81040022043730350201010430", bytes(48)),
+            ("secp256k1", f"303e020100301006{EC_OID}06052b8104000a042730250201010420", SEED),
+            ("SEC 1 P-256", "30310201010420", SEED + bytes.fromhex("a00a06082a8648ce3d030107")),
+            ("SEC 1 P-384", "303e0201010430", bytes(48) + bytes.fromhex("a00706052b81040022")),
+        )
+    },
     "Ed25519 body": encode_der(ed25519.Ed25519PrivateKey.from_private_bytes(SEED)),
 }
 ORDINARY_TEXTS = [
@@ -93,3 +107,38 @@ def test_secret_directory_keeps_the_hash_of_the_earlier_patterns(tmp_path):
         assert load_secret_data(task, path, expected).compute_fingerprint() == expected
     with pytest.raises(ConfigError, match="but the ledger commits to"):
         load_secret_data(task, source, "0" * 64)
+
+
+@pytest.mark.parametrize("separator", ["\n", "\r\n", "\n> ", " \\\n  ", '"\n  "', "\n// ", "\\n"])
+@pytest.mark.parametrize("name", KEYS)
+def test_wrapped_key_is_recognized(name, separator):
+    for width in (8, 20, 40, 64):
+        text = separator.join(textwrap.wrap(KEYS[name], width))
+        assert has_secret(text.encode()), text
+        assert has_secret(text.encode("utf-16")), text
+
+
+@pytest.mark.parametrize("indicator", ["|", "|-", ">", ">-"])
+def test_key_in_a_yaml_block_is_recognized(indicator):
+    assert has_secret(f"private_key: {indicator}\n{' ' * 20}{BODY}\n".encode())
+
+
+def test_wrapped_key_is_recognized_across_chunks():
+    key = f"PrivateKey = {BODY[:20]}\n{BODY[20:]}".encode()
+    assert has_secret(b"." * ((1 << 20) - 30) + key)
+
+
+@pytest.mark.parametrize("text", ORDINARY_TEXTS)
+def test_wrapped_prose_and_public_keys_are_usable(text):
+    assert not has_secret(textwrap.fill(text, 40).encode())
+
+
+def test_secret_directory_keeps_the_hash_that_includes_a_wrapped_key(tmp_path):
+    task, source = load_task("next-byte", {}), tmp_path / "secret"
+    source.mkdir()
+    (source / "essay.txt").write_text("a" * 64)
+    (source / "wrapped.txt").write_text(textwrap.fill(KEYS["hexadecimal"], 40))
+    expected = load_unfiltered_text(source, 64).compute_fingerprint()
+    (source / "age.txt").write_text(KEYS["age"])
+    assert len(task.load_dataset(source)) == 1
+    assert load_secret_data(task, source, expected).compute_fingerprint() == expected

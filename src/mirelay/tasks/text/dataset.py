@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from mirelay.tasks.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
 from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, SecretFilter, scan_text_files
-from mirelay.tasks.text.secrets import has_format2_secret, has_secret
+from mirelay.tasks.text.secrets import has_format2_secret, has_format3_secret, has_secret
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
@@ -72,6 +72,11 @@ def load_unfiltered_text(directory: Path, sequence_length: int) -> TextDataset:
 def load_format2_text(directory: Path, sequence_length: int) -> TextDataset:
     """Like `load_unfiltered_text`, for the versions that recognized fewer key formats."""
     return _read_directory(directory, sequence_length, has_format2_secret)
+
+
+def load_format3_text(directory: Path, sequence_length: int) -> TextDataset:
+    """Like `load_unfiltered_text`, for the versions that missed keys with line breaks."""
+    return _read_directory(directory, sequence_length, has_format3_secret)
 
 
 def _read_directory(

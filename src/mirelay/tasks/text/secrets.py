@@ -45,13 +45,24 @@ _ASSIGNMENT = rb"""[\\"'`* \t]{0,8}[:=][\\"'`*\s]{0,16}"""
 _LABELED_KEY = rb"[_ -]?key" + _ASSIGNMENT + rb"([\w+/-]{43}=|[\w+/-]{86}==|(0x)?[0-9a-f]{64})"
 _KEY_LABELS = (rb"pr(iv|ivate|eshared)", rb"secret")
 _JWK_PRIVATE_MEMBER = rb"[dk](?<!\w.)" + _ASSIGNMENT + rb"[\w-]{22}"
+_JOINED_PATTERNS = (
+    rb"--BEGIN[A-Za-z0-9 -]{0,41}(PRIVATE|SECRET) ?KEY",  # A line break replaces a space.
+    # EC of any length, so also without the public key: in PKCS #8, and in SEC 1.
+    rb"M([A-H][\w+/]CAQAw[A-Z][AQgw]YHKoZIzj0CAQ|[C-H][\w+/]CAQEE[IM])[\w+/]{20}",
+)
+_BLANKS = re.compile(rb"  +")  # They align the values of a configuration file.
+# Line breaks in JSON, a comment mark that is also base64, and the start of a YAML block.
+_LINE_SEPARATORS = (b"\\r", b"\\n", b"// ", b"|-", b">-\n", b">-\r")
+_LINE_MARGIN = b" \"'`\\>|#*;"
+_CHUNK_BYTES, _OVERLAP_BYTES = 1 << 20, 1 << 14  # A list of all lines would need too much memory.
 
 
 def has_format2_secret(content: bytes) -> bool:
     return _has_match(_FORMAT2_MARKERS, _normalize_text(content))
 
 
-def has_secret(content: bytes) -> bool:
+def has_format3_secret(content: bytes) -> bool:
+    """It misses wrapped values. A ledger may commit to its selection, so it must not change."""
     content = content.replace(b"\0", b"")  # ASCII characters in UTF-16 or UTF-32.
     if _has_match(_MARKERS, _normalize_text(content)) or _has_match(_EXACT_PATTERNS, content):
         return True
@@ -59,6 +70,24 @@ def has_secret(content: bytes) -> bool:
     if re.search(rb"kty" + _ASSIGNMENT, content):
         patterns += (_JWK_PRIVATE_MEMBER,)
     return _has_match(patterns, content.lower())
+
+
+def has_secret(content: bytes) -> bool:
+    if has_format3_secret(content):
+        return True
+    for start in range(0, len(content), _CHUNK_BYTES):
+        text = _join_lines(content[start : start + _CHUNK_BYTES + _OVERLAP_BYTES])
+        if has_format3_secret(text) or _has_match(_JOINED_PATTERNS, text):
+            return True
+    return False
+
+
+def _join_lines(content: bytes) -> bytes:
+    """Remove line breaks, with the indentation, quotation and comment marks around them."""
+    content = _BLANKS.sub(b" ", content.replace(b"\0", b"").replace(b"\t", b" "))
+    for separator in _LINE_SEPARATORS:
+        content = content.replace(separator, b"\n")
+    return b"".join(line.strip(_LINE_MARGIN) for line in content.splitlines())
 
 
 def _has_match(patterns: tuple[bytes, ...], text: bytes) -> bool:
