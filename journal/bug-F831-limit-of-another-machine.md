@@ -1,4 +1,4 @@
-# F831: another machine's `--max-deposit` replaced a device's own
+# F831: another machine's `--max-deposit` replaced a device's own (partly fixed)
 
 **Found by** a developer, from a lead of an independent, model-run test of the clients.
 
@@ -11,4 +11,14 @@ In a test, a device that had been displaced by a machine with a higher limit als
 
 **Cost.** One more preparation after a displacement.
 
-**Tests.** The two tests of limits in `tests/contributor/test_second_machine.py`.
+**Tests.** The tests of limits in `tests/contributor/test_second_machine.py`.
+
+**A remainder,** found by an independent, model-run test of that fix. A machine that only waited recorded its 800 at its start, and again after `deposit_not_agreed`.
+The ready machine, with 400, then locked a raised deposit of 800.
+
+A start now only lowers the recorded limit. A device raises it after its first accepted poll, or after `deposit_not_agreed` has lasted for a lease and a heartbeat, when no other device can be online.
+On real processes, the first machine now exits without a turn, and the second takes it. That costs the wait, also for a single machine that restarts to agree to a raised deposit: 12.5 s with turns of 3 minutes.
+
+**Still open.** A ready machine does not notice a higher limit that is recorded while it sleeps, or by a waiting client of an earlier release. The owner has then agreed to that limit, but on the other machine.
+A limit in each poll would close this, but replicas refuse unknown fields. A read before each poll would delay heartbeats, and a poll that is retried after a sleep would bypass it. Neither was built.
+`test_ready_machine_that_missed_another_agreement_keeps_its_limit` is expected to fail.

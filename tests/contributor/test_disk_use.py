@@ -1,12 +1,20 @@
 """Downloads and spilled weights together stay within the contributor's limit."""
 
+import shutil
+from types import SimpleNamespace
+
 import psutil
 import pytest
 
+from mirelay.cli.sessions import Session
 from mirelay.client import synchronizer
 from mirelay.contributor import spilling
+from mirelay.contributor.check import resources
 from mirelay.contributor.following import Follower
+from mirelay.contributor.requirements import Limits
+from mirelay.contributor.state import StateDirectory
 from tests.client.mock_network import MockNetwork
+from tests.contributor.scripted import CrashingContributor
 
 
 @pytest.mark.parametrize("snapshot_count", [3, 3.75])
@@ -33,3 +41,30 @@ async def test_follower_counts_its_spilled_weights(tmp_path, monkeypatch, snapsh
             bases = [*bases[-1:], follower.head]  # A session holds its base until it rebases.
             assert follower.head.weights_hash == mock.versions[version].weights_hash
     assert max(spill_counts) == 2
+
+
+async def test_own_files_count_as_available_disk_space(tmp_path, monkeypatch):
+    monkeypatch.setattr(spilling, "MIN_SPILL_BYTES", 1)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=0))
+    state = StateDirectory(tmp_path)
+    state.weights_directory.mkdir()
+    state.submission_path.write_bytes(bytes(100))
+    weights = MockNetwork(tmp_path).weights[0].copy()
+    spilling.spill_weights(weights, state.weights_directory)
+    assert resources.measure_available_disk_bytes(state) == 100 + weights.parameters.nbytes
+    del weights
+    assert resources.measure_available_disk_bytes(state) == 100
+
+
+async def test_assigned_turn_resumes_despite_a_low_estimate_of_memory(network, monkeypatch):
+    state = await network.create_account()
+    await network.operator.change_parameters(
+        {"lease_ms": 30_000, "window_ms": 60_000}, "A long lease"
+    )
+    with pytest.raises(InterruptedError):
+        await network.contribute(state, contributor_type=CrashingContributor)
+    monkeypatch.setattr(resources, "measure_available_memory_bytes", lambda: 0)
+    with state.lock_device() as device:
+        await Session(device, network.directory, None, Limits()).verify_contribution(None)
+    (turn,) = await network.contribute(state)
+    assert (turn.turn_id, turn.version) == (1, 1)

@@ -1,4 +1,4 @@
-"""A stop signal to the whole process group must not interrupt a task's `Pool.map`."""
+"""A stop signal to the whole process group must not interrupt a task's process pool."""
 
 import signal
 import subprocess
@@ -38,3 +38,64 @@ def test_pool_map_returns_after_a_group_signal(tmp_path, start_method, number):
     (path := tmp_path / "program.py").write_text(PROGRAM)
     command = [sys.executable, path, start_method, str(int(number))]
     assert subprocess.run(command, timeout=TIMEOUT_S, start_new_session=True).returncode == 0
+
+
+EXECUTOR_PROGRAM = """
+import asyncio, multiprocessing, multiprocessing.pool, os, signal, sys, time
+from concurrent.futures import ProcessPoolExecutor
+from mirelay.cli.signals import handle_stop_signals
+
+class NestableProcess(multiprocessing.get_context("fork").Process):
+    daemon = property(lambda self: False, lambda self, value: None)
+
+class NestableContext(type(multiprocessing.get_context("fork"))):
+    Process = NestableProcess
+
+def signal_group(number):
+    os.killpg(0, number)
+    return number
+
+def run_executor(start_method, number):
+    with ProcessPoolExecutor(1, multiprocessing.get_context(start_method)) as executor:
+        assert executor.submit(signal_group, int(number)).result() == int(number)
+
+def end_with_group():
+    executor = ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+    executor.submit(os.getpid).result()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal_group(signal.SIGTERM)
+
+def run_nested_pool(depth=2):
+    if depth:
+        with multiprocessing.pool.Pool(1, context=NestableContext()) as pool:
+            pool.apply(run_nested_pool, [depth - 1])
+
+async def run_command(name, *arguments):
+    with handle_stop_signals(lambda number: None):
+        globals()[name](*arguments)
+
+if __name__ == "__main__":
+    asyncio.run(run_command(*sys.argv[1:]))
+"""
+
+
+def run_function(directory, *arguments):
+    """Return the exit code, once no worker holds the standard output."""
+    (path := directory / "program.py").write_text(EXECUTOR_PROGRAM)
+    command = [sys.executable, path, *map(str, arguments)]
+    options = {"timeout": TIMEOUT_S, "start_new_session": True, "stdout": subprocess.PIPE}
+    return subprocess.run(command, **options).returncode
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_executor_returns_after_a_group_signal(tmp_path, start_method, number):
+    assert run_function(tmp_path, "run_executor", start_method, int(number)) == 0
+
+
+def test_workers_end_with_a_parent_that_the_signal_ends(tmp_path):
+    assert run_function(tmp_path, "end_with_group") == -signal.SIGTERM
+
+
+def test_context_keeps_its_own_process_class(tmp_path):
+    assert run_function(tmp_path, "run_nested_pool") == 0

@@ -1,9 +1,11 @@
 """Only a turn that this device can resume lets `contribute` omit its checks of DATA."""
 
 import asyncio
+import contextlib
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from mirelay.cli.sessions import Session
 from mirelay.contributor.host import NoPendingTurnError
@@ -11,9 +13,10 @@ from mirelay.contributor.requirements import Limits
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorCode, RequestError
-from tests.contributor.network import run_in_background, run_network, write_dataset
-from tests.contributor.scripted import HeldTraining, ScriptedContributor
+from tests.contributor.network import open_device, run_in_background, run_network, write_dataset
+from tests.contributor.scripted import HeldTraining, ScriptedContributor, wait_for_condition
 from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
 
 
 async def test_second_machine_checks_its_data_during_a_turn_of_the_first(network, tmp_path):
@@ -77,3 +80,84 @@ async def test_displaced_device_restores_its_limit_before_it_announces_weights(n
     state = await network.create_account()
     await network.contribute(state, None, DisplacedContributor, max_deposit=400)
     assert set(announced_limits) == {400}
+
+
+@contextlib.asynccontextmanager
+async def run_device(network, state, max_deposit, contributor_type=ScriptedContributor):
+    async with open_device(state) as (client, device):
+        contributor = contributor_type(client, device, network.create_options())
+        async with run_in_background(contributor.run(1, max_deposit)):
+            yield contributor
+
+
+async def test_waiting_machine_records_a_higher_limit_only_once_it_is_active(network):
+    state = await network.create_account()
+    shutil.copytree(state.path, path := network.directory / "second")
+    await network.operator.set_paused(True)
+    async with contextlib.AsyncExitStack() as first_run:
+        await first_run.enter_async_context(run_device(network, state, 400))
+        await wait_until(lambda: network.get_account(state), lambda account: account.ticket)
+        async with run_device(network, StateDirectory(path), 800) as second:
+            await wait_for_condition(lambda: second.core.has_refusal_since(0))
+            assert (await network.get_account(state)).max_deposit == 400
+            await first_run.aclose()
+            await wait_until(
+                lambda: network.get_account(state), lambda account: account.max_deposit == 800
+            )
+
+
+class SuspendedContributor(ScriptedContributor):
+    """Its first poll with weights is its last, as if the machine slept."""
+
+    has_announced_weights = False
+
+    async def send_poll(self):
+        if self.has_announced_weights:
+            await asyncio.Event().wait()
+        if self.core.needs_heartbeats:
+            presence = replace(self.create_presence(), seen_revision=None)
+            reply = await self.client.send_presence(self.key, lambda: presence)
+            self.has_announced_weights = True
+            return reply
+        return await super().send_poll()
+
+    async def sign_off(self):
+        pass
+
+
+async def test_raised_deposit_starts_no_turn_on_a_machine_with_a_lower_limit(tmp_path):
+    class CountingContributor(ScriptedContributor):
+        poll_count = 0
+
+        async def send_poll(self):
+            self.poll_count += 1
+            return await super().send_poll()
+
+    async with run_network(tmp_path, window_ms=60_000, lease_ms=30_000) as network:
+        state = await network.create_account()
+        shutil.copytree(state.path, path := network.directory / "second")
+        await network.operator.set_paused(True)
+        async with run_device(network, state, 400, SuspendedContributor) as first:
+            await wait_for_condition(lambda: first.has_announced_weights)
+            await network.operator.change_parameters({"deposit": "800"}, "A higher deposit")
+            await network.operator.set_paused(False)
+            async with run_device(network, StateDirectory(path), 800, CountingContributor) as other:
+                await wait_for_condition(lambda: other.poll_count >= 2)
+                with pytest.raises(RequestError, match="deposit_not_agreed"):
+                    await ScriptedContributor.send_poll(first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F831: a poll carries no limit")
+async def test_ready_machine_that_missed_another_agreement_keeps_its_limit(tmp_path):
+    async with run_network(tmp_path, window_ms=60_000) as network:
+        state = await network.create_account()
+        await network.operator.set_paused(True)
+        async with run_device(network, state, 400, SuspendedContributor) as first:
+            await wait_for_condition(lambda: first.has_announced_weights)
+            await network.client.submit_request(first.key, JoinQueue(800))
+            await network.operator.change_parameters({"deposit": "800"}, "A higher deposit")
+            await network.operator.set_paused(False)
+            with contextlib.suppress(RequestError):  # The machine wakes, and repeats its poll.
+                for _ in range(3):
+                    await ScriptedContributor.send_poll(first)
+        assert (await network.get_account(state)).turn_ids == ()

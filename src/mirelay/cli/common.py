@@ -5,7 +5,7 @@ import logging
 import os
 import sys
 import time
-from collections.abc import Coroutine, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import contextmanager, redirect_stdout
 from typing import Any, TextIO, TypeVar
 
@@ -100,18 +100,25 @@ def _format_error(error: Exception) -> str:
     return str(error) or type(error).__name__
 
 
-def run_command(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+def run_command(coroutine: Coroutine[Any, Any, _Result], *, is_final: bool = True) -> _Result:
     """Run `coroutine` and return its result.
 
     SIGINT, SIGTERM, SIGQUIT and SIGHUP cancel it, so that its cleanup runs, and the exit code is
     then 128 plus the signal number. A later signal cancels the cleanup, unless it is SIGHUP or
-    arrives within `_DUPLICATE_SIGNAL_S` of the first.
+    arrives within `_DUPLICATE_SIGNAL_S` of the first. Unless `is_final`, a signal also ends the
+    command if `coroutine` returns, because further work would follow.
     """
+    signal_numbers: list[int] = []
     with report_expected_errors():
-        return asyncio.run(_run_until_signal(coroutine))
+        result = asyncio.run(_run_until_signal(coroutine, signal_numbers.append))
+    if signal_numbers and not is_final:
+        raise click.exceptions.Exit(SIGNAL_EXIT_CODE_BASE + signal_numbers[0])
+    return result
 
 
-async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+async def _run_until_signal(
+    coroutine: Coroutine[Any, Any, _Result], record_signal: Callable[[int], None]
+) -> _Result:
     task = asyncio.create_task(coroutine)
     received_signals: list[int] = []
     first_signal_time = 0.0
@@ -127,7 +134,7 @@ async def _run_until_signal(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
         task.cancel()
 
     try:
-        with handle_stop_signals(cancel_task):
+        with handle_stop_signals(cancel_task, record_signal):
             return await task
     except asyncio.CancelledError:
         if not received_signals:

@@ -27,7 +27,7 @@ def check(
 
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
-        session.prepare_data(run_command(session.verify_check()))
+        session.prepare_data(run_command(session.verify_check(), is_final=False))
         report = run_command(session.run_check())
     print_result(report, as_json, format_report(report))
     if not report.has_passed:
@@ -66,24 +66,24 @@ def contribute(
     from mirelay.contributor.host import NoPendingTurnError
     from mirelay.contributor.work import MIN_EXAMPLE_COUNT
 
-    def run_session(session: Session, *, can_resume_turn: bool) -> None:
-        # An outage is an error only here, at the start.
-        specification = run_command(
-            session.verify_contribution(max_deposit, can_resume_turn=can_resume_turn)
-        )
-        session.prepare_data(specification, MIN_EXAMPLE_COUNT)
-        session.verify_data(specification)
-        run_command(
-            session.take_turns(
+    async def take_turns(session: Session) -> bool:
+        try:
+            await session.take_turns(
                 1 if once else None, max_deposit, allow_battery=allow_battery, as_json=as_json
             )
-        )
+        except NoPendingTurnError:
+            return False  # The turn is another machine's, or has ended.
+        return True
 
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
-        try:
-            run_session(session, can_resume_turn=True)
-            return
-        except NoPendingTurnError:
-            pass  # The turn is another machine's, or has ended.
-        run_session(session, can_resume_turn=False)
+        for can_resume_turn in (True, False):
+            # An outage is an error only here, at the start.
+            specification = run_command(
+                session.verify_contribution(max_deposit, can_resume_turn=can_resume_turn),
+                is_final=False,
+            )
+            session.prepare_data(specification, MIN_EXAMPLE_COUNT)
+            session.verify_data(specification)
+            if run_command(take_turns(session), is_final=False):
+                return

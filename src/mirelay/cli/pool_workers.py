@@ -1,13 +1,32 @@
-"""Keeps the workers of a task's `multiprocessing.Pool` running during an orderly stop.
+"""Keeps the workers of a task's process pools running during an orderly stop.
 
 systemd and `timeout` signal every process, and `Pool.map` never returns after a worker's death.
+A `ProcessPoolExecutor` fails the step instead.
 """
 
+import _thread
+import copy
+import functools
 import multiprocessing.pool
+import os
 import signal
+from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.context import BaseContext
 from multiprocessing.process import BaseProcess
 from typing import Any
+
+from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE
+
+
+def _exit_after_parent(signal_number: int) -> None:
+    if (parent := multiprocessing.parent_process()) is not None:
+        parent.join()
+        os._exit(SIGNAL_EXIT_CODE_BASE + signal_number)
+
+
+def _handle_stop_signal(signal_number: int, frame: object) -> None:
+    """An executor's worker would otherwise outlive a parent that the same signal ends."""
+    _thread.start_new_thread(_exit_after_parent, (signal_number,))
 
 
 class _ProtectedProcess(BaseProcess):
@@ -25,14 +44,33 @@ class _ProtectedProcess(BaseProcess):
         for name in ("SIGINT", "SIGTERM", "SIGQUIT", "SIGHUP"):
             number = signal.Signals[name]
             if signal.getsignal(number) is not signal.SIG_IGN:
-                signal.signal(number, lambda *_: None)  # A subprocess would inherit SIG_IGN.
+                signal.signal(number, _handle_stop_signal)  # A subprocess would inherit SIG_IGN.
         super().run()
 
     def terminate(self) -> None:
         self.kill()
 
 
+def _create_worker(context: Any, **options: Any) -> Any:
+    """A context with a process class of its own keeps it, such as one for nested pools."""
+    if context.Process.__module__ != BaseContext.__module__:
+        return context.Process(**options)
+    return _ProtectedProcess(context, **options)
+
+
+@functools.cache
 def protect_pool_workers() -> None:
-    """Replace the process factory of every later `Pool`. It requires POSIX signals."""
+    """Replace the process factory of every later pool, once. It requires POSIX signals."""
     pool_class: Any = multiprocessing.pool.Pool
-    pool_class.Process = _ProtectedProcess
+    pool_class.Process = staticmethod(_create_worker)
+    executor_class: Any = ProcessPoolExecutor
+    initialize_executor = executor_class.__init__
+
+    @functools.wraps(initialize_executor)
+    def initialize_protected_executor(executor: Any, *arguments: Any, **options: Any) -> None:
+        initialize_executor(executor, *arguments, **options)
+        if isinstance(context := executor._mp_context, BaseContext):
+            executor._mp_context = copy.copy(context)
+            executor._mp_context.Process = functools.partial(_create_worker, context)
+
+    executor_class.__init__ = initialize_protected_executor

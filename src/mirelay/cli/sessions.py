@@ -109,13 +109,13 @@ class Session:
             deposit = (await client.get_parameters()).deposit
             if not account.turn_ids and account.total_balance < deposit:
                 raise click.ClickException(describe_missing_deposit(deposit))
-            await require_resources(client, self._device.directory)
             self._agreed_deposit = account.max_deposit or deposit
             if account.turn_ids:
                 state = (await client.get_turn(account.turn_ids[-1])).state
                 is_pending = state in (TurnState.TRAINING, TurnState.SUBMITTED)
                 self._has_pending_turn = can_resume_turn and is_pending
             if not self._has_pending_turn:
+                await require_resources(client, self._device.directory)
                 await UsedExamples(self._device.directory).update_from_lineage(client)
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
             if not account.turn_ids:

@@ -42,15 +42,23 @@ else:
 
 
 @contextmanager
-def handle_stop_signals(callback: Callable[[int], None]) -> Iterator[None]:
-    """Call `callback` with the signal number, in the running event loop."""
+def handle_stop_signals(
+    callback: Callable[[int], None], record_signal: Callable[[int], None] = lambda number: None
+) -> Iterator[None]:
+    """Call `callback` with the signal number, in the running event loop.
+
+    `record_signal` runs in the signal handler, also after the loop's last iteration.
+    """
     loop = asyncio.get_running_loop()
     with ExitStack() as stack:
         if sys.platform == "win32":
+
+            def handle_signal(number: int, frame: object) -> None:
+                record_signal(number)
+                loop.call_soon_threadsafe(callback, number)
+
             for number in (signal.SIGINT, signal.SIGBREAK, HANGUP_SIGNAL):
-                previous_handler = signal.signal(
-                    number, lambda received, frame: loop.call_soon_threadsafe(callback, received)
-                )
+                previous_handler = signal.signal(number, handle_signal)
                 stack.callback(signal.signal, number, previous_handler)
         else:
             numbers = [signal.SIGINT, signal.SIGTERM, signal.SIGQUIT]
@@ -58,9 +66,14 @@ def handle_stop_signals(callback: Callable[[int], None]) -> Iterator[None]:
                 numbers.append(HANGUP_SIGNAL)
             protect_pool_workers()
             start_watchdog = create_watchdog_handler(loop)
+
+            def handle_signal(number: int, frame: object) -> None:
+                record_signal(number)
+                start_watchdog(number, frame)
+
             for number in numbers:
                 loop.add_signal_handler(number, callback, number)  # Until the loop closes.
                 # It replaces asyncio's empty handler, and also runs during a blocked write. The
                 # loop still receives the signal, through its wakeup descriptor.
-                signal.signal(number, start_watchdog)
+                signal.signal(number, handle_signal)
         yield

@@ -36,6 +36,7 @@ from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import Presence, PresenceReply, QueueState
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Turn
 from mirelay.weights.model_weights import Weights
 
@@ -52,12 +53,26 @@ _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough t
 # A reply that a slow link delays looks like a held poll, and can contain the promotion.
 _MAX_HOLD_SHARE = 0.25  # Of the slack.
 _MIN_HOLD_S = 1.0
+_MAX_ONLINE_MS = 120_000  # The leader's limit on a silent device's presence, whatever `lease_ms`.
+_STOP_SIGNAL_DELAY_S = 0.5  # A signal to the process group can end a task's child process first.
 
 _logger = logging.getLogger(__name__)
 
 
 class NoPendingTurnError(Exception):
     """With `expects_pending_turn`, the first poll found no turn that this device could resume."""
+
+
+def _announce_takeover_delay(parameters: Parameters) -> float:
+    """Return the seconds for which the last accepted poll of a called device can start a turn."""
+    delay_ms = parameters.heartbeat_interval_ms + min(parameters.lease_ms, _MAX_ONLINE_MS)
+    _logger.warning(
+        "Agreeing to the deposit of %d credits in %.0f s, once no device with a lower "
+        "--max-deposit can be online. The ticket keeps its position.",
+        parameters.deposit,
+        delay_ms / 1000,
+    )
+    return delay_ms / 1000
 
 
 class Contributor(Worker):
@@ -85,6 +100,8 @@ class Contributor(Worker):
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
+        self._is_first_update = True
+        self._has_failed_step = False
         self._max_hold_s = math.inf
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
@@ -93,7 +110,9 @@ class Contributor(Worker):
         Without `max_deposit`, the last agreed limit applies, or at first the current deposit.
         """
         await self.check_options()
-        self._max_deposit = await agree_to_deposit(self.client, self.key, max_deposit)
+        self._max_deposit = await agree_to_deposit(
+            self.client, self.key, max_deposit, can_raise_limit=False
+        )
         self.core.remaining_turn_count = turn_count
         await self._fetch_unseen_turn_ids()
         try:
@@ -183,7 +202,21 @@ class Contributor(Worker):
         return bound_unmeasured_uplink(self._add_measurements(budget))
 
     async def run_step(self) -> None:
-        await self.run_computation(self.trainer.run_step)
+        """A stop signal can also end a task's child processes. The earlier steps then suffice."""
+        if self._has_failed_step:  # The core plans steps until the leader knows of the stop.
+            await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
+            return
+        try:
+            await self.run_computation(self.trainer.run_step)
+        except Exception as error:
+            if not self.core.has_undelivered_result:
+                raise
+            if self.core.stop_mode is None:
+                await asyncio.sleep(_STOP_SIGNAL_DELAY_S)
+            if self.core.stop_mode is None:
+                raise
+            _logger.warning("Submitting without the last step, which failed: %r", error)
+            self._has_failed_step = True
 
     async def rebase_session(self) -> None:
         head = self.follower.head
@@ -221,7 +254,7 @@ class Contributor(Worker):
         handlers: dict[type[effects.Effect], Callable[[], Awaitable[object]]] = {
             effects.SendPoll: self._poll_until_refunded,
             effects.ReplaceDeviceId: self._replace_device_id,
-            effects.UpdateUsedExamples: lambda: self.used_examples.update_from_lineage(self.client),
+            effects.UpdateUsedExamples: self._update_used_examples,
             effects.RequestTicket: self._request_ticket,
             effects.PrepareTraining: self._prepare_training,
             effects.ObtainVersion: lambda: self._replace_head(effect.version),
@@ -242,6 +275,7 @@ class Contributor(Worker):
     async def _poll_until_refunded(self) -> PresenceReply:
         """A raised deposit can need the credits that an earlier turn still locks."""
         must_find_turn = self.expects_pending_turn and self.core.reply is None
+        takeover_time = math.inf  # When a device with a lower limit can no longer be online.
         while True:
             try:
                 reply = await self.send_poll()
@@ -253,13 +287,26 @@ class Contributor(Worker):
                     raise NoPendingTurnError from error
                 is_uncovered = error.code is ErrorCode.INSUFFICIENT_FUNDS
                 if error.code is ErrorCode.DEPOSIT_NOT_AGREED:
-                    if (await self.client.get_parameters()).deposit > self._max_deposit:
+                    parameters = await self.client.get_parameters()
+                    if parameters.deposit > self._max_deposit:
                         raise
-                    # Another machine of the account has recorded a lower limit.
-                    await agree_to_deposit(self.client, self.key, self._max_deposit)
+                    if takeover_time == math.inf:
+                        takeover_time = time.monotonic() + _announce_takeover_delay(parameters)
+                    if time.monotonic() >= takeover_time:
+                        await agree_to_deposit(self.client, self.key, self._max_deposit)
+                        takeover_time = math.inf
+                        continue
                 elif not (is_uncovered and await can_cover_deposit(self.client, self.key)):
                     raise
             await asyncio.sleep(_REFUND_CHECK_INTERVAL_S)
+
+    async def _update_used_examples(self) -> None:
+        """Its first call follows the first accepted poll, so no other device is active."""
+        if self._is_first_update:
+            self._is_first_update = False
+            if self.core.turn is None:
+                await agree_to_deposit(self.client, self.key, self._max_deposit)
+        await self.used_examples.update_from_lineage(self.client)
 
     async def _replace_device_id(self) -> None:
         self.device.replace_device_id()
@@ -294,7 +341,8 @@ class Contributor(Worker):
             await self._fetch_unseen_turn_ids()
         # The ticket of a void, or of another machine, has the limit that the ledger last recorded.
         await agree_to_deposit(self.client, self.key, self._max_deposit)
-        await require_resources(self.client, self.device.directory)
+        if self.core.turn is None:  # Ending an assigned turn costs a fee, and it may still succeed.
+            await require_resources(self.client, self.device.directory)
         # The machine may only have been busy during the last measurement.
         is_budget_suspect = self.has_trainer and await self.exceeds_max_latency()
         await self.load_trainer()

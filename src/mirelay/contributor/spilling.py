@@ -3,6 +3,7 @@
 import logging
 import mmap
 import tempfile
+import weakref
 from pathlib import Path
 
 import numpy as np
@@ -14,10 +15,16 @@ MIN_SPILL_BYTES = 64 * 1024 * 1024  # A smaller copy is not worth a write to the
 _SPILLED_SNAPSHOT_COUNT = 2  # The base of a session, and one that the kernel has yet to free.
 
 _logger = logging.getLogger(__name__)
+_spill_files: dict[object, tuple[Path, int]] = {}  # The directory and size of each mapped one.
 
 
 def count_spilled_bytes(snapshot_bytes: int) -> int:
     return _SPILLED_SNAPSHOT_COUNT * snapshot_bytes if snapshot_bytes >= MIN_SPILL_BYTES else 0
+
+
+def measure_spilled_bytes(directory: Path) -> int:
+    """Return the size of this process's files in `directory`, which no listing shows."""
+    return sum(size_bytes for path, size_bytes in list(_spill_files.values()) if path == directory)
 
 
 def spill_weights(weights: Weights, directory: Path) -> Weights | None:
@@ -36,6 +43,8 @@ def spill_weights(weights: Weights, directory: Path) -> Weights | None:
     except OSError as error:
         _logger.warning("Keeping %d more bytes in memory: %s", parameters.nbytes, error)
         return None
+    _spill_files[key := object()] = directory, parameters.nbytes
+    weakref.finalize(mapping, _spill_files.pop, key)
     resident = weights.allocate_child()
     resident.parameters, weights.parameters = parameters, np.frombuffer(mapping, np.float32)
     trim_heap(resident)

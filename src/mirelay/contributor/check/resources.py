@@ -10,6 +10,7 @@ import psutil
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.check import findings
 from mirelay.contributor.requirements import LimitError, Requirements
+from mirelay.contributor.spilling import measure_spilled_bytes
 from mirelay.contributor.state import StateDirectory
 from mirelay.tasks.available_memory import measure_available_memory_bytes
 
@@ -52,9 +53,9 @@ def measure_peak_memory_bytes() -> int:
 
 
 def measure_available_disk_bytes(directory: StateDirectory) -> int:
-    """Earlier downloads count as available, because later ones replace them."""
-    used_bytes = 0
-    for path in directory.weights_directory.glob("*"):
+    """Downloads, spilled weights and a submission count, because later ones replace them."""
+    used_bytes = measure_spilled_bytes(directory.weights_directory)
+    for path in (*directory.weights_directory.glob("*"), directory.submission_path):
         with contextlib.suppress(FileNotFoundError):  # A running download renames its file.
             used_bytes += path.stat().st_size
     return shutil.disk_usage(directory.path).free + used_bytes
