@@ -81,3 +81,43 @@ def test_index_with_a_damaged_record_is_rebuilt(tmp_path, assignment):
 
     expected = create_damaged_index(tmp_path, damage_records)
     np.testing.assert_array_equal(read_photos(update_index(tmp_path, OPTIONS)), expected)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "UPDATE signatures SET signature = 7",
+        "UPDATE signatures SET signature = substr(signature, 2)",
+        "UPDATE contents SET content_hash = 7",
+        "UPDATE files SET path = 7 WHERE path = (SELECT min(path) FROM files);"
+        "PRAGMA user_version = 0",
+        "DELETE FROM signatures; UPDATE thumbnails SET jpeg = x'00'",
+        "DELETE FROM signatures; UPDATE thumbnails SET jpeg = 7",
+    ],
+)
+def test_index_with_an_invalid_value_is_rebuilt(tmp_path, script):
+    def damage_values(path):
+        with closing(sqlite3.connect(path)) as connection:
+            connection.executescript(script)
+
+    expected = create_damaged_index(tmp_path, damage_values)
+    np.testing.assert_array_equal(read_photos(update_index(tmp_path, OPTIONS)), expected)
+
+
+@pytest.mark.parametrize(
+    ("marker", "offset", "mask"),
+    [
+        (b"jpeg BLOB", 0, 1),
+        (b"TABLE thumbnails", 0, 128),
+        (b"SQLite format 3", 18, 4),  # The write version.
+        (b"SQLite format 3", 47, 8),  # The schema format.
+    ],
+)
+def test_index_with_a_damaged_schema_is_rebuilt(tmp_path, marker, offset, mask):
+    def flip_bit(path):
+        content = bytearray(path.read_bytes())
+        content[content.index(marker) + offset] ^= mask
+        path.write_bytes(content)
+
+    create_damaged_index(tmp_path, flip_bit)
+    assert len(read_photos(update_index(write_photos(tmp_path, [30]), OPTIONS))) == 31

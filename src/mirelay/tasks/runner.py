@@ -145,6 +145,7 @@ class ModelRunner:
         if self._allows_writes:
             weights = weights.copy()
         with self._models.acquire_model(backend) as model, bind_weights(model, weights):
+            model.train()  # It clears what a model, such as LeViT, has cached from other weights.
             model.eval()
             guard = nullcontext() if self._allows_writes else ParameterWriteGuard(model)
             for batch in batches:

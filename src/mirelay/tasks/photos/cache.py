@@ -14,6 +14,7 @@ from blake3 import blake3
 
 from mirelay.storage.files import write_file_atomically
 from mirelay.tasks.photos.decoding import SkipReason, detect_format
+from mirelay.tasks.photos.similarity import SIGNATURE_BYTES
 
 # Part of the file name. Increment it when existing tables or the thumbnails change.
 CACHE_FORMAT_VERSION = 1
@@ -24,6 +25,11 @@ _REPORT_SUFFIX = "-skipped.txt"
 _SOURCE_SUFFIX = "-source"  # That file has the inode number and path of the indexed directory.
 _MAX_IDLE_S = 90 * 24 * 3600
 _BUSY_TIMEOUT_S = 60
+_HASH_BYTES = 16
+# A new file would not end these errors. Damage can cause any other one, such as "no such column".
+_SYSTEM_ERROR_NAMES = tuple(
+    f"SQLITE_{name}" for name in ("BUSY", "LOCKED", "PROTOCOL", "FULL", "IOERR", "CANTOPEN", "PERM")
+)
 
 # `secure_delete` overwrites the thumbnail of a deleted photo. In WAL mode, `synchronous = NORMAL`
 # can lose the last commits in a power loss, but cannot corrupt the file.
@@ -49,13 +55,16 @@ END;
 class DamagedCacheError(sqlite3.DatabaseError):
     """Damage for which SQLite itself raises no error."""
 
-    sqlite_errorname = "SQLITE_CORRUPT"
-
 
 class FileRecord(NamedTuple):
     stamp: str
     result: bytes | SkipReason  # The thumbnail's hash, or why there is none.
     content_hash: bytes | None = None  # An index from before the `contents` table has none.
+
+
+def is_damage_error(error: Exception) -> bool:
+    """An error for text that is not UTF-8 has no `sqlite_errorname`."""
+    return not getattr(error, "sqlite_errorname", "").startswith(_SYSTEM_ERROR_NAMES)
 
 
 def get_cache_path(directory: Path, image_size: int, class_names: Sequence[str]) -> Path:
@@ -94,9 +103,15 @@ def _is_tiff_file(path: Path) -> bool:
     return False
 
 
+def _require_bytes(value: object, size_bytes: int | None = None) -> bytes:
+    if not isinstance(value, bytes) or size_bytes not in (None, len(value)):
+        raise DamagedCacheError(f"a column has the value {value!r}, expected {size_bytes=}")
+    return value
+
+
 def _parse_result(photo_hash: object, skip_reason: str) -> bytes | SkipReason:
-    if isinstance(photo_hash, bytes):
-        return photo_hash
+    if photo_hash is not None:
+        return _require_bytes(photo_hash, _HASH_BYTES)
     if skip_reason not in SkipReason.__members__:
         raise DamagedCacheError(f"a record has {photo_hash=} and {skip_reason=}")
     return SkipReason[skip_reason]
@@ -142,7 +157,11 @@ class ThumbnailCache:
             "FROM files LEFT JOIN contents USING (path, stamp)"
         )
         return {
-            path: FileRecord(stamp, _parse_result(photo_hash, skip_reason), content_hash)
+            _require_bytes(path): FileRecord(
+                stamp,
+                _parse_result(photo_hash, skip_reason),
+                None if content_hash is None else _require_bytes(content_hash, _HASH_BYTES),
+            )
             for path, stamp, photo_hash, skip_reason, content_hash in rows
         }
 
@@ -159,12 +178,13 @@ class ThumbnailCache:
             raise DamagedCacheError(result)
 
     def read_signatures(self) -> dict[bytes, bytes]:
-        return dict(self._connection.execute("SELECT photo_hash, signature FROM signatures"))
+        rows = self._connection.execute("SELECT photo_hash, signature FROM signatures")
+        return {key: _require_bytes(signature, SIGNATURE_BYTES) for key, signature in rows}
 
     def add_missing_signatures(self, convert_thumbnail: Callable[[bytes], bytes]) -> None:
         query = "SELECT photo_hash FROM thumbnails EXCEPT SELECT photo_hash FROM signatures"
         rows = [
-            (photo_hash, convert_thumbnail(thumbnail))
+            (photo_hash, convert_thumbnail(_require_bytes(thumbnail)))
             for photo_hash, thumbnail in self._connection.execute(
                 f"SELECT photo_hash, jpeg FROM thumbnails WHERE photo_hash IN ({query})"
             )

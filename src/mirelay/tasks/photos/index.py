@@ -13,7 +13,14 @@ from pathlib import Path
 from blake3 import blake3
 from PIL import Image
 
-from mirelay.tasks.photos.cache import FileRecord, ThumbnailCache, get_cache_path, remove_cache
+from mirelay.tasks.photos.cache import (
+    DamagedCacheError,
+    FileRecord,
+    ThumbnailCache,
+    get_cache_path,
+    is_damage_error,
+    remove_cache,
+)
 from mirelay.tasks.photos.decoding import Pixels, SkipReason, create_thumbnail, decode_thumbnail
 from mirelay.tasks.photos.identity import compute_content_hash
 from mirelay.tasks.photos.options import PhotoOptions
@@ -92,7 +99,7 @@ def update_index(
         new_files = _remove_outdated_records(cache, scan.files)
         if not ignores_new_files:
             _decode_files(cache, directory, new_files, image_size, on_progress)
-        cache.add_missing_signatures(lambda jpeg: compute_signature(decode_thumbnail(jpeg)))
+        cache.add_missing_signatures(_convert_thumbnail)
         index = _create_index(cache, scan, image_size, is_contributed)
         if not index.photo_hashes:
             raise TaskError(_describe_empty_index(directory, class_names, index.skipped_paths))
@@ -101,15 +108,21 @@ def update_index(
     try:
         try:
             return update_cache()
-        except sqlite3.DatabaseError as error:
-            # Text that is not UTF-8 raises an error without this attribute.
-            error_name = getattr(error, "sqlite_errorname", "SQLITE_CORRUPT")
-            if not error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # It can quote the schema.
+            if not is_damage_error(error):
                 raise
             remove_cache(cache_path)
             return update_cache()
     except sqlite3.DatabaseError as error:
         raise TaskError(f"cannot write the photo index {cache_path}: {error}") from error
+
+
+def _convert_thumbnail(thumbnail: bytes) -> bytes:
+    """Return the signature of a cached thumbnail."""
+    try:
+        return compute_signature(decode_thumbnail(thumbnail))
+    except (OSError, ValueError, Image.DecompressionBombError) as error:
+        raise DamagedCacheError(f"a thumbnail cannot be decoded: {error}") from error
 
 
 def _remove_outdated_records(cache: ThumbnailCache, files: Sequence[PhotoFile]) -> list[PhotoFile]:
@@ -260,8 +273,7 @@ def _find_similar_photos(
     for keys in keys_by_label.values():
         # A signature is missing while another process is indexing.
         class_signatures = [
-            signatures.get(photo_hash)
-            or compute_signature(decode_thumbnail(cache.read_thumbnail(photo_hash)))
+            signatures.get(photo_hash) or _convert_thumbnail(cache.read_thumbnail(photo_hash))
             for photo_hash, _ in keys
         ]
         indices = find_originals(class_signatures, tries_conversions, is_contributed=is_contributed)

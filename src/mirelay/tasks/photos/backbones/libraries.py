@@ -46,9 +46,8 @@ class _Timm:
             **arguments, pretrained=True, num_classes=len(options.class_names)
         )
         defaults, model_args = model.pretrained_cfg, timm.models.get_model_args(model)
-        is_partly_frozen = options.lora_rank or options.trainable_modules != ("*",)
-        if is_partly_frozen and defaults.get("num_classes") != len(options.class_names):
-            _clear_additional_heads(model, defaults.get("classifier"))
+        if defaults.get("num_classes") != len(options.class_names):
+            _clear_additional_heads(model, defaults.get("classifier"), options)
         return PretrainedModel(
             model,
             {"architecture": defaults["architecture"], "model_args": model_args},
@@ -88,8 +87,12 @@ class _Timm:
         )
 
 
-def _clear_additional_heads(model: nn.Module, names: str | Sequence[str] | None) -> None:
+def _clear_additional_heads(
+    model: nn.Module, names: str | Sequence[str] | None, options: PhotoClassOptions
+) -> None:
     """A distilled model averages two new heads. Only the last one is always trained."""
+    if not options.lora_rank and options.trainable_modules == ("*",):
+        return
     additional_names = () if names is None or isinstance(names, str) else names[:-1]
     for name, parameter in model.named_parameters():
         if name.rpartition(".")[0] in additional_names:
@@ -116,13 +119,20 @@ class _Transformers:
             use_safetensors=True,
             trust_remote_code=False,
         )
-        for name in sorted(
-            {*report["missing_keys"], *(key[0] for key in report["mismatched_keys"])}
-        ):
+        new_names = {*report["missing_keys"], *(key[0] for key in report["mismatched_keys"])}
+        for name in sorted(new_names):
             if name.startswith(f"{original.base_model_prefix}."):
                 raise ValueError(f"the tensor {name} is missing or has another shape")
+        head_names = [
+            name
+            for name, module in original.named_modules()
+            if isinstance(module, nn.Linear) and module.out_features == len(options.class_names)
+        ]
+        new_head_names = [name for name in head_names[:-1] if f"{name}.weight" in new_names]
+        _clear_additional_heads(original, new_head_names + head_names[-1:], options)
         fields = json.loads(original.config.to_json_string(use_diff=False))
         config = _select_architecture(fields, image_size)
+        config["architectures"] = [type(original).__name__]
         model = self.create_model(config, replace(options, image_size=image_size))
         tensors = original.state_dict()
         for name, tensor in model.state_dict().items():
@@ -139,6 +149,8 @@ class _Transformers:
         model: nn.Module = transformers.AutoModelForImageClassification.from_config(
             transformers.AutoConfig.for_model(
                 **_select_architecture(config, options.image_size),
+                # It selects between the plain and the distilled classifier of DeiT and LeViT.
+                architectures=config.get("architectures", []),
                 id2label=dict(enumerate(options.class_names)),
                 label2id={name: label for label, name in enumerate(options.class_names)},
             ),
