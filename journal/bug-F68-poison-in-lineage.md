@@ -71,3 +71,6 @@ The same attempt noted that a network with only such refusals reported no stall.
 `train_on_wrong_labels` has +32% and -2%. `test_wrong_labels_do_not_raise_the_loss_of_any_chain` is expected to fail. Also `test_no_gradient_ascent_is_accepted`, `tests/ledger/test_inconclusive_refusals.py` and `tests/validator/test_uphill_flow.py`.
 
 **Third fix.** [F601](bug-F601-uphill-refusals.md) replaced these tests, and the case `train_on_wrong_labels`. Wrong labels among narrow collections and some small ascents still pass.
+
+**The limit of 5% on seed 0 holds only on some processors.** With unchanged source, that chain had 3.6% on one machine and 5.3% on another. Six settings of the CPU kernels gave 3.9% to 5.3% there,
+and 4.4% to 5.1% for the mean of four chains. So that assertion is now a non-strict expected failure with the same limit, and only the mean's limit of 8% must pass.
