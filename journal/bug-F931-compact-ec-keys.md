@@ -6,7 +6,7 @@
 
 **Cause.** The patterns had the lengths of OpenSSL's encodings, which include the public key, and allowed eight blanks after a label.
 
-**Fix.** The second search of [F930](bug-F930-wrapped-keys.md) accepts the shorter PKCS #8 and SEC 1 encodings, and reads each run of blanks as one.
+**Fix.** The second search of [F930](bug-F930-wrapped-keys.md) accepts the shorter PKCS #8 and SEC 1 encodings, and reads each run of blanks as one. `check` now skips every key of that case.
 
 **Cost.** It is included in that of F930.
 
