@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from mirelay.protocol.api import (
+    CLOCK_HEADER,
     MAX_WAIT_MS,
     MIN_INDEX_HEADER,
     PRIORITY_HEADER,
@@ -224,7 +225,8 @@ async def wait_for_signed_refund(client, turn):
 
 
 @pytest.mark.timeout(300)
-async def test_client_claims_the_fee_if_the_follower_never_returns(start_network):
+@pytest.mark.parametrize("has_outage", [False, True])
+async def test_client_claims_the_fee_if_the_follower_never_returns(start_network, has_outage):
     network = await start_network(3, lease_ms=LEASE_MS)
     async with AsyncExitStack() as stack:
         links = await restart_with_links(network, stack)
@@ -233,6 +235,11 @@ async def test_client_claims_the_fee_if_the_follower_never_returns(start_network
         bystander.start_polling()
         await lose_turn(network, holder)  # So that the follower can estimate ledger time.
         follower_id = await cut_off_follower(network, links, stack)
+        if has_outage:  # Ledger time stops for three leases, and the follower does not notice.
+            with ExitStack() as outage:
+                for link in links.values():
+                    outage.enter_context(link.block_traffic())
+                await asyncio.sleep(3 * LEASE_MS / 1000)
         await lose_turn(network, holder)  # So that more than a lease passes.
         settlement = None
         while not (settlement and settlement.forfeited):  # As in `lose_turn`.
@@ -303,6 +310,7 @@ async def test_late_polls_refund_no_earlier_stall(start_network, is_restarted):
             for _ in range(2):  # So that more than a lease passes.
                 await lose_turn(network, holder)
             headers = {PRIORITY_HEADER: staller.reply.priority_token}
+            headers[CLOCK_HEADER] = staller.reply.clock_token
             if refund := await fetch_refund(network, follower_id, staller, headers):
                 with pytest.raises(RequestError, match="paid no fee for time"):
                     await staller.client.submit_signed(refund)

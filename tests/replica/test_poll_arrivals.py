@@ -1,15 +1,20 @@
 """The arrival time that a replica signs for a poll excludes turns that had ended long before."""
 
 import asyncio
+import contextlib
 from unittest.mock import AsyncMock, MagicMock
 
 import msgspec
 import pytest
 
 from mirelay.ledger.rules.turns import _is_refundable
+from mirelay.protocol.api import CLOCK_HEADER, PRIORITY_HEADER
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Role
+from mirelay.protocol.signing import SigningKey
 from mirelay.replica.disk.poll_record import PollRecord
-from mirelay.replica.routes import cut_off_polls
+from mirelay.replica.routes import cut_off_polls, shared_clock
+from mirelay.replica.routes.priority_tokens import create_token
 
 LEASE_MS, APPLIED_MS = 3000, 100_000
 
@@ -27,7 +32,7 @@ async def test_arrival_is_the_higher_of_two_lower_bounds(
     state.time_ms, state.rules_version, state.parameters.lease_ms = APPLIED_MS, 3, LEASE_MS
     monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
     record = PollRecord(tmp_path / "polls.json")
-    polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), record)
+    polls = cut_off_polls.CutOffPolls(core, session, MagicMock(), MagicMock(), record, AsyncMock())
     polls._record_poll("account", 80_000)
 
     clock.return_value += 50_000
@@ -55,7 +60,7 @@ class Follower:
     def start_process(self):
         self.record = PollRecord(self.path)
         self.polls = cut_off_polls.CutOffPolls(
-            self.core, MagicMock(), MagicMock(), MagicMock(), self.record
+            self.core, MagicMock(), MagicMock(), MagicMock(), self.record, AsyncMock()
         )
         self.polls._send_request = AsyncMock(return_value=True)
 
@@ -146,7 +151,7 @@ async def test_short_start_or_election_gives_a_staller_no_lasting_refund(
     monkeypatch.setattr(cut_off_polls, "get_monotonic_ms", clock)
     monkeypatch.setattr(cut_off_polls, "read_body", AsyncMock())
     monkeypatch.setattr(cut_off_polls, "admit_message", lambda *_: (MagicMock(), MagicMock()))
-    polls = cut_off_polls.CutOffPolls(core, *(MagicMock() for _ in range(4)))
+    polls = cut_off_polls.CutOffPolls(core, *(MagicMock() for _ in range(5)))
     polls._record_poll, polls._attach_refund = MagicMock(), MagicMock()
     clock.return_value += duration_ms
     with pytest.raises(RequestError):
@@ -157,9 +162,10 @@ async def test_short_start_or_election_gives_a_staller_no_lasting_refund(
 async def test_signed_refund_needs_the_leaders_time_and_names_no_future_time(monkeypatch, follower):
     monkeypatch.setattr(cut_off_polls, "find_token_time_ms", lambda *_: 900_000)
     sign_request = follower.polls._sign_request = MagicMock()
-    follower.polls._attach_refund(MagicMock(), "account")
+    request = MagicMock(headers={PRIORITY_HEADER: "token"})
+    follower.polls._attach_refund(request, "account")
     await follower.measure_offset(APPLIED_MS)
-    follower.polls._attach_refund(MagicMock(), "account")
+    follower.polls._attach_refund(request, "account")
     assert [call.args[0].seen_time_ms for call in sign_request.call_args_list] == [APPLIED_MS]
 
 
@@ -176,22 +182,105 @@ async def test_poll_excludes_the_turns_that_ended_while_the_follower_was_connect
     assert [poll.min_turn_id for *_, poll in follower.record.list_polls()] == [expected_id]
 
 
-DRIFT_XFAIL = pytest.mark.xfail(
+class Partition:
+    """A follower that is cut off at ledger time `APPLIED_MS`, and the clocks of the majority."""
+
+    def __init__(self, monkeypatch, follower):
+        self.follower, self.key = follower, SigningKey(bytes(32))
+        follower.core.peers.get_peer().internal_url = ""
+        follower.core.network_id = follower.state.network_id = "0" * 64
+        follower.state.members = {0: MagicMock(role=Role.REPLICA, public_key=self.key.public_key)}
+        monkeypatch.setattr(shared_clock, "get_monotonic_ms", follower.clock)
+        monkeypatch.setattr(shared_clock, "read_body", AsyncMock(side_effect=lambda body, _: body))
+        self.leader_clock = self.create_clock()
+        follower.clock.return_value += 1000
+        self.peer_clock, follower.polls._clock = self.create_clock(), self.create_clock()
+
+    def create_clock(self):
+        @contextlib.asynccontextmanager
+        async def post_reading(url, data, **options):
+            response = await self.leader_clock.post_reading(data)
+            yield MagicMock(read=AsyncMock(return_value=response.body))
+
+        return shared_clock.SharedClock(self.follower.core, MagicMock(post=post_reading), self.key)
+
+    def create_headers(self, time_ms):
+        """Return the tokens of a reply that the leader sends now, at the ledger time `time_ms`."""
+        self.follower.core.node.quorum_contact_ms = self.follower.clock()
+        return {
+            PRIORITY_HEADER: create_token(self.key, "0" * 64, "account", time_ms),
+            CLOCK_HEADER: self.leader_clock.create_token(time_ms),
+        }
+
+    def is_poll_refunded(self, headers, assigned_ms):
+        """The turn ends one lease after `assigned_ms`."""
+        sign_request = self.follower.polls._sign_request = MagicMock()
+        self.follower.polls._attach_refund(MagicMock(headers=headers), "account")
+        turn = MagicMock(turn_id=50, assigned_ms=assigned_ms, submission=None)
+        turn.settlement.forfeited, turn.settlement.time_ms = 100, assigned_ms + LEASE_MS
+        self.follower.state.get_terms(turn).lease_ms = LEASE_MS
+        return _is_refundable(self.follower.state, turn, sign_request.call_args.args[0])
+
+
+@pytest.fixture
+async def partition(monkeypatch, follower):
+    partition = Partition(monkeypatch, follower)
+    await partition.peer_clock.synchronize_clock("")
+    await follower.measure_offset(APPLIED_MS)
+    follower.clock.return_value += 119_000
+    return partition
+
+
+RESTART_XFAIL = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="F810: the estimate of a cut-off follower advances while ledger time is stopped",
+    reason="F810: a restart of the whole majority loses the clock that a cut-off follower has",
 )
 
 
-@pytest.mark.parametrize("drift_ms", [0, pytest.param(2 * LEASE_MS, marks=DRIFT_XFAIL)])
-async def test_signed_refund_is_valid_after_a_long_partition(monkeypatch, follower, drift_ms):
-    await follower.measure_offset(APPLIED_MS)
-    follower.clock.return_value += 120_000
-    token_time_ms = APPLIED_MS + 120_000 - drift_ms - 1000  # The poll arrives 1 s later.
-    monkeypatch.setattr(cut_off_polls, "find_token_time_ms", lambda *_: token_time_ms)
-    sign_request = follower.polls._sign_request = MagicMock()
-    follower.polls._attach_refund(MagicMock(), "account")
-    turn = MagicMock(turn_id=50, assigned_ms=token_time_ms, submission=None)
-    turn.settlement.forfeited, turn.settlement.time_ms = 100, token_time_ms + LEASE_MS
-    follower.state.get_terms(turn).lease_ms = LEASE_MS
-    assert _is_refundable(follower.state, turn, sign_request.call_args.args[0])
+@pytest.mark.parametrize(
+    ("drift_ms", "fault"),
+    [
+        (0, None),
+        (2 * LEASE_MS, None),
+        (2 * LEASE_MS, "leader-change"),
+        (2 * LEASE_MS, "leader-restart"),
+        (0, "majority-restart"),
+        pytest.param(2 * LEASE_MS, "majority-restart", marks=RESTART_XFAIL),
+    ],
+)
+async def test_signed_refund_is_valid_after_a_long_partition(partition, drift_ms, fault):
+    if fault == "leader-change":
+        partition.leader_clock = partition.peer_clock
+    elif fault is not None:
+        partition.leader_clock = partition.create_clock()
+    if fault == "leader-restart":
+        await partition.peer_clock.synchronize_clock("")
+    headers = partition.create_headers(time_ms := APPLIED_MS + 119_000 - drift_ms)
+    partition.follower.clock.return_value += 1000
+    assert partition.is_poll_refunded(headers, time_ms)
+
+
+@pytest.mark.parametrize("drift_ms", [0, 2 * LEASE_MS])
+@pytest.mark.parametrize("clock_token_kind", ["old", "new", "absent", "other-clock"])
+async def test_late_poll_refunds_no_stall_of_a_long_partition(
+    partition, drift_ms, clock_token_kind
+):
+    headers = partition.create_headers(time_ms := APPLIED_MS + 119_000 - drift_ms)
+    partition.follower.clock.return_value += (delay_ms := 2 * LEASE_MS + 1)
+    if clock_token_kind == "new":
+        headers[CLOCK_HEADER] = partition.create_headers(time_ms + delay_ms)[CLOCK_HEADER]
+    elif clock_token_kind == "absent":
+        del headers[CLOCK_HEADER]
+    elif clock_token_kind == "other-clock":
+        partition.leader_clock = partition.create_clock()
+        partition.leader_clock._min_offset_ms += 10**6
+        headers[CLOCK_HEADER] = partition.create_headers(time_ms)[CLOCK_HEADER]
+    assert not partition.is_poll_refunded(headers, time_ms)
+
+
+async def test_clock_token_of_a_paused_leader_includes_the_pause(partition):
+    headers = partition.create_headers(time_ms := APPLIED_MS + 119_000)
+    partition.follower.clock.return_value += 2 * LEASE_MS + 1
+    headers[CLOCK_HEADER] = partition.leader_clock.create_token(time_ms)
+    assert not partition.is_poll_refunded(headers, time_ms)

@@ -22,6 +22,7 @@ from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.proxies import find_proxy
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.protocol.api import (
+    CLOCK_HEADER,
     INDEX_HEADER,
     MIN_INDEX_HEADER,
     PRIORITY_HEADER,
@@ -166,6 +167,8 @@ class Transport:
         is_poll = call.path == "/v1/presence"  # A cut-off replica refunds only with the token.
         if (token := self.policy.priority_token) and (is_poll or not call.needs_leader):
             headers[PRIORITY_HEADER] = token
+        if is_poll and (clock_token := self.policy.clock_token):
+            headers[CLOCK_HEADER] = clock_token
         data = call.data
         if attempt.request is not None:
             data = msgspec.json.encode(attempt.request)

@@ -17,6 +17,7 @@ INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer ref
 REPLACEMENTS_HEADER = "Mirelay-Replacements"
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
 PRIORITY_HEADER = "Mirelay-Priority"  # Request: the `priority_token` of the last presence reply.
+CLOCK_HEADER = "Mirelay-Clock"  # Poll: the `clock_token` of the last presence reply.
 PACED_RATE_HEADER = "Mirelay-Paced-Rate"  # Response: the bytes per second that a download may get.
 # Response to a poll that reached no leader: a signed `RefundFee`, which the client may submit.
 REFUND_HEADER = "Mirelay-Refund"
@@ -217,11 +218,12 @@ class PresenceReply(Message, frozen=True):
     position: int | None = None  # More senior online tickets or, with a turn, pending turns.
     turn: Turn | None = None
     head: Version | None = None  # For a called or assigned device, as is `revision`.
-    # Changes with every field but `time_ms` and `priority_token`.
+    # Changes with every field but `time_ms`, `priority_token` and `clock_token`.
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
     is_assigning: bool = False  # An assignment to this account is proposed, and may still commit.
+    clock_token: str | None = None  # Lets a replica that is cut off date this device's next poll.
 
 
 class UploadDeclaration(Message, frozen=True):

@@ -22,6 +22,7 @@ from mirelay.replica.routes.presence import PresenceApi
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
 from mirelay.replica.routes.roles import create_role_middleware
+from mirelay.replica.routes.shared_clock import CLOCK_PATH, SharedClock
 from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
@@ -49,7 +50,8 @@ def create_applications(
     status_api = StatusApi(config, runtime, repair, checkpoint_manager)
     read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
-    presence_api = PresenceApi(runtime, quotas, forwarder, session, key)
+    clock = SharedClock(runtime.core, session, key)
+    presence_api = PresenceApi(runtime, quotas, forwarder, session, key, clock)
     write_api = WriteApi(runtime, quotas, forwarder, session)
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)
@@ -66,7 +68,9 @@ def create_applications(
         metrics.route,
     ]
     record = PollRecord(DataDirectory(config.data_directory).poll_record_path)
-    cut_off_polls = CutOffPolls(runtime.core, session, key, runtime.transport.is_connected, record)
+    cut_off_polls = CutOffPolls(
+        runtime.core, session, key, runtime.transport.is_connected, record, clock
+    )
     middleware = ProtocolMiddleware(runtime, quotas, pacer, cut_off_polls).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
@@ -83,6 +87,7 @@ def create_applications(
         [
             *internal_api.routes,
             *status_api.internal_routes,
+            web.post(CLOCK_PATH, clock.post_reading),
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),
             web.get(BLOB_PATH, read_api.get_any_blob),

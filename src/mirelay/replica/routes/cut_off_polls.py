@@ -26,6 +26,7 @@ from mirelay.replica.checkpoints import require_index
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.poll_record import PollRecord, RecordedPoll
 from mirelay.replica.routes.priority_tokens import find_token_time_ms
+from mirelay.replica.routes.shared_clock import SharedClock
 from mirelay.replica.runtime import get_monotonic_ms
 from mirelay.replica.serving.http import read_body
 from mirelay.replica.signed_messages import (
@@ -52,7 +53,9 @@ class CutOffPolls:
         key: SigningKey,
         is_connected: Callable[[int], bool],
         record: PollRecord,
+        clock: SharedClock,
     ) -> None:
+        self._clock = clock
         self._core = core
         self._is_connected = is_connected
         self._session = session
@@ -124,10 +127,14 @@ class CutOffPolls:
 
         The leader's token selects the turn, because `seen_time_ms` could name any future one.
         The arrival is an upper estimate: a lower one would refund every stall since the cut-off.
+        With a clock token, it excludes the stops of ledger time that preceded that token.
         """
         token, arrival_ms = request.headers.get(api.PRIORITY_HEADER), self._estimate_time_ms()
         if token is None or arrival_ms is None or self._applied_state.rules_version < 3:
             return
+        clock_token = request.headers.get(api.CLOCK_HEADER)
+        if clock_token and (estimated_ms := self._clock.estimate_time_ms(clock_token)) is not None:
+            arrival_ms = min(arrival_ms, estimated_ms)
         if (time_ms := find_token_time_ms(self._applied_state, token, account_id)) is not None:
             time_ms = min(time_ms, arrival_ms)  # A token of a lost history can be ahead.
             refund = RefundFee(account_id, time_ms, arrival_ms, self._get_min_turn_id(account_id))
@@ -143,8 +150,10 @@ class CutOffPolls:
         if (proposer := core.proposer) is not None:  # After a pause, both times are outdated.
             self._max_offset_ms = proposer.scheduler.clock.time_ms - core.node.quorum_contact_ms
         elif (leader_id := core.node.leader_id) is not None and not self.is_cut_off:
-            time_ms, _ = await self._fetch_leader_time(core.peers.get_peer(leader_id).internal_url)
+            url = core.peers.get_peer(leader_id).internal_url
+            time_ms, _ = await self._fetch_leader_time(url)
             self._max_offset_ms = time_ms - start_ms
+            await self._clock.synchronize_clock(url)  # Last, since an earlier release refuses it.
 
     async def _measure_offset_forever(self) -> NoReturn:
         while True:
