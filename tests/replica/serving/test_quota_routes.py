@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import itertools
 import json
+from unittest.mock import AsyncMock
 
 import pytest
+from aiohttp import web
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.transfers import describe_blob
@@ -17,6 +19,7 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import TrafficClass
 from mirelay.replica import server
 from mirelay.replica.proposer import Proposer
+from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.priority_tokens import create_token
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas, RateLimit
 from mirelay.storage.keys import load_key
@@ -194,6 +197,41 @@ async def test_resending_a_pending_request_needs_no_quota(network, monkeypatch, 
     monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It never commits.
     outcomes = [(await network.endpoints[0].exchange(request)).outcome for _ in range(3)]
     assert outcomes == ["outcome_unknown"] * 3
+
+
+async def test_refunds_use_a_quota_of_the_refunded_account(network, monkeypatch):
+    staller, holder = [await network.add_contributor() for _ in range(2)]
+    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    replica_key = load_key(config.signing_key_file)
+    network.quotas.ledger_writes = RateLimit("KiB", burst=0.5, rate_per_s=1e-9)
+    monkeypatch.setattr(api, "MAX_WAIT_MS", 1)
+    monkeypatch.setattr(Proposer, "enqueue_request", lambda *arguments: None)  # It admits all.
+    requests = [
+        (replica_key, commands.RefundFee(staller.account_id, 0, 0, 0)),
+        (replica_key, commands.RefundFee(staller.account_id, 0, 1, 0)),
+        (holder.key, commands.WithdrawCredits(1, "")),
+        (replica_key, commands.RefundFee(holder.account_id, 0, 0, 0)),
+    ]
+    outcomes = [
+        (await network.endpoints[0].exchange(format_signed(network, *item))).outcome
+        for item in requests
+    ]
+    assert outcomes == ["outcome_unknown", "rate_limited", "outcome_unknown", "outcome_unknown"]
+
+
+async def test_forwarded_refund_uses_the_accounts_quota_only_if_a_replica_signed_it(
+    network, monkeypatch
+):
+    holder, other = [await network.add_contributor() for _ in range(2)]
+    config = load_config(network.cluster.layout.get_config_path(Role.REPLICA, 0), ReplicaConfig)
+    forward_signed = AsyncMock(side_effect=lambda *arguments: web.Response())
+    monkeypatch.setattr(Forwarder, "find_target", lambda *arguments: 1)
+    monkeypatch.setattr(Forwarder, "forward_signed", forward_signed)
+    for key in (load_key(config.signing_key_file), other.key):
+        refund = commands.RefundFee(holder.account_id, 0, 0, 0)
+        await network.endpoints[0].exchange(format_signed(network, key, refund))
+    account_ids = [call.args[2] for call in forward_signed.call_args_list]
+    assert account_ids == [holder.account_id, other.account_id]
 
 
 async def test_holder_keeps_priority_beside_any_number_of_calls(network):
