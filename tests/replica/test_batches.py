@@ -77,6 +77,22 @@ def test_uncommitted_requests_are_bounded_except_those_of_the_chain():
     assert sum(receipt.ledger_index <= last_index for (receipt,) in outcomes) == 512
 
 
+def test_ledger_time_advances_beside_overlapping_slow_commits():
+    network = Network()
+    state = network.leader.process.core.get_ledger().state
+    for machine in network.followers:
+        machine.write_delay_ms = 1500
+    outcomes, ledger_times_ms = [], []
+    for _ in range(2):
+        for _ in range(300):
+            outcomes.append(register_account(network, len(outcomes)))
+            network.run_for(50)
+        ledger_times_ms.append(state.time_ms)
+    assert ledger_times_ms[1] - ledger_times_ms[0] > 2000
+    network.run_until(lambda: all(outcomes))
+    assert all(receipt.refusal is None for (receipt,) in outcomes)
+
+
 def list_proposed_sizes(network, start_index):
     log = network.leader.log
     entries = log.get_entries(start_index, log.get_last_index() + 1, sys.maxsize)

@@ -143,6 +143,21 @@ def test_turns_under_a_slow_leader_are_disrupted_before_the_handover():
     assert network.count_elections() == 0
 
 
+def test_slow_leader_accepts_polls_with_a_long_round_trip_for_assignments():
+    network = Network()
+    network.start_pipeline()
+    core = network.first_leader.process.core
+    core._handover_policy._min_term_ms = 10**9
+    network.first_leader.write_delay_ms = 800
+    network.run_until(lambda: core._handover_policy.is_slow)
+    scheduler = core.proposer.scheduler
+    seen_time_ms = scheduler.clock.time_ms + 1000
+    network.run_until(lambda: scheduler.clock.disrupted_ms > seen_time_ms + 600)
+    # An assignment needs a poll that acknowledges a reply from after this time.
+    assert scheduler.leases.get_fault_start_ms() < seen_time_ms
+    assert network.count_elections() == 0
+
+
 def test_pipeline_keeps_every_member_across_handovers():
     duration_ms = 2 * PARAMETERS.interval_ms
     parameters = replace(PARAMETERS, pipeline_depth=2, turn_duration_ms=duration_ms)

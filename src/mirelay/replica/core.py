@@ -348,7 +348,7 @@ class ReplicaCore:
             return None
         handover = self._handover_policy.advance(now_ms)
         if self._handover_policy.is_slow:  # A deadline can pass before the handover.
-            self.proposer.scheduler.clock.record_disruption()
+            self.proposer.scheduler.clock.record_slow_leader()
         return handover
 
     def _complete_message(self, message: Message) -> Message:

@@ -194,7 +194,6 @@ class Proposer:
             self._progress_ms = self._proposed_entries[0].proposed_ms
         elif self._state.index == self._node.last_index or self._progress_ms is None:
             self._progress_ms = now_ms
-        can_commit = now_ms - self._progress_ms <= _COMMIT_STALL_MS
         if is_unreachable := self.scheduler.is_unreachable:
             self._clock.record_disruption()
         if self._is_clock_stopped or is_unreachable:
@@ -204,10 +203,13 @@ class Proposer:
             del deadlines_ms[request_id]
         self._clock.advance(
             self._node.quorum_contact_ms,
-            can_commit=can_commit,
+            can_commit=not self._is_commit_stalled(now_ms),
             is_replicating=self._is_replicating,
             max_time_ms=min(deadlines_ms.values(), default=None),
         )
+
+    def _is_commit_stalled(self, now_ms: int) -> bool:
+        return self._progress_ms is not None and now_ms - self._progress_ms > _COMMIT_STALL_MS
 
     def _decide_entry(
         self,
@@ -262,6 +264,8 @@ class Proposer:
     def _is_batch_due(self, now_ms: int) -> bool:
         if not (self._queue and self._proposed_entries):
             return bool(self._queue)
+        if self._is_commit_stalled(now_ms):
+            return False  # With overlapping slow commits, ledger time would never resume.
         elapsed_ms = now_ms - self._proposed_entries[-1].proposed_ms
         first_request = next(iter(self._queue.values()))
         is_ready = elapsed_ms >= _BATCH_INTERVAL_MS or len(self._queue) >= _MAX_BATCH_LENGTH

@@ -16,6 +16,7 @@ class LedgerClock:
         self.time_ms = time_ms
         # Taking over is a disruption for the turns that are already open.
         self.disrupted_ms = time_ms
+        self.fault_ms = time_ms  # The last disruption that may have hidden a device's exit.
         self._contact_ms = quorum_contact_ms
         self._skipped_until_ms = quorum_contact_ms
 
@@ -52,4 +53,8 @@ class LedgerClock:
 
     def record_disruption(self) -> None:
         """Note that the network failed its holders at the current time."""
+        self.disrupted_ms = self.fault_ms = self.time_ms
+
+    def record_slow_leader(self) -> None:
+        """Excuse the open turns. Polls still arrive, so assignments need no newer ones."""
         self.disrupted_ms = self.time_ms

@@ -77,7 +77,7 @@ class LeaseTable:
 
     def get_fault_start_ms(self) -> int:
         """Return when the newest network fault began. A device may have exited unnoticed since."""
-        return max(self._clock.disrupted_ms, self._outage_start_ms)
+        return max(self._clock.fault_ms, self._outage_start_ms)
 
     def has_outage_since(self, time_ms: int) -> bool:
         """Only the replicas' own evidence counts: a group with every call can cause a silence."""
