@@ -141,8 +141,10 @@ def create_wide_tensor(values):
         lambda values: torch.nested.nested_tensor([values]),
         lambda values: torch.quantize_per_tensor(values.float(), 1, 0, torch.qint32),
         lambda values: values.float().to_mkldnn(),
+        lambda values: torch.masked.masked_tensor(values, values >= 0),
+        lambda values: values.to(torch.complex32),
     ],
-    ids=["coo", "wide", "csr", "jagged", "nested", "quantized", "mkldnn"],
+    ids=["coo", "wide", "csr", "jagged", "nested", "quantized", "mkldnn", "masked", "complex32"],
 )
 def test_sparse_examples_are_recognized(tmp_path, convert_values):
     class SparseDataset(IntegerDataset):

@@ -198,6 +198,10 @@ def _iterate_arrays(value: object) -> Iterator[NDArray[np.generic]]:
             yield np.asarray(leaf)
         elif leaf.is_nested:
             yield from _iterate_arrays(leaf.unbind())
+        elif type(leaf).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:  # A wrapper.
+            yield from _iterate_arrays(list(filter(torch.is_tensor, vars(leaf).values())))
+        elif leaf.dtype == torch.complex32:
+            yield from _iterate_arrays(leaf.to(torch.complex64))
         elif leaf.is_quantized:
             yield from _iterate_arrays(leaf.dequantize())
         elif leaf.is_mkldnn:
