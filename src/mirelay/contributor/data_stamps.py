@@ -4,7 +4,7 @@ import contextlib
 import math
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Protocol, runtime_checkable
 
@@ -48,24 +48,54 @@ class ChangeTracker:
 
 def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
     """Return a hash for each file that the task may read. It changes with its path or content."""
-    paths = [data_path]
     if data_path.is_dir():
-        if task.name in _SCANNING_TASK_NAMES:
+        if has_example_stamps(task):
             class_names = msgspec.json.decode(task.options_json).get("class_names", ())
             scan = scan_directory(data_path, class_names, is_contributed=True)
             files = scan.files
             if task.name == TEXT_TASK_NAME:
                 files = [item for item in files if _has_text_suffix(item.path)]
             return frozenset(map(hash, files))
-        paths = [Path(parent, name) for parent, _, names in os.walk(data_path) for name in names]
-    return _read_stamps(paths)
+        stamps = set[int]()
+        for parent, identity, names in _walk_directories(data_path):
+            stamps |= _read_stamps(Path(parent, name) for name in names)
+            if Path(parent).is_symlink():  # Its files may have their stamps under another path.
+                stamps.add(hash((parent, identity, os.path.realpath(parent))))
+        return frozenset(stamps)
+    return _read_stamps([data_path])
 
 
 def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
     """Return hashes that also change if a file is created and removed between two scans."""
-    if task.name in _SCANNING_TASK_NAMES:
+    if has_example_stamps(task):
         return frozenset()
-    return _read_stamps(Path(parent) for parent, _, _ in os.walk(data_path))
+    return _read_stamps(Path(parent) for parent, _, _ in _walk_directories(data_path))
+
+
+def _walk_directories(root: Path) -> Iterator[tuple[str, tuple[int, int], list[str]]]:
+    """Yield each directory's path, device and inode, and file names, following links as a task may.
+
+    A directory that another path has reached has no files or children, which ends every cycle.
+    """
+    visited = set()
+    for parent, child_names, file_names in os.walk(root, followlinks=True):
+        try:
+            status = Path(parent).stat()
+        except OSError:
+            continue
+        child_names.sort()
+        # Some file systems have no inode numbers.
+        identity = status.st_dev, status.st_ino or hash(os.path.realpath(parent))
+        if identity in visited:
+            child_names.clear()
+            file_names.clear()
+        visited.add(identity)
+        yield parent, identity, file_names
+
+
+def has_example_stamps(task: TaskSpecification) -> bool:
+    """A custom task can return a built-in dataset, but `read_data_stamps` then has other values."""
+    return task.name in _SCANNING_TASK_NAMES
 
 
 def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:

@@ -82,6 +82,8 @@ class Contributor(Worker):
     settlement. Subclasses may override the method of any effect.
     """
 
+    data_retry_timeout_s = 30.0
+
     def __init__(
         self,
         client: NetworkClient,
@@ -103,6 +105,10 @@ class Contributor(Worker):
         self._is_first_update = True
         self._has_failed_step = False
         self._max_hold_s = math.inf
+
+    @property
+    def has_turn(self) -> bool:
+        return self.core.turn is not None
 
     async def run(self, turn_count: int | None = None, max_deposit: int | None = None) -> None:
         """Return after the verdicts of `turn_count` turns. Payment does not need this process.

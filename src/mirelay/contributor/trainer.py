@@ -9,7 +9,12 @@ from pathlib import Path
 import numpy as np
 
 from mirelay.contributor.copies import find_used_copies
-from mirelay.contributor.data_stamps import StampedDataset, read_data_stamps, read_directory_stamps
+from mirelay.contributor.data_stamps import (
+    StampedDataset,
+    has_example_stamps,
+    read_data_stamps,
+    read_directory_stamps,
+)
 from mirelay.contributor.examples import ExampleOrder
 from mirelay.contributor.following import HeldVersion
 from mirelay.contributor.pacing import TurnBudget
@@ -48,6 +53,15 @@ from mirelay.weights.segment import get_minimum_segment_size, get_turn_byte_budg
 # A turn scans the data before its session, and may first wait for the periodic scan of its call.
 _STARTUP_SCAN_COUNT = 2
 _LOAD_ATTEMPT_COUNT = 3
+_DATASET_ATTRIBUTES = (
+    "dataset",
+    "indices",
+    "data_stamps",
+    "additional_stamps",
+    "has_unscanned_files",
+    "_order",
+    "_random_generator",
+)
 _ROTATED_SUBMISSION_COUNT = 12  # `contribute` stops after so many refusals in a row.
 
 _logger = logging.getLogger(__name__)
@@ -116,12 +130,20 @@ class Trainer:
                 if stamps == data_stamps or not remaining_count:
                     raise
                 data_stamps = stamps
-        if isinstance(dataset, StampedDataset) and dataset.file_stamps is not None:
+        if (
+            has_example_stamps(self._task)
+            and isinstance(dataset, StampedDataset)
+            and dataset.file_stamps is not None
+        ):
             stamps = frozenset(np.unique(dataset.file_stamps).tolist())
         else:
             stamps = read_data_stamps(self._task, self._data_path)
         self.additional_stamps = (data_stamps | stamps) - self.data_stamps
         return dataset
+
+    def copy_dataset_state(self) -> dict[str, object]:
+        """Return the attributes that `load_dataset` and `select_examples` replace."""
+        return {name: value for name, value in vars(self).items() if name in _DATASET_ATTRIBUTES}
 
     def drop_changed_files(self, data_stamps: frozenset[int]) -> bool:
         """Keep only the examples of these files. Return False if that needs `load_dataset`."""

@@ -3,23 +3,26 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
 
 from mirelay.client.network_client import NetworkClient
-from mirelay.contributor.data_stamps import ChangeTracker
+from mirelay.contributor.data_retries import retry_data_load
+from mirelay.contributor.data_stamps import ChangeTracker, read_data_stamps
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
-from mirelay.contributor.work import TurnTerms, WorkOptions, fetch_terms
+from mirelay.contributor.work import InsufficientDataError, TurnTerms, WorkOptions, fetch_terms
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import T
 from mirelay.tasks.example_ids import resolve_aliases
@@ -32,6 +35,8 @@ if TYPE_CHECKING:
 
 # A turn can be assigned just as a periodic reload starts. Otherwise the second is a margin.
 _STARTUP_RELOAD_COUNT = 2
+_PARTIAL_RELOAD_COUNT = 8
+_TURN_RETRY_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -40,6 +45,7 @@ class Worker:
     """What a real turn and a practice turn share."""
 
     trainer: Trainer  # Set by `load_trainer`.
+    data_retry_timeout_s = 0.0  # An error of a load is final after so long without a change.
 
     def __init__(self, client: NetworkClient, device: Device, options: WorkOptions) -> None:
         use_single_arena()
@@ -57,6 +63,7 @@ class Worker:
         self._executor = ThreadPoolExecutor(1, "trainer")
         self._selected_revision = 0  # Of `used_examples`, at the trainer's last selection.
         self.is_dataset_outdated = False
+        self._has_failed_reload = False  # The trainer then has its complete previous dataset.
         self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
         self._changes = ChangeTracker()
         self._reload_ms = 0.0  # The duration of the last reload.
@@ -76,46 +83,104 @@ class Worker:
             await self.refresh_dataset()
             await self._select_examples()
             return
-        task, task_file = (await self.client.get_genesis()).task, await self.check_options()
-        self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
-        self._changes.record_scan(self.trainer.data_stamps)
-        await self._store_aliased_ids()
-        await self._select_examples()
+        task = (await self.client.get_genesis()).task
+
+        async def load_first_dataset() -> None:
+            task_file = await self.check_options()
+            self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
+            self._changes.record_scan(self.trainer.data_stamps)
+            await self._store_aliased_ids()
+            await self._select_examples()
+
+        await self._retry_data_load(load_first_dataset, should_cancel=lambda: False)
         await self.measure_practice_budget()
         self.has_trainer = True
+
+    @property
+    def has_turn(self) -> bool:
+        return False
 
     async def refresh_dataset(
         self, *, ignores_new_files: bool = False, should_reload: Callable[[], bool] = lambda: True
     ) -> None:
         """Load the dataset again if its files have changed. No session may be running."""
-        async with self._dataset_lock:
-            stamps = await self._scan_data()
-            if not should_reload():
-                return
-            trainer = self.trainer
-            is_changed = trainer.has_unscanned_files or not (
-                trainer.data_stamps <= stamps and trainer.additional_stamps <= stamps
-            )
-            if not ignores_new_files:
-                is_changed = is_changed or stamps != trainer.data_stamps
-            elif (
-                is_changed
-                and not self.is_dataset_outdated
-                and await self.run_computation(lambda: trainer.drop_changed_files(stamps))
-            ):
-                return  # A reload could outlast the turn. The next call of this method runs it.
-            if self.is_dataset_outdated or is_changed:
-                self.set_dataset_outdated(True)
-                start_time = time.monotonic()
-                await self.run_computation(
-                    lambda: self.trainer.load_dataset(stamps, ignores_new_files)
-                )
-                await self._store_aliased_ids()
+
+        async def refresh_atomically() -> None:
+            async with self._dataset_lock:
+                is_consistent = self._has_failed_reload or not self.is_dataset_outdated
+                if self._has_failed_reload and ignores_new_files:  # The previous one may suffice.
+                    self._has_failed_reload = False
+                    self.set_dataset_outdated(False)
+                    await self._select_examples()
+                trainer_state = self.trainer.copy_dataset_state()
+                selection_state = self._copied_ids, self._selected_revision
+                try:
+                    await self._refresh_dataset(ignores_new_files, should_reload)
+                except Exception:
+                    vars(self.trainer).update(trainer_state)
+                    self._copied_ids, self._selected_revision = selection_state
+                    self._has_failed_reload = is_consistent
+                    self.set_dataset_outdated(True)
+                    raise
+
+        # A turn runs its own refresh, and then has a session.
+        await self._retry_data_load(
+            refresh_atomically, should_cancel=lambda: self.has_turn and not ignores_new_files
+        )
+
+    async def _retry_data_load(
+        self, load_data: Callable[[], Awaitable[None]], should_cancel: Callable[[], bool]
+    ) -> None:
+        async def read_stamps() -> frozenset[int]:
+            task = (await self.client.get_genesis()).task
+            with contextlib.suppress(TaskError, OSError):
+                return await asyncio.to_thread(read_data_stamps, task, self.options.data_path)
+            return frozenset()
+
+        timeout_s = self.data_retry_timeout_s
+        if self.has_turn:
+            timeout_s = min(timeout_s, _TURN_RETRY_TIMEOUT_S)
+        await retry_data_load(load_data, read_stamps, timeout_s, should_cancel)
+
+    async def _refresh_dataset(
+        self, ignores_new_files: bool, should_reload: Callable[[], bool]
+    ) -> None:
+        stamps = await self._scan_data()
+        if not should_reload():
+            return
+        trainer = self.trainer
+        is_changed = trainer.has_unscanned_files or not (
+            trainer.data_stamps <= stamps and trainer.additional_stamps <= stamps
+        )
+        if not ignores_new_files:
+            is_changed = is_changed or stamps != trainer.data_stamps
+        elif (
+            is_changed
+            and not self.is_dataset_outdated
+            and await self.run_computation(lambda: trainer.drop_changed_files(stamps))
+        ):
+            return  # A reload could outlast the turn. The next call of this method runs it.
+        if self.is_dataset_outdated or is_changed:
+            self._has_failed_reload = False
+            self.set_dataset_outdated(True)
+            start_time = time.monotonic()
+            await self._reload_dataset(stamps, ignores_new_files)
+            self._reload_ms = 1000 * (time.monotonic() - start_time)
+            if not ignores_new_files:  # A file that keeps changing shows before a deposit.
+                await self._scan_data()
+        self.set_dataset_outdated(False)
+
+    async def _reload_dataset(self, stamps: frozenset[int], ignores_new_files: bool) -> None:
+        """A turn decodes renamed or new photos in parts, until it has enough unused ones."""
+        for is_partial in (*[ignores_new_files] * _PARTIAL_RELOAD_COUNT, False):
+            await self.run_computation(partial(self.trainer.load_dataset, stamps, is_partial))
+            await self._store_aliased_ids()
+            try:
                 await self._select_examples()
-                self._reload_ms = 1000 * (time.monotonic() - start_time)
-                if not ignores_new_files:  # A file that keeps changing shows before a deposit.
-                    await self._scan_data()
-            self.set_dataset_outdated(False)
+                return
+            except InsufficientDataError:
+                if not (is_partial and getattr(self.trainer.dataset, "has_pending_files", False)):
+                    raise
 
     async def _scan_data(self) -> frozenset[int]:
         stamps = await self.run_computation(self.trainer.read_data_stamps)

@@ -14,6 +14,8 @@ if TYPE_CHECKING:
 
 
 class ActorContributor(Contributor):
+    data_retry_timeout_s = 0.0  # The files of a simulation are complete.
+
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
         with freeze_imports():
             from mirelay.simulation.actors.shared_backend import SharedBackendTrainer
