@@ -20,3 +20,6 @@ The value was chosen on the even-numbered CIFAR-10 training files. These figures
 Real night photos were not measured.
 
 **Tests.** `tests/tasks/test_dark_photo_copies.py`. Both fail without the fix.
+
+**Still open.** An independent, model-run test saved half-size copies of 200 photos at 15% exposure in other formats. With AVIF they counted as 237, and with JPEG at quality 50 as 212.
+A higher limit was not tried, because the present one already merges distinct photos at 5% exposure. `test_strongly_compressed_dark_copies_count_once` is expected to fail.

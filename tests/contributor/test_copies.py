@@ -40,3 +40,15 @@ def test_signatures_of_a_turn_without_a_verdict_are_kept(tmp_path):
     find_used_copies(path, trained, ids[:0])
     assert len(find_used_copies(path, copies, ids[:0], pending_ids=ids)) == 0
     assert list(find_used_copies(path, copies, ids)) == list(copies.get_example_ids())
+
+
+@pytest.mark.parametrize(
+    ("original", "damaged"),
+    [(b"{", b"z"), (b"}", b"|"), (b"'id'", b"'ie'"), (b"'<u8'", b"'<i8'"), (b"(1,)", b"()  ")],
+)
+def test_damaged_header_of_the_signatures_is_reported(tmp_path, original, damaged):
+    path, dataset = tmp_path / "signatures.npy", create_dataset(tmp_path / "a", [0], (400, 300))
+    find_used_copies(path, dataset, dataset.get_example_ids())
+    path.write_bytes(path.read_bytes().replace(original, damaged, 1))
+    with pytest.raises(StateError, match=r"signatures\.npy"):
+        find_used_copies(path, dataset, dataset.get_example_ids())

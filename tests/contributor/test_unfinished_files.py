@@ -166,3 +166,20 @@ async def test_contributor_takes_its_turn_after_a_partly_written_dataset(network
     receipts = await network.contribute(state, options, DownloadingContributor)
     assert "may still be" in caplog.text
     assert receipts[0].version == 1
+
+
+@pytest.mark.parametrize("min_count", [1, 3])
+async def test_restart_in_a_turn_decodes_as_many_photos_as_it_needs(
+    create_worker, monkeypatch, min_count
+):
+    monkeypatch.setattr(photo_index, "_FILES_PER_COMMIT", 1)
+    monkeypatch.setattr(photo_index, "_TURN_DECODING_TIMEOUT_S", 0)
+    monkeypatch.setattr("mirelay.contributor.trainer.get_min_example_count", lambda _: min_count)
+    worker, paths = create_worker("masked-photos")
+    with monkeypatch.context() as turn:
+        turn.setattr(type(worker), "has_turn", True)
+        await worker.load_trainer()
+        await worker.refresh_dataset(ignores_new_files=True)
+    assert len(worker.trainer.indices) == min_count
+    await worker.load_trainer()
+    assert len(worker.trainer.indices) == len(paths)

@@ -1,6 +1,7 @@
 """JPEG's rounding error does not shrink with a photo's contrast."""
 
 import pytest
+from PIL import Image
 
 from mirelay.tasks.photos.dataset import load_photos
 from mirelay.tasks.photos.options import PhotoOptions
@@ -33,3 +34,13 @@ def test_dark_copies_of_removed_originals_are_recognized(directory):
         for name in ("originals", "copies")
     )
     assert len(copies.find_copies(originals.read_signatures())) == PHOTO_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F827: strong compression exceeds the limit"
+)
+def test_strongly_compressed_dark_copies_count_once(directory):
+    for path in (directory / "originals").iterdir():
+        with Image.open(path) as image:
+            image.resize((200, 150)).save(directory / "copies" / path.name, quality=50)
+    assert len(load_photos(directory, OPTIONS, is_contributed=True)) == PHOTO_COUNT

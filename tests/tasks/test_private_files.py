@@ -110,7 +110,10 @@ def test_subclass_of_a_photo_task_selects_a_contributors_files(tmp_path):
     assert len(SharedPhotoTask(PhotoOptions()).load_contributed_dataset(tmp_path, False)) == 1
 
 
-def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path):
+def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path, monkeypatch):
+    monkeypatch.setattr("mirelay.tasks.photos.index._FILES_PER_COMMIT", 1)
+    monkeypatch.setattr("mirelay.tasks.photos.index._TURN_DECODING_TIMEOUT_S", 0)
+
     class CustomTask(PhotoClassTask):
         def load_dataset(self, path):
             return super().load_dataset(path)
@@ -119,6 +122,6 @@ def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path):
     write_photos(tmp_path / "Trash", [2])
     task = CustomTask(PhotoClassOptions(class_names=("glass", "trash")))
     assert len(task.load_contributed_dataset(tmp_path, False)) == 2
-    write_photos(tmp_path / "glass" / "new", [3])
-    assert len(task.load_contributed_dataset(tmp_path, True)) == 2
-    assert len(task.load_dataset(tmp_path)) == 4  # The operator's own class directory.
+    write_photos(tmp_path / "glass" / "new", [3, 4])
+    assert len(task.load_contributed_dataset(tmp_path, True)) == 3  # One part of the new photos.
+    assert len(task.load_dataset(tmp_path)) == 5  # The operator's own class directory.

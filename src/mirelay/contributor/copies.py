@@ -25,7 +25,9 @@ def find_used_copies(
     records["id"], records["signature"] = ids, signatures
     try:
         stored = np.load(path) if path.exists() else records[:0]
-    except (ValueError, EOFError) as error:
+        if (stored.dtype, stored.ndim) != (records.dtype, 1):
+            raise ValueError(f"It has the type {stored.dtype} and the shape {stored.shape}.")
+    except Exception as error:  # NumPy parses the header as Python code.
         raise StateError(
             f"Cannot read {path}: {error} Without this file, only exact copies count as used."
         ) from error

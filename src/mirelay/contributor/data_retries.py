@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
+from mirelay.contributor.state import StateError
 from mirelay.contributor.work import InsufficientDataError
 
 _SCAN_INTERVAL_S = 0.5
@@ -29,7 +30,7 @@ async def retry_data_load(
         try:
             return await load_data()
         except Exception as error:
-            if not timeout_s or isinstance(error, MemoryError):
+            if not timeout_s or isinstance(error, (MemoryError, StateError)):
                 raise
             if stamps is None:
                 start_time = change_time = time.monotonic()

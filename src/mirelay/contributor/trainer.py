@@ -81,7 +81,13 @@ class Trainer:
     base: HeldVersion  # On which the session started or was last rebased.
     _child: Weights  # What the encoded result decodes to.
 
-    def __init__(self, task: TaskSpecification, task_file: Path | None, data_path: Path) -> None:
+    def __init__(
+        self,
+        task: TaskSpecification,
+        task_file: Path | None,
+        data_path: Path,
+        ignores_new_files: bool = False,
+    ) -> None:
         limit_default_threads()
         retain_freed_memory()
         list_devices()
@@ -89,7 +95,8 @@ class Trainer:
         self._task = task
         self._data_path = data_path
         self._bits_per_parameter = 0.0
-        self.load_dataset(self.read_data_stamps())
+        self.data_stamps = frozenset()
+        self.load_dataset(self.read_data_stamps(), ignores_new_files)
 
     def read_data_stamps(self) -> frozenset[int]:
         return read_data_stamps(self._task, self._data_path)

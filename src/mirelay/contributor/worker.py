@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -89,8 +90,7 @@ class Worker:
             task_file = await self.check_options()
             self.trainer = await self.run_computation(lambda: self.create_trainer(task, task_file))
             self._changes.record_scan(self.trainer.data_stamps)
-            await self._store_aliased_ids()
-            await self._select_examples()
+            await self._select_loaded_examples()
 
         await self._retry_data_load(load_first_dataset, should_cancel=lambda: False)
         await self.measure_practice_budget()
@@ -164,23 +164,26 @@ class Worker:
             self._has_failed_reload = False
             self.set_dataset_outdated(True)
             start_time = time.monotonic()
-            await self._reload_dataset(stamps, ignores_new_files)
+            await self.run_computation(lambda: trainer.load_dataset(stamps, ignores_new_files))
+            await self._select_loaded_examples()
             self._reload_ms = 1000 * (time.monotonic() - start_time)
             if not ignores_new_files:  # A file that keeps changing shows before a deposit.
                 await self._scan_data()
         self.set_dataset_outdated(False)
 
-    async def _reload_dataset(self, stamps: frozenset[int], ignores_new_files: bool) -> None:
+    async def _select_loaded_examples(self) -> None:
         """A turn decodes renamed or new photos in parts, until it has enough unused ones."""
-        for is_partial in (*[ignores_new_files] * _PARTIAL_RELOAD_COUNT, False):
-            await self.run_computation(partial(self.trainer.load_dataset, stamps, is_partial))
+        for load_count in itertools.count(1):
             await self._store_aliased_ids()
             try:
                 await self._select_examples()
                 return
             except InsufficientDataError:
-                if not (is_partial and getattr(self.trainer.dataset, "has_pending_files", False)):
+                if not getattr(self.trainer.dataset, "has_pending_files", False):
                     raise
+            stamps = await self.run_computation(self.trainer.read_data_stamps)
+            is_partial = load_count < _PARTIAL_RELOAD_COUNT
+            await self.run_computation(partial(self.trainer.load_dataset, stamps, is_partial))
 
     async def _scan_data(self) -> frozenset[int]:
         stamps = await self.run_computation(self.trainer.read_data_stamps)
@@ -260,4 +263,4 @@ class Worker:
         # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
         from mirelay.contributor.trainer import Trainer
 
-        return Trainer(task, task_file, self.options.data_path)
+        return Trainer(task, task_file, self.options.data_path, ignores_new_files=self.has_turn)

@@ -1,0 +1,13 @@
+# F969: a restart during a turn indexed all new photos inside that turn
+
+**Found by** an independent, model-run test of the clients as a lead, and reproduced by a developer.
+
+**How it showed.** The client was killed in a turn of 25 s, 9,000 files were added to `DATA`, and it was restarted. It withdrew for lack of time, and paid 10. Without the files, the turn was accepted.
+
+**Cause.** A restart skips the indexing before the queue, so the trainer's first load decoded every new file.
+
+**Fix.** In a turn, the first load decodes in parts, as in [F961](bug-F961-renamed-album-ends-contribute.md). The same case is now accepted.
+
+**Cost.** With any task, one more reload follows such a turn.
+
+**Test.** `test_restart_in_a_turn_decodes_as_many_photos_as_it_needs` in `tests/contributor/test_unfinished_files.py`.
