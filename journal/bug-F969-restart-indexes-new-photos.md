@@ -6,7 +6,7 @@
 
 **Cause.** A restart skips the indexing before the queue, so the trainer's first load decoded every new file.
 
-**Fix.** In a turn, the first load decodes in parts, as in [F961](bug-F961-renamed-album-ends-contribute.md). The same case is now accepted.
+**Fix.** In a turn, the first load decodes in parts, as in [F961](bug-F961-renamed-album-ends-contribute.md).
 
 **Cost.** With any task, one more reload follows such a turn.
 

@@ -42,5 +42,5 @@ def test_dark_copies_of_removed_originals_are_recognized(directory):
 def test_strongly_compressed_dark_copies_count_once(directory):
     for path in (directory / "originals").iterdir():
         with Image.open(path) as image:
-            image.resize((200, 150)).save(directory / "copies" / path.name, quality=50)
+            image.resize((200, 150)).save(directory / "copies" / path.name, quality=20)
     assert len(load_photos(directory, OPTIONS, is_contributed=True)) == PHOTO_COUNT
