@@ -1,6 +1,10 @@
 """No practice turn may start while the device can still be assigned a real one."""
 
-from mirelay.contributor import effects
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from mirelay.contributor import effects, host
 from mirelay.contributor.core import ContributorCore
 from mirelay.protocol.api import PresenceReply, QueueState
 from mirelay.protocol.commands import AssignTurn
@@ -46,3 +50,14 @@ async def test_reply_reports_an_uncommitted_assignment(network, monkeypatch):
     state = await network.create_account()
     await network.contribute(state, network.create_options(), ScriptedContributor)
     assert {(reply.turn, reply.is_assigning) for reply in replies} == {(None, True)}
+
+
+@pytest.mark.parametrize("has_turn", [False, True])
+async def test_slow_device_practices_only_without_a_turn(monkeypatch, has_turn):
+    for name in ("agree_to_deposit", "require_resources", "fetch_terms"):
+        monkeypatch.setattr(host, name, AsyncMock(return_value="terms"))
+    contributor = AsyncMock(has_trainer=True, practice_terms="terms")
+    contributor.core.turn = Mock() if has_turn else None
+    contributor.exceeds_max_latency.return_value = True
+    await host.Contributor._prepare_training(contributor)
+    assert contributor.measure_practice_budget.called is not has_turn

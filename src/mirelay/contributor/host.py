@@ -354,7 +354,7 @@ class Contributor(Worker):
         await self.load_trainer()
         has_new_terms = self.has_trainer and await fetch_terms(self.client) != self.practice_terms
         # An assigned turn can no longer be declined at no cost.
-        if is_budget_suspect or (has_new_terms and self.core.turn is None):
+        if self.core.turn is None and (is_budget_suspect or has_new_terms):
             await self.measure_practice_budget()
         if self.core.turn is None or not self.client.link.uplink.is_measured:
             await self._measure_uplink(self.client.leader_id or 0)
