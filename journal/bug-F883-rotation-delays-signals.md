@@ -11,7 +11,7 @@
 
 **Rejected.** Loading in the main thread would block the client's event loop, and break a task that calls `asyncio.run`.
 
-**Cost.** The process does not wait for a native call that takes longer. The command is repeatable, as after a crash.
+**Cost.** The process does not wait for a native call that takes longer ([F943](bug-F943-signal-during-native-call-aborts.md)). The command is repeatable, as after a crash.
 
 **Test.** `tests/operator/test_signal_during_thread.py` signals the three commands as separate processes. It replaces an expected failure that called
 `asyncio.to_thread` itself. That function is unchanged, because the orderly stop of other commands waits for their threads.

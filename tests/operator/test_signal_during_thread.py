@@ -18,12 +18,17 @@ from tests.support.waiting import TIMEOUT_S
 network = test_rotation.network
 
 _LOADER_SOURCE = """
-import os, time
+import contextlib, os, tempfile, time
 
 
 def load_table(task, path):
     if number := os.environ.get("TEST_SIGNAL_NUMBER"):
+        directory = tempfile.TemporaryDirectory(prefix="secret", dir="network")
         os.kill(os.getpid(), int(number))
+        while os.environ["TEST_IS_NATIVE"] == "True":  # One of them returns during the exit.
+            with contextlib.suppress(SystemExit):
+                while True:
+                    torch.ones(200, 200) @ torch.ones(200, 200)
         time.sleep(30)
         print("The load has continued.")
     return TableDataset(path)
@@ -39,7 +44,8 @@ def replace_loader(monkeypatch):
 
 
 @pytest.mark.skipif(os.name != "posix", reason="It needs SIGTERM.")
-async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path):
+@pytest.mark.parametrize("is_native", [False, True])
+async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path, is_native):
     np.save(tmp_path / "new.npy", create_rows(1024, seed=3))
     directory, secret_option = tmp_path / "network", "--secret-data=secret.npy"
     expected_paths = set(directory.rglob("*secret*"))
@@ -54,7 +60,11 @@ async def test_signal_ends_a_command_before_its_thread_returns(network, tmp_path
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "mirelay", "network", *arguments),
             cwd=tmp_path,
-            env={**os.environ, "TEST_SIGNAL_NUMBER": str(int(number))},
+            env={
+                **os.environ,
+                "TEST_SIGNAL_NUMBER": str(int(number)),
+                "TEST_IS_NATIVE": str(is_native),
+            },
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
         )

@@ -5,12 +5,13 @@ import os
 import pkgutil
 import signal
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import click
 
 from mirelay.cli.common import configure_logging, get_reserved_output, report_expected_errors
 from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE, exit_if_output_is_blocked
+from mirelay.operator.threads import skip_unsafe_finalization
 from mirelay.tasks.imports import freeze_imports
 
 
@@ -69,6 +70,10 @@ def _hide_system_authorities() -> Iterator[None]:
 
 
 class _LazyGroup(click.Group):
+    def main(self, *args: Any, **kwargs: Any) -> Any:
+        with skip_unsafe_finalization():
+            return super().main(*args, **kwargs)
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         return list(_SUBCOMMANDS)
 

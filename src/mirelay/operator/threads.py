@@ -1,14 +1,47 @@
 """Runs a task's blocking code so that a stop signal does not wait for it."""
 
 import asyncio
+import atexit
 import ctypes
+import os
+import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager, suppress
 
 from mirelay.protocol.types import T
 
 _UNWIND_TIMEOUT_S = 2.0
+
+_abandoned_threads: set[threading.Thread] = set()
+
+
+@contextmanager
+def skip_unsafe_finalization() -> Iterator[None]:
+    """Wrap a program's entry point. If it abandons a thread, exit after the `atexit` functions.
+
+    A daemon thread that returns from C++ during the interpreter's finalization causes SIGABRT.
+    """
+    exit_code = 1
+
+    def exit_process() -> None:
+        for stream in filter(None, (sys.stdout, sys.stderr)):
+            with suppress(OSError, ValueError):
+                stream.flush()
+        os._exit(exit_code)
+
+    previous_threads = set(_abandoned_threads)
+    atexit.register(exit_process)  # It runs after the functions that the program registers.
+    try:
+        yield
+    except SystemExit as error:
+        if isinstance(error.code, int):
+            exit_code = error.code
+        raise
+    finally:
+        if _abandoned_threads <= previous_threads:
+            atexit.unregister(exit_process)
 
 
 async def run_cancellable_thread(function: Callable[..., T], *arguments: object) -> T:
@@ -32,9 +65,12 @@ async def run_cancellable_thread(function: Callable[..., T], *arguments: object)
         return await asyncio.wrap_future(result)
     except asyncio.CancelledError:
         if thread.ident is not None and not result.done():
+            _abandoned_threads.add(thread)  # A second signal can interrupt the join.
             ctypes.pythonapi.PyThreadState_SetAsyncExc(
                 ctypes.c_ulong(thread.ident), ctypes.py_object(SystemExit)
             )
             # The caller's cleanup may delete a directory to which `function` writes.
             thread.join(_UNWIND_TIMEOUT_S)
+            if not thread.is_alive():
+                _abandoned_threads.remove(thread)
         raise
