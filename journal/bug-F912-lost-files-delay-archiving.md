@@ -9,7 +9,7 @@
 **Fix.** With an unchanged URL, that retry is immediate for segments. The command then waits 2 s once, and requests all lost files again.
 The same case took 10 s on a loaded machine. I rejected concurrent probes, because a replica serializes them under one quota, so an intact file could time out.
 
-**Cost.** Twice the requests for each lost file. Lost checkpoints and moves keep the delay ([F914](bug-F914-move-from-unresponsive-archive.md)).
+**Cost.** Twice the requests for each lost file. Lost checkpoints keep the delay.
 By reading, a paused replica costs a timeout for each probe, so now two for each lost file.
 
 **Test.** `end_to_end/test_archive_outages.py::test_lost_segments_have_no_individual_retry_delay`.

@@ -14,9 +14,12 @@ mirrors' timeout of 3 s, and did not ask the replicas. The checkpoint of a rever
 If a request of a pass fails without a definite answer, the passes continue until one starts 60 s after the last recovered file.
 On three replica processes, the second case lost 3 of 4 files before, and none now.
 
+A third such test killed the replicas for 8 s while they had a file's only copy. It was omitted, because their failures did not extend the passes.
+Now only `storage_unavailable` from every replica is a definite answer. That case loses no file.
+
 **Limit.** A longer outage, or one in which the server answers 403, 404 or with other content, counts as the loss that the flag accepts. The old store keeps those files.
 
-**Cost.** With a lost file and an unreachable archive or mirror, the command takes at least 60 s longer.
+**Cost.** With a lost file and an unreachable archive, mirror or replica, the command takes at least 60 s longer.
 
-**Tests.** In `end_to_end/test_archive_outages.py`: `test_briefly_unavailable_segment_is_not_lost`, `test_slow_archive_with_an_outage_loses_no_file`
-and `test_checkpoint_of_a_revert_is_requested_again`.
+**Tests.** In `end_to_end/test_archive_outages.py`: `test_briefly_unavailable_segment_is_not_lost`, `test_slow_archive_with_an_outage_loses_no_file`,
+`test_replica_outage_loses_no_file` and `test_checkpoint_of_a_revert_is_requested_again`.

@@ -1,19 +1,18 @@
-# F914: a move from an unresponsive archive waited for every file
+# F914: a move from an unresponsive archive waits for every file (open)
 
 **Found by** an independent, model-run test of the operator's tools.
 
 **How it showed.** The old archive accepted connections and never answered. `mirror archive NEW --accept-data-loss` processed 6 of 127 files in 300 s.
 
-**Cause.** The command asks the replicas for each file, and each replica waits for its own timeouts on the old archive.
+**Cause.** The command and then the replicas request each file, and each waits for its own timeouts. Since [F913](bug-F913-outage-during-archive-move.md), that is about 100 s for each file.
 
-**Fix.** After a slow failure, each [retry pass](bug-F913-outage-during-archive-move.md) requests the remaining files from that server 64 at a time.
-Once a replica has timed out on the archive too, the replicas get `Cache-Control: only-if-cached` for the unanswered files of that pass, and serve only their own copies.
-On three replica processes, the move of 127 files took 283 s. If the old URL refused connections, it took 71 s.
+**Failed attempt.** The command probed the remaining files 64 at a time, and asked the replicas for only their own copies of the unanswered ones.
+The move of 127 files took 283 s, but it omitted intact files ([F942](bug-F942-concurrent-probes-omit-intact-files.md)), so it was undone.
+Its test was also too weak: an independent, model-run test removed the skipping of unanswered files, and it still passed.
 
-**Rejected.** Skipping the remaining files after some timeouts. A cache in front of a dead origin answers for only some files, so every file needs its own request.
-The expected failure demanded such skipping. Its replacement requires concurrent requests, and that replicas wait for only one file.
+**Why it is open.** A cache in front of a dead origin answers for only some files, so every file needs its own request.
+Concurrent requests are no evidence, because a server may refuse or queue those beyond a limit.
 
-**Limit.** A replica of an earlier release ignores the header, and is as slow as before. If only the replicas can reach the archive, and it never answers them for one file,
-the later files count as lost.
+**Workaround.** Make the old URL refuse connections or answer 404.
 
-**Tests.** In `end_to_end/test_archive_outages.py`: `test_unresponsive_archive_costs_no_timeout_for_each_file`. The two tests after it require that no available file is omitted.
+**Test.** `end_to_end/test_archive_outages.py::test_unresponsive_archive_is_not_asked_for_every_file`, the original expected failure.

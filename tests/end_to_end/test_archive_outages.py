@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -12,9 +13,11 @@ from yarl import URL
 from mirelay.client import base_client, mirrors
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.client.transport import AttemptError
 from mirelay.operator import archive_reader, publishing
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.object_store import ObjectStore
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.blobs import rebuilder
 from mirelay.storage.blobs import BlobStore, get_blob_path
 from tests.end_to_end import test_archive
@@ -149,23 +152,66 @@ def replica_urls(monkeypatch):
     return urls
 
 
-async def test_unresponsive_archive_costs_no_timeout_for_each_file(
-    network, move_archive, replica_urls
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="F914: a move waits for timeouts for each file"
+)
+async def test_unresponsive_archive_is_not_asked_for_every_file(
+    network, move_archive, replica_urls, monkeypatch
 ):
-    keys = [get_segment_key(network, version) for version in (1, 2, 3)]
-    open_keys, concurrent_key_sets = set(), []
+    monkeypatch.setattr(archive_reader, "_RESPONSE_TIMEOUT_S", 0.3)
+    requested_keys = set()
 
     async def block_request(key):
-        open_keys.add(key)
-        concurrent_key_sets.append(set(open_keys))
-        try:
-            await asyncio.Event().wait()
-        finally:
-            open_keys.discard(key)
+        requested_keys.add(key)
+        await asyncio.Event().wait()
 
-    assert set(keys) <= set(await move_archive(block_request))
-    assert any(set(keys[1:]) <= item for item in concurrent_key_sets)
-    assert len(set(replica_urls)) == 1
+    await move_archive(block_request)
+    assert not all(get_segment_key(network, version) in requested_keys for version in (1, 2, 3))
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+async def test_connection_limit_loses_no_available_file(
+    network, move_archive, replica_urls, is_queued
+):
+    """The archive serves one key at a time, and never answers for the first two segments."""
+    keys = tuple(get_segment_key(network, version) for version in (1, 2))
+    open_keys = []
+
+    async def limit_connections(key):
+        for _ in range(1000 if is_queued else 10):  # A closed connection takes time to notice.
+            if set(open_keys) <= {key}:
+                break
+            await asyncio.sleep(0.01)
+        else:
+            raise web.HTTPServiceUnavailable
+        if key in keys:
+            open_keys.append(key)
+            try:
+                await asyncio.Event().wait()
+            finally:
+                open_keys.remove(key)
+
+    assert await move_archive(limit_connections) == keys
+
+
+async def test_abandoned_request_loses_no_available_file(
+    network, move_archive, replica_urls, monkeypatch
+):
+    """Each request for the first segment makes the archive refuse all others for 4 s."""
+    monkeypatch.setattr(publishing, "_SLOW_FAILURE_S", 6.0)
+    monkeypatch.setattr(archive_reader, "_RESPONSE_TIMEOUT_S", 6.0)
+    monkeypatch.setattr(publishing, "_OUTAGE_TIMEOUT_S", 5.0)
+    blocked_key, release_time = get_segment_key(network, 1), 0.0
+
+    async def block_or_refuse(key):
+        nonlocal release_time
+        if key == blocked_key:
+            release_time = time.monotonic() + 4
+            await asyncio.Event().wait()
+        if time.monotonic() < release_time:
+            raise web.HTTPServiceUnavailable
+
+    assert await move_archive(block_or_refuse) == (blocked_key,)
 
 
 async def test_partly_unresponsive_archive_loses_no_available_file(
@@ -187,23 +233,50 @@ async def test_partly_unresponsive_archive_loses_no_available_file(
     assert await move_archive(block_request, copy_segment_to_replica) == (keys[0],)
 
 
+@pytest.mark.parametrize("is_blocked", [False, True])
 async def test_archive_that_only_replicas_reach_loses_no_available_file(
-    network, tmp_path, move_archive, replica_urls, monkeypatch
+    network, tmp_path, move_archive, replica_urls, monkeypatch, is_blocked
 ):
     key, append_from_url = get_segment_key(network, 1), mirrors.append_from_url
 
     async def time_out_for_operator(session, url, path, *arguments, **options):
         if path.name.startswith("object"):
             await asyncio.sleep(2 * mirrors.MIRROR_TIMEOUT_S)
-            raise mirrors.MirrorError(f"{url} {mirrors.TIMEOUT_MESSAGE}0")
+            raise mirrors.MirrorError(f"{url} is too slow for timeout_s=0")
         await append_from_url(session, url, path, *arguments, **options)
 
     def break_access():
         (tmp_path / "old" / key).unlink()
-        monkeypatch.setattr(rebuilder, "_DOWNLOAD_TIMEOUT_S", TIMEOUT_S)
+        monkeypatch.setattr(rebuilder, "_DOWNLOAD_TIMEOUT_S", 2.0 if is_blocked else TIMEOUT_S)
         monkeypatch.setattr(mirrors, "append_from_url", time_out_for_operator)
 
-    assert await move_archive(lambda key: asyncio.sleep(0), break_access) == (key,)
+    async def block_request(requested_key):
+        if is_blocked and requested_key == key:
+            await asyncio.Event().wait()
+
+    assert await move_archive(block_request, break_access) == (key,)
+
+
+@pytest.mark.parametrize("network", [1, 3], indirect=True)
+async def test_replica_outage_loses_no_file(network, tmp_path, move_archive, monkeypatch):
+    """Only replica 0 has the segment, and is unreachable for the first 4 attempts."""
+    path, poll_file = tmp_path / "old" / get_segment_key(network, 1), NetworkClient._poll_file
+    blob_hash, errors = path.name, [AttemptError("cannot connect") for _ in range(4)]
+
+    def move_segment_to_replica():
+        directory = network.get_data_directory(0).blob_directory
+        shutil.move(path, get_blob_path(directory, blob_hash))
+        monkeypatch.setattr(BlobStore, "delete", lambda self, name: None)
+        monkeypatch.setattr(NetworkClient, "_poll_file", fail_or_poll)
+
+    async def fail_or_poll(client, url_path, replica_id, *arguments):
+        if url_path.endswith(blob_hash) and replica_id > 0:
+            raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "Test")
+        if url_path.endswith(blob_hash) and errors:
+            raise errors.pop()
+        await poll_file(client, url_path, replica_id, *arguments)
+
+    assert await move_archive(lambda key: asyncio.sleep(0), move_segment_to_replica) == ()
 
 
 async def test_checkpoint_of_a_revert_is_requested_again(network, tmp_path, monkeypatch):

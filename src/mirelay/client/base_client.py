@@ -13,7 +13,7 @@ from mirelay.client.calls import Call, Observer, Response, create_json_decoder
 from mirelay.client.checkpoint_file import CheckpointFile, CheckpointFileError
 from mirelay.client.connection_pool import ConnectionPool
 from mirelay.client.download_rates import DownloadRates
-from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
+from mirelay.client.errors import FileRefusedError, HistoryDivergedError, NetworkUnavailableError
 from mirelay.client.failover import (
     MAX_SILENCE_TIMEOUT_S,
     REPLICA_STATUS_CALL,
@@ -247,18 +247,16 @@ class BaseClient:
             await self.get_network()
         return self._genesis
 
-    async def wait_for_file(
-        self, path: str, *, has_retry_delay: bool = True, is_cached_only: bool = False
-    ) -> None:
+    async def wait_for_file(self, path: str, *, has_retry_delay: bool = True) -> None:
         """Return once a replica serves `path`. One that must rebuild it first sends nothing.
 
         Raise `NetworkUnavailableError` as soon as every replica has failed or refused.
+        It is a `FileRefusedError` if each of them has answered `storage_unavailable`.
         Without `has_retry_delay`, the one retry after `storage_unavailable` is immediate.
-        With `is_cached_only`, the replicas do not read the archive.
         """
-        replica_ids, failures = range(self.replica_count), []
+        replica_ids, failures, refusal_count = range(self.replica_count), [], 0
         tasks = [
-            asyncio.create_task(self._poll_file(path, item, has_retry_delay, is_cached_only))
+            asyncio.create_task(self._poll_file(path, item, has_retry_delay))
             for item in replica_ids
         ]
         try:
@@ -267,6 +265,8 @@ class BaseClient:
                     return await task
                 except (AttemptError, NetworkUnavailableError, RequestError) as error:
                     failures.append(str(error))
+                    if isinstance(error, RequestError):
+                        refusal_count += error.code is ErrorCode.STORAGE_UNAVAILABLE
         except TimeoutError:
             failures.append(f"the rebuild exceeds {_REBUILD_TIMEOUT_S:g} s")
         finally:
@@ -274,15 +274,11 @@ class BaseClient:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
         details = "; ".join(dict.fromkeys(failures))
-        raise NetworkUnavailableError(f"No replica serves {path} ({details})")
+        error_type = FileRefusedError if refusal_count == len(tasks) else NetworkUnavailableError
+        raise error_type(f"No replica serves {path} ({details})")
 
-    async def _poll_file(
-        self, path: str, replica_id: int, has_retry_delay: bool = True, is_cached_only: bool = False
-    ) -> None:
-        headers = {"Range": "bytes=0-0"}
-        if is_cached_only:
-            headers["Cache-Control"] = "only-if-cached"
-        call = Call("GET", path, lambda _: None, headers=headers, is_immutable=True)
+    async def _poll_file(self, path: str, replica_id: int, has_retry_delay: bool = True) -> None:
+        call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
         has_read_error = False
         while True:
             await self._call_replica(REPLICA_STATUS_CALL, replica_id)  # A paused one is silent too.

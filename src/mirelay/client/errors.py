@@ -14,3 +14,7 @@ class HistoryDivergedError(ValueError):
 
 class InvalidResponseError(ValueError):
     """A response is malformed, stale or fails verification, so another replica is asked."""
+
+
+class FileRefusedError(NetworkUnavailableError):
+    """Every replica has answered a request for a file with `storage_unavailable`."""

@@ -20,7 +20,6 @@ from mirelay.storage.files import attribute_full_disk
 
 MIRROR_TIMEOUT_S = 3.0  # For a response, and for each chunk beyond its time at the minimum rate.
 MIN_MIRROR_BYTES_PER_S = 1_250_000  # What following the head needs at 200M parameters.
-TIMEOUT_MESSAGE = "is too slow for timeout_s="  # A replica's refusal repeats it.
 _CHUNK_BYTES = 4 * 1024 * 1024
 _RETRY_DELAY_S = 300.0
 _MAX_MISS_S = 1.0
@@ -96,7 +95,7 @@ async def append_from_url(
                     downlink.record_transfer(len(chunk), time.monotonic() - start_time)
                     offset += await asyncio.to_thread(file.write, chunk)
         except TimeoutError as error:
-            raise MirrorError(f"{url} {TIMEOUT_MESSAGE}{timeout_s}") from error
+            raise MirrorError(f"{url} is too slow for timeout_s={timeout_s}") from error
         except aiohttp.ClientHttpProxyError as error:
             raise MirrorError(f"the proxy refused {url} with status {error.status}") from None
         except aiohttp.ClientResponseError as error:  # Its text can have the proxy's password.

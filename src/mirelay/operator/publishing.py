@@ -10,8 +10,8 @@ from functools import partial
 from pathlib import Path
 
 from mirelay.client import transfers
-from mirelay.client.errors import NetworkUnavailableError
-from mirelay.client.mirrors import TIMEOUT_MESSAGE, get_blob_key, get_weights_key
+from mirelay.client.errors import FileRefusedError, NetworkUnavailableError
+from mirelay.client.mirrors import get_blob_key, get_weights_key
 from mirelay.client.network_client import NetworkClient
 from mirelay.ledger.lineage import is_checkpoint
 from mirelay.operator.archive_reader import ArchiveReader
@@ -22,6 +22,7 @@ from mirelay.protocol.records import Archive, Version
 
 _LOST_FILE_RETRY_DELAY_S = 2.0
 _OUTAGE_TIMEOUT_S = 60.0
+_SLOW_FAILURE_S = 8.0  # Less than the timeout of a replica that reads the archive.
 
 _logger = logging.getLogger(__name__)
 
@@ -44,9 +45,10 @@ class Publisher:
     ) -> None:
         self.uploaded_count = 0
         self._lost_file_retries: dict[str, Callable[[], Awaitable[None]]] = {}  # By key.
-        self._archive = archive
+        self._archived_count = archive.version_count if archive else 0
         self._reader = ArchiveReader((archive.url, *mirror_urls) if archive else ())
-        self._has_replica_timeout = False  # Whether the archive has caused one in this pass.
+        self._replica_failure: str | None = None  # Of this pass. It may be temporary.
+        self._slow_keys: set[str] = set()  # An attempt for each has failed after `_SLOW_FAILURE_S`.
         self._client = client
         self._store = store
         self._is_verified = is_verified
@@ -59,23 +61,27 @@ class Publisher:
     async def retry_lost_files(self) -> None:
         """Request `lost_keys` again until a pass recovers none, since an outage may have ended.
 
-        If a server fails in it, that pass must start `_OUTAGE_TIMEOUT_S` after the last recovery.
+        If a server fails in it, that pass must start `_OUTAGE_TIMEOUT_S` after the last recovery
+        or new slow key. A request for a slow key can occupy the server's connections after its
+        timeout, so only that pass has them, and after the other keys.
         """
         deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
         while keys := self.lost_keys:
             await asyncio.sleep(_LOST_FILE_RETRY_DELAY_S)
             is_overdue = time.monotonic() > deadline
-            self._reader.start_pass(keys)
-            self._has_replica_timeout = False
-            for key in keys:
-                await self._lost_file_retries.pop(key)()
-            if self.lost_keys != keys:
+            slow_keys = self._slow_keys.intersection(keys)
+            self._reader.failures.clear()
+            self._replica_failure = None
+            for key in sorted(keys, key=slow_keys.__contains__):
+                if is_overdue or key not in slow_keys:
+                    await self._lost_file_retries.pop(key)()
+            causes = list(filter(None, (*self._reader.failures.values(), self._replica_failure)))
+            if len(self.lost_keys) < len(keys) or self._slow_keys.intersection(keys) != slow_keys:
                 deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
-            elif is_overdue or not self._reader.failures:
+            elif is_overdue or not (causes or slow_keys):
                 return
-            else:
-                causes = "; ".join(self._reader.failures.values())
-                _logger.info("Requesting %d files again: %s", len(keys), causes)
+            elif causes:
+                _logger.info("Requesting %d files again: %s", len(keys), "; ".join(causes))
 
     async def publish_head(self) -> int:
         """Publish what a newcomer needs for the head, and return the head's version."""
@@ -142,14 +148,17 @@ class Publisher:
                     await self._verify_object(key, path, read_verified)
                     await self._store.sync_object(key)  # Its writer may have been killed first.
                     return
-            if (archive := self._archive) and version.source_version < archive.version_count:
+            if version.source_version < self._archived_count:
                 path.write_bytes(b"")
                 arguments = (key, path, size_bytes, read_verified)
+                start_time = time.monotonic()
                 if not (
                     await self._client.mirrors.fetch_file(*arguments) is not None
                     or await self._reader.fetch_file(*arguments)
-                    or await self._probe_replicas(archive, key, has_retry_delay, is_retry)
+                    or await self._probe_replicas(key, has_retry_delay, is_retry)
                 ):
+                    if time.monotonic() - start_time > _SLOW_FAILURE_S:
+                        self._slow_keys.add(key)
                     self._lost_file_retries[key] = lambda: self._publish_file(
                         version,
                         key,
@@ -165,23 +174,14 @@ class Publisher:
             self.uploaded_count += 1
             await self._verify_object(key, path, read_verified)
 
-    async def _probe_replicas(
-        self, archive: Archive, key: str, has_retry_delay: bool, is_retry: bool
-    ) -> bool:
+    async def _probe_replicas(self, key: str, has_retry_delay: bool, is_retry: bool) -> bool:
         """Return whether a replica serves `key`. A download retries refusals until its timeout."""
-        # The replicas may reach an archive that this machine cannot, so they must time out too.
-        is_cached_only = self._has_replica_timeout and self._reader.is_unresponsive(
-            archive.url, key
-        )
         try:
-            await self._client.wait_for_file(
-                f"/{key}",
-                has_retry_delay=has_retry_delay and not is_cached_only,
-                is_cached_only=is_cached_only,
-            )
+            await self._client.wait_for_file(f"/{key}", has_retry_delay=has_retry_delay)
         except NetworkUnavailableError as error:
             _logger.log(logging.DEBUG if is_retry else logging.WARNING, "%s", error)
-            self._has_replica_timeout |= TIMEOUT_MESSAGE in str(error)
+            if not isinstance(error, FileRefusedError):
+                self._replica_failure = str(error)
             return False
         return True
 

@@ -106,12 +106,7 @@ class ServedFiles:
         return self._blobs.get_path(blob_hash)
 
     async def get_version_path(
-        self,
-        state: LedgerState,
-        version: int,
-        quota_key: str | None = None,
-        *,
-        may_read_archive: bool = True,
+        self, state: LedgerState, version: int, quota_key: str | None = None
     ) -> Path:
         """A rebuild counts against the quotas of `quota_key`, unless newcomers need the version."""
         record = state.versions[version]
@@ -121,7 +116,7 @@ class ServedFiles:
             path = (
                 self._find_verified_snapshot(record)
                 or await self._verify_stored_snapshot(record, quota_key)
-                or await self._rebuild_version(state, version, quota_key, may_read_archive)
+                or await self._rebuild_version(state, version, quota_key)
             )
         except REBUILD_ERRORS as error:
             if isinstance(error, BlobUnavailableError):
@@ -202,7 +197,7 @@ class ServedFiles:
             return path if path and self._verified_files.add_path(path) else None
 
     async def _rebuild_version(
-        self, state: LedgerState, version: int, quota_key: str | None, may_read_archive: bool
+        self, state: LedgerState, version: int, quota_key: str | None
     ) -> Path:
         weights_hash = state.versions[version].weights_hash
         try:
@@ -212,11 +207,6 @@ class ServedFiles:
             ):
                 return await self._write_once(state, version, self._rebuilder.write_local_version)
         except ArchiveRequiredError:
-            if not may_read_archive:
-                raise RequestError(
-                    ErrorCode.STORAGE_UNAVAILABLE,
-                    f"Version {version} needs the archive, which only-if-cached excludes.",
-                ) from None
             async with self._acquire_archive(weights_hash, quota_key):
                 return await self._write_once(state, version, self._rebuilder.write_version)
 

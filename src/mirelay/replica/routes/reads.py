@@ -112,9 +112,7 @@ class ReadApi:
             raise RequestError(
                 ErrorCode.NOT_FOUND, f"Version {version} is above the head {state.head.version}."
             )
-        path = await self._files.get_version_path(
-            state, version, _get_quota_key(request), may_read_archive=_may_read_archive(request)
-        )
+        path = await self._files.get_version_path(state, version, _get_quota_key(request))
         download = create_file_download(request, path)
         file_name = f"mirelay-{state.network_id[:8]}-v{version}.safetensors"
         download.headers[hdrs.CONTENT_DISPOSITION] = f'attachment; filename="{file_name}"'
@@ -145,12 +143,7 @@ class ReadApi:
         blob_hash = request.match_info["hash"]
         path = await self._files.find_blob_path(blob_hash)
         # A replica that catches up needs only the release index.
-        if (
-            path is None
-            and self._is_archived(blob_hash)
-            and _may_read_archive(request)
-            and not _is_peer_request(request)
-        ):
+        if path is None and self._is_archived(blob_hash) and not _is_peer_request(request):
             quota_key = _get_quota_key(request)
             path = await self._files.fetch_archived_blob(self._state, blob_hash, quota_key)
         if path is None:
@@ -212,10 +205,6 @@ def _get_quota_key(request: web.Request) -> str | None:
 
 def _is_peer_request(request: web.Request) -> bool:
     return _get_quota_key(request) is None and get_caller_identity(request).role == "replica"
-
-
-def _may_read_archive(request: web.Request) -> bool:
-    return request.headers.get(hdrs.CACHE_CONTROL) != "only-if-cached"
 
 
 def _allow_caching(download: Download) -> Download:
