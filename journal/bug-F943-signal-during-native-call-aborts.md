@@ -8,6 +8,9 @@
 
 **Fix.** If a command has abandoned a thread, it runs its cleanup and its `atexit` functions, and then calls `os._exit` with its exit code. The same case exited with 143 in 8 of 8 runs.
 
+A first version registered the thread only on a cancellation, and the test still aborted once in `recalibrate`, whose signal handler can raise before that code.
+The thread is now registered before it starts.
+
 **Cost.** Such an exit runs no destructors, so a file that the task has left open is not flushed.
 
 **Test.** `tests/operator/test_signal_during_thread.py::test_signal_ends_a_command_before_its_thread_returns[True]`.

@@ -60,17 +60,17 @@ async def run_cancellable_thread(function: Callable[..., T], *arguments: object)
                 result.set_exception(error)
 
     thread = threading.Thread(target=run_function, daemon=True)
-    thread.start()
+    _abandoned_threads.add(thread)  # Until it has ended: a signal handler can raise at any line.
     try:
+        thread.start()
         return await asyncio.wrap_future(result)
-    except asyncio.CancelledError:
-        if thread.ident is not None and not result.done():
-            _abandoned_threads.add(thread)  # A second signal can interrupt the join.
-            ctypes.pythonapi.PyThreadState_SetAsyncExc(
-                ctypes.c_ulong(thread.ident), ctypes.py_object(SystemExit)
-            )
+    finally:
+        if thread.ident is not None and thread.is_alive():
+            if not result.done():
+                ctypes.pythonapi.PyThreadState_SetAsyncExc(
+                    ctypes.c_ulong(thread.ident), ctypes.py_object(SystemExit)
+                )
             # The caller's cleanup may delete a directory to which `function` writes.
             thread.join(_UNWIND_TIMEOUT_S)
-            if not thread.is_alive():
-                _abandoned_threads.remove(thread)
-        raise
+        if result.done() and not thread.is_alive():
+            _abandoned_threads.remove(thread)
