@@ -11,6 +11,7 @@ that is also in the batch's `--paid-file` is accepted.
 
 The first fix skipped a row whose withdrawal the restore had lost too. Such a row must now be in the `--paid-file`. On three real replicas,
 an altered reference was recorded before that change, and refused after it. If the paid file itself is altered too, no other record exists.
+The remainder of a withdrawal that an earlier batch partly paid is treated like such a row. Its altered reference was refused on a real replica.
 
 **Cost.** After a lost or repeated withdrawal, a correct file without a hash needs `--paid-file` too. One case of
 `test_sorted_payout_files.py` now passes it.

@@ -10,7 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.ledger.overview import create_network_status
-from mirelay.operator.payout_files import PayoutError, decode_payments, encode_payments
+from mirelay.operator.payout_files import (
+    PayoutError,
+    compute_file_hash,
+    decode_payments,
+    encode_payments,
+)
 from mirelay.operator.payouts import export_payouts
 from tests.ledger.driver import CONTRIBUTORS, LedgerDriver
 from tests.operator.test_payouts import (
@@ -20,7 +25,7 @@ from tests.operator.test_payouts import (
     withdraw_credits,
     write_paid_files,
 )
-from tests.operator.test_repeated_recovery import ALICE, BOB, recover_twice
+from tests.operator.test_repeated_recovery import ALICE, BOB, record_lost_batch, recover_twice
 
 
 def load_paid_rows(paths):
@@ -237,3 +242,56 @@ async def test_random_repeated_recoveries_pay_each_credit_once(tmp_path, seed):
     rows = load_paid_rows(paths)
     assert sum_amounts(driver.state.withdrawals) <= sum_amounts(rows) <= highest_totals
     assert len({row.payment_id for row in rows}) == len(rows)
+
+
+@pytest.mark.parametrize("has_third_batch", [False, True])
+async def test_repeated_export_refers_a_correction_to_the_next_batch(tmp_path, has_third_batch):
+    machine, paths = await recover_twice(tmp_path, [[(40, ALICE)], [(50, BOB)]])
+    await record_lost_batch(machine, paths, 2)
+    other_machine = MockMachine(machine.driver, tmp_path / "other")
+    shutil.copytree(machine.directory, other_machine.directory)
+    options = {"is_confirmed_unpaid": True, "paid_total": 40}
+    if has_third_batch:
+        export = await export_payouts(other_machine, 3, paid_paths=paths, **options)
+        paths += write_paid_files(tmp_path, [export])
+    number = len(paths) + 1
+    with pytest.raises(
+        PayoutError, match=f"Settle nothing by hand.* export batch {number} with --paid-file FILE_1"
+    ):
+        await export_payouts(machine, 2, paid_paths=paths[:1], paid_total=40)
+    assert not list(machine.directory.glob("payouts/*.paid.csv"))
+    export = await export_payouts(machine, number, paid_paths=paths, **options)
+    check_paid_once(machine.driver, load_paid_rows(paths) + export.payments)
+
+
+async def test_correction_without_a_hold_is_refused(tmp_path):
+    driver = LedgerDriver.create_funded()
+    withdraw_credits(driver, 100)
+    export = await export_payouts(machine := MockMachine(driver, tmp_path), 1)
+    path = tmp_path / "paid.csv"
+    path.write_bytes(encode_payments(1, [replace(export.payments[0], amount=40)]))
+    with pytest.raises(PayoutError, match="payouts are not held"):
+        await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_paths=[path], paid_total=40)
+    assert len(driver.state.payout_batches) == 1
+
+
+async def test_earlier_correction_can_follow_a_later_one(tmp_path):
+    machine, paths = await recover_twice(tmp_path, [[(40, ALICE)], [(50, BOB)], [(20, BOB)]])
+    unpaid_row = replace(load_paid_rows(paths)[1], amount=30)
+    (machine.directory / "payouts/payouts-2.csv").write_bytes(encode_payments(2, [unpaid_row]))
+    (machine.directory / "payouts/payouts-2.blake3").write_text(compute_file_hash(2, [unpaid_row]))
+    await export_payouts(machine, 2)
+    await record_lost_batch(machine, paths, 3, paid_paths=paths[1:2], paid_total=50)
+    options = {"is_confirmed_unpaid": True, "paid_paths": paths}
+    with pytest.raises(PayoutError, match=r"shows for these batches: 1\."):
+        await export_payouts(machine, 4, **options)
+    export = await export_payouts(machine, 4, paid_total=40, **options)
+    check_paid_once(machine.driver, load_paid_rows(paths) + export.payments)
+    assert (await export_payouts(machine, 5)).payments == []
+
+
+@pytest.mark.parametrize("number", [1, 2])
+async def test_output_with_extra_rows_of_a_recorded_batch_is_to_be_kept(tmp_path, number):
+    machine, paths = await recover_twice(tmp_path, [[(40, ALICE), (5, BOB)]])
+    with pytest.raises(PayoutError, match=r"holds a batch 1 .* Keep that file if it was paid"):
+        await export_payouts(machine, number, paid_paths=paths[: number - 1], output_path=paths[0])

@@ -1,9 +1,16 @@
 """A second recovery returns to a history whose last batch was exported, but never paid."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
-from mirelay.operator.payout_files import PayoutError, encode_payments
+from mirelay.operator.payout_files import (
+    PayoutError,
+    compute_file_hash,
+    decode_payments,
+    encode_payments,
+)
 from mirelay.operator.payouts import export_payouts
 from tests.ledger.driver import CONTRIBUTORS, LedgerDriver
 from tests.operator.test_payouts import (
@@ -39,6 +46,15 @@ async def recover_twice(directory, paid_withdrawals):
     return machine, write_paid_files(directory, exports)
 
 
+async def record_lost_batch(machine, paths, number, **options):
+    shutil.copy(paths[number - 1], machine.directory / f"payouts/payouts-{number}.csv")
+    rows = decode_payments(number, paths[number - 1].read_bytes(), paths[number - 1])
+    hash_path = machine.directory / f"payouts/payouts-{number}.blake3"
+    hash_path.write_text(compute_file_hash(number, rows))
+    await export_payouts(machine, number, **options)
+    assert len(machine.driver.state.payout_batches) == number
+
+
 async def test_confirmation_without_the_paid_file_is_refused(tmp_path):
     machine, _ = await recover_twice(tmp_path, [[(300, ALICE)]])
     with pytest.raises(PayoutError, match=r"--confirm-unpaid --paid-file FILE_1\."):
@@ -62,6 +78,7 @@ async def test_lost_batch_does_not_hide_a_reused_number(tmp_path):
             await export_payouts(
                 machine, 3, is_confirmed_unpaid=True, paid_paths=paths[1:], paid_total=50
             )
+        await record_lost_batch(machine, paths, 2)  # The refused export has recorded nothing.
     with pytest.raises(PayoutError, match="the ledger's batch 1 pays 100"):
         await export_payouts(machine, 3, is_confirmed_unpaid=True, paid_paths=paths)
 

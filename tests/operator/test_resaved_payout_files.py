@@ -12,7 +12,13 @@ from mirelay.operator.payouts import export_payouts
 from mirelay.protocol.commands import WithdrawCredits
 from tests.ledger.driver import CONTRIBUTORS, HOLDER, LedgerDriver
 from tests.operator.test_edited_payout_files import lose_first_batch
-from tests.operator.test_payouts import MockMachine, list_amounts, restore_ledger, withdraw_credits
+from tests.operator.test_payouts import (
+    MockMachine,
+    list_amounts,
+    restore_ledger,
+    withdraw_credits,
+    write_paid_files,
+)
 
 CONVERSIONS = {
     "header_case": lambda header, body: header.upper() + body,
@@ -122,3 +128,25 @@ async def test_altered_reference_of_a_lost_withdrawal_is_refused(tmp_path, numbe
     store_without_hash(tmp_path, [first, last])
     await export_payouts(machine, 2, paid_total=170, paid_paths=[path])
     assert (await export_payouts(machine, 1)).payments == [first, last]
+
+
+async def test_altered_reference_of_a_partly_paid_withdrawal_is_refused(tmp_path):
+    driver = LedgerDriver.create_funded()
+    machine, entry_count = MockMachine(driver, tmp_path), len(driver.entries)
+    withdraw_credits(driver, 100)
+    paths = write_paid_files(tmp_path, [await export_payouts(machine, 1)])
+    restore_ledger(driver, entry_count)
+    withdraw_credits(driver, 300)
+    await export_payouts(machine, 1)
+    entry_count = len(driver.entries)
+    export = await export_payouts(machine, 2, is_confirmed_unpaid=True, paid_paths=paths)
+    paths += write_paid_files(tmp_path, [export])
+    restore_ledger(driver, entry_count)
+    (stored_path := tmp_path / "payouts/payouts-2.csv").with_suffix(".blake3").unlink()
+    altered_row = replace(export.payments[0], payout_reference="edited")
+    stored_path.write_bytes(encode_payments(2, [altered_row]))
+    with pytest.raises(PayoutError, match="payout_reference='edited'"):
+        await export_payouts(machine, 2, paid_total=200)
+    stored_path.write_bytes(paths[1].read_bytes())
+    await export_payouts(machine, 3, paid_paths=paths, paid_total=200)
+    assert (await export_payouts(machine, 2)).payments == export.payments

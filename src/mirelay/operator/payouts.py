@@ -10,6 +10,7 @@ hashes of later batches cover it (journal/bug-F905-two-paid-batches-block-payout
 """
 
 import codecs
+import itertools
 from collections import Counter, defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
@@ -68,7 +69,7 @@ class PayoutBook:
         self._unpaid: dict[str, deque[tuple[int, Withdrawal]]] = defaultdict(deque)
         self.corrections: dict[int, list[Payment]] = {}  # By ascending batch number.
         self.replaced_payments: dict[int, list[Payment]] = {}  # The ledger's rows of those batches.
-        self._covered_count = 0  # How many `corrections` the hash of a ledger's batch covers.
+        self._covered_numbers: set[int] = set()  # The `corrections` in a ledger's batch hash.
 
     def list_due_payments(self, withdrawal_count: int) -> list[Payment]:
         """Return what the first `withdrawal_count` withdrawals are still owed."""
@@ -95,28 +96,29 @@ class PayoutBook:
         self._paid_totals.update(_sum_by_account(payments))
 
     def create_batch(self, number: int, payments: list[Payment]) -> PayoutBatch:
-        file_hash = self._compute_batch_hash(number, payments, len(self.corrections))
+        file_hash = self._compute_batch_hash(compute_file_hash(number, payments), self.corrections)
         return PayoutBatch(number, self.withdrawal_count, file_hash)
 
     def verify_batch(self, batch: PayoutBatch, payments: list[Payment]) -> bool:
-        """A lost batch can have been recorded before the newest `corrections` were known."""
-        for count in range(len(self.corrections) + 1):
-            if self._compute_batch_hash(batch.number, payments, count) == batch.file_hash:
-                self._covered_count = max(self._covered_count, count)
-                return True
+        """A lost batch can have been recorded before any of the uncovered corrections was known."""
+        file_hash = compute_file_hash(batch.number, payments)
+        uncovered_numbers = self.list_uncovered_corrections()
+        for count in range(len(uncovered_numbers) + 1):
+            for subset in itertools.combinations(uncovered_numbers, count):
+                numbers = self._covered_numbers.union(subset)
+                if self._compute_batch_hash(file_hash, numbers) == batch.file_hash:
+                    self._covered_numbers = numbers
+                    return True
         return False
 
     def list_uncovered_corrections(self) -> list[int]:
-        return list(self.corrections)[self._covered_count :]
+        return [number for number in self.corrections if number not in self._covered_numbers]
 
-    def _compute_batch_hash(
-        self, number: int, payments: list[Payment], correction_count: int
-    ) -> str:
+    def _compute_batch_hash(self, file_hash: str, corrected_numbers: Iterable[int]) -> str:
         """A machine that lacks a correction cannot verify the batch, so it exports no later one."""
-        file_hash = compute_file_hash(number, payments)
         totals = [
-            (corrected_number, sorted(_sum_by_account(rows).items()))
-            for corrected_number, rows in list(self.corrections.items())[:correction_count]
+            (number, sorted(_sum_by_account(self.corrections[number]).items()))
+            for number in sorted(corrected_numbers)
         ]
         return blake3(msgspec.json.encode([file_hash, totals])).hexdigest() if totals else file_hash
 
@@ -225,7 +227,7 @@ class _Exporter:
             if not self._get_correction_path(item).exists()
         }
         if number <= len(batches):
-            self._refuse_corrections(list(new_corrections))
+            self._defer_corrections(list(new_corrections), len(batches) + 1)
             self._save_corrections(book)
             return PayoutExport(number, False, payments)
 
@@ -292,6 +294,17 @@ class _Exporter:
         book.record_payments(payments)
         return payments
 
+    def _defer_corrections(self, numbers: list[int], next_number: int) -> None:
+        """Batch `next_number`, or a recorded batch that was not read, may pay the difference."""
+        for number in numbers:
+            raise PayoutError(
+                f"{self._paid_paths[number]} differs from the ledger's batch {number}. Settle "
+                f"nothing by hand. Once batch {next_number - 1} is paid, export batch "
+                f"{next_number} with{_format_paid_options(range(number, next_number))}, where "
+                "FILE_N is your payment system's copy of batch N. To repeat a recorded batch, "
+                "omit --paid-file."
+            )
+
     def _refuse_corrections(self, numbers: list[int]) -> None:
         """An export that did not know a correction may have repeated its payments already."""
         for number in numbers:
@@ -301,7 +314,8 @@ class _Exporter:
                 "later batch was exported without that file. If the ledger was rolled back, run "
                 "`mirelay network accept-restore`. If the refusal remains, move that file away, "
                 f"export batch {number} to another path, and settle each account's difference in "
-                "your payment system, under new idempotency keys."
+                "your payment system, under new idempotency keys. From then on, pass that export "
+                f"as the --paid-file of batch {number}, or the difference is paid again."
             )
 
     def _save_corrections(self, book: PayoutBook) -> None:
@@ -476,6 +490,12 @@ class _Exporter:
             unknown_ids -= {payment.payment_id for payment in payments}
         if unknown_ids:
             first_number = min(self._output_rows[item].number for item in unknown_ids)
+            if 0 < first_number <= len(batches):
+                raise PayoutError(
+                    f"{self._output_path} holds a batch {first_number} with payments that the "
+                    f"ledger's batch {first_number} lacks. Keep that file if it was paid, and "
+                    "choose another output path."
+                )
             number = max(len(batches) + 1, first_number)
             raise PayoutError(
                 f"{self._output_path} holds a batch {number} that the ledger lacks. If your "
