@@ -1,12 +1,15 @@
-# F969: a restart during a turn indexed all new photos inside that turn
+# F969: a restart during a turn indexed all new photos inside that turn (partly fixed)
 
 **Found by** an independent, model-run test of the clients as a lead, and reproduced by a developer.
 
-**How it showed.** The client was killed in a turn of 25 s, 9,000 files were added to `DATA`, and it was restarted. It withdrew for lack of time, and paid 10. Without the files, the turn was accepted.
+**How it showed.** The client was killed in a turn with a deadline of 12.5 s, 9,000 files were added to `DATA`, and it was restarted. It withdrew for lack of time, and paid 10. Without the files, the turn was accepted.
 
 **Cause.** A restart skips the indexing before the queue, so the trainer's first load decoded every new file.
 
 **Fix.** In a turn, the first load decodes in parts, as in [F961](bug-F961-renamed-album-ends-contribute.md).
+
+**Result.** The load of that case took 4 s on a loaded machine. With the restart, that was still too long for the deadline, and the turn paid 10 in three runs.
+A load that outlasts the deadline is the open part of F666.
 
 **Cost.** With any task, one more reload follows such a turn.
 
