@@ -60,9 +60,10 @@ async def append_from_url(
     *,
     timeout_s: float,
     downlink: RateMeter | None = None,
+    chunk_bytes: int | None = None,
 ) -> None:
     """Extend `path` to the end of the file at `url`, or to `max_bytes`. Nothing is verified."""
-    downlink = downlink or RateMeter()
+    downlink, chunk_bytes = downlink or RateMeter(), chunk_bytes or _CHUNK_BYTES
     with attribute_full_disk(path), await asyncio.to_thread(path.open, "ab") as file:
         if (offset := file.tell()) >= max_bytes:
             return
@@ -82,7 +83,7 @@ async def append_from_url(
                 if response.status == HTTPStatus.OK:  # A server may ignore the range.
                     offset = file.truncate(0)
                 while offset < max_bytes and not response.content.at_eof():
-                    byte_count = downlink.limit_chunk_bytes(min(_CHUNK_BYTES, max_bytes - offset))
+                    byte_count = downlink.limit_chunk_bytes(min(chunk_bytes, max_bytes - offset))
                     start_time = await downlink.wait_for_allowance()
                     chunk = bytearray()
                     try:

@@ -48,7 +48,12 @@ async def _download_file(url: str, path: Path, max_bytes: int) -> None:
             offset = count_stored_bytes(path)
             try:
                 return await mirrors.append_from_url(
-                    session, url, path, max_bytes, timeout_s=_RESPONSE_TIMEOUT_S
+                    session,
+                    url,
+                    path,
+                    max_bytes,
+                    timeout_s=_RESPONSE_TIMEOUT_S,
+                    chunk_bytes=_MIN_ATTEMPT_BYTES,  # Resuming needs `Range` support.
                 )
             except mirrors.MirrorError:
                 if count_stored_bytes(path) < offset + _MIN_ATTEMPT_BYTES:
