@@ -9,7 +9,7 @@
 **Fix.** In a turn, the first load decodes in parts, as in [F961](bug-F961-renamed-album-ends-contribute.md).
 
 **Result.** The load of that case took 4 s on a loaded machine. With the restart, that was still too long for the deadline, and the turn paid 10 in three runs.
-A load that outlasts the deadline is the open part of F666.
+With a deadline of 30 s, the turn was accepted. That setting was not measured without the fix. A load that outlasts the deadline is the open part of F666.
 
 **Cost.** With any task, one more reload follows such a turn.
 
