@@ -81,3 +81,14 @@ def test_volume_accepts_a_repetition_after_a_kill(tmp_path):
     with stage_directory(tmp_path) as directory:
         (directory / "key").touch()
     assert {path.name for path in tmp_path.rglob("*")} == {"lost+found", "key"}
+
+
+def test_repetition_deletes_the_staging_directory_of_a_killed_command(tmp_path):
+    (tmp_path / ".new[1].original").mkdir()
+    killed_stagings = [stage_directory(tmp_path / name) for name in ("new[1]", "new[1].2")]
+    for name, staging in zip(("old key", "other key"), killed_stagings, strict=True):
+        (staging.__enter__() / name).touch()
+    with stage_directory(tmp_path / "new[1]") as directory:
+        (directory / "key").touch()
+    assert {path.name for path in tmp_path.rglob("*key")} == {"key", "other key"}
+    assert (tmp_path / ".new[1].original").exists()

@@ -1,14 +1,24 @@
 """The `backup` commands, for operators."""
 
+import logging
 from pathlib import Path
 
 import click
 from rich.filesize import decimal as format_size
 
 from mirelay.cli.common import json_option, print_result
-from mirelay.operator.backup import BackupSummary, create_backup, restore_backup, verify_backup
+from mirelay.operator.backup import (
+    BackupError,
+    BackupSummary,
+    create_backup,
+    restore_backup,
+    verify_backup,
+)
+from mirelay.operator.backup_source import find_source_problem
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
+
+_logger = logging.getLogger(__name__)
 
 _config_argument = click.argument(
     "config", type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -27,7 +37,18 @@ def backup() -> None:
 @json_option
 def create_replica_backup(config: Path, directory: Path, as_json: bool) -> None:
     """Back up the replica CONFIG, which may be running. An existing DIRECTORY is updated."""
-    summary = create_backup(load_config(config, ReplicaConfig), directory)
+    replica_config = load_config(config, ReplicaConfig)
+    problem = find_source_problem(replica_config)  # First, because it can end during the copy.
+    summary = create_backup(replica_config, directory)
+    if problem is not None:
+        text = (
+            f"Replica {replica_config.index} {problem.description}. {directory} has its "
+            f"{summary.last_index} entries, but may lack committed ones. Check `mirelay network "
+            "status`, and back up a current replica."
+        )
+        if problem.is_permanent:
+            raise BackupError(text)
+        _logger.warning("%s", text)
     _print_summary("Backed up", summary, as_json)
 
 

@@ -39,9 +39,8 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
     create_directory(parent := target.parent if is_replaceable else target)
     if not is_replaceable:
         target.chmod(PRIVATE_DIRECTORY_MODE)
-    with tempfile.TemporaryDirectory(
-        prefix=f".{target.name}." if is_replaceable else _STAGING_PREFIX, dir=parent
-    ) as name:
+    prefix = f".{target.name}{_STAGING_PREFIX}" if is_replaceable else _STAGING_PREFIX
+    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as name:
         staging_directory = Path(name) / target.name
         staging_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE)
         yield staging_directory
@@ -49,16 +48,24 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
         if is_replaceable:
             # rename(2) fails if a concurrent process has filled the target in the meantime.
             staging_directory.rename(target)
+            # Only now, because no concurrent process can rename a partly deleted directory.
+            _remove_staging_directories(Path(name), prefix)
         else:
             require_empty_directory(output_directory)
-            for path in set(target.glob(f"{_STAGING_PREFIX}*")) - {Path(name)}:
-                shutil.rmtree(path)
+            _remove_staging_directories(Path(name), prefix)
             for path in sorted(
                 staging_directory.iterdir(), key=lambda item: item.name == last_name
             ):
                 path.rename(target / path.name)
                 fsync_directory(target)
     fsync_directory(parent)
+
+
+def _remove_staging_directories(own_directory: Path, prefix: str) -> None:
+    """Those of killed commands can hold valid keys. A failure must not discard the output."""
+    for path in own_directory.parent.iterdir():
+        if path.name.startswith(prefix) and path != own_directory:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 def _is_replaceable(target: Path) -> bool:

@@ -1,0 +1,18 @@
+# F925: a killed replacement left a hidden copy of its keys (partly fixed)
+
+**Found by** an independent, model-run test of revocations as a lead, and reproduced on three real replicas.
+
+**How it showed.** `network replace` was killed and repeated. A hidden directory beside the output kept the successor's signing key, and a TLS key of its generation.
+
+**Cause.** The output is staged in a temporary directory, which only a running process deleted. [F211](bug-F211-mount-point-output.md) had covered mount points only.
+
+**Fix.** The directory is named `.OUTPUT.mirelay-staging-*`, and each command that completes that output deletes the others. `network init` and `model export` share the function.
+
+**Rejected.** Deleting `.OUTPUT.*`, the earlier name, which can match a user's directory. Deleting before the rename, when a concurrent command could still publish a partly deleted directory.
+
+**Limits.** A repetition with another output path deletes nothing, nor does one after a kill between the rename and the deletion. The directory has mode 0700, and the manual names it.
+
+**Cost.** One directory listing.
+
+**Test.** `tests/operator/test_output_paths.py::test_repetition_deletes_the_staging_directory_of_a_killed_command`.
+`tests/end_to_end/test_staged_keys.py` is expected to fail for another output path.

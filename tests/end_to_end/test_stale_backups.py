@@ -1,0 +1,70 @@
+"""`backup create` reports a source replica that does not follow the ledger (F926)."""
+
+import shutil
+
+from mirelay.operator.backup import verify_backup
+from mirelay.operator.health import fetch_replica_health
+from mirelay.operator.replacement import replace_replica
+from mirelay.protocol.network import Role
+from tests.end_to_end.test_history_conflicts import restore_older_then_newer_backup
+from tests.support.commands import run_mirelay_process
+from tests.support.waiting import wait_until
+
+
+async def run_backup(config_path, backup_directory):
+    """Return the exit code and standard error. The backup must exist in every case."""
+    exit_code, _, error_text = await run_mirelay_process(
+        "backup", "create", config_path, backup_directory
+    )
+    assert verify_backup(backup_directory).last_index > 1
+    return exit_code, error_text
+
+
+async def test_backup_of_a_conflicting_history_exits_with_1(start_network, tmp_path):
+    network = await start_network(3)
+    await restore_older_then_newer_backup(network, tmp_path)
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, 0)
+    exit_code, error_text = await run_backup(config_path, tmp_path / "stale")
+    assert exit_code == 1 and "different histories" in error_text
+
+
+async def test_backup_of_a_replaced_replica_exits_with_1(start_network, tmp_path):
+    network = await start_network(3)
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, 2)
+    await replace_replica(network.operator, 2, tmp_path / "new", {})
+    network.cluster.kill_node(Role.REPLICA, 2)
+    config_path.parent.rename(tmp_path / "old")
+    (tmp_path / "new").rename(config_path.parent)
+    network.cluster.start_node(Role.REPLICA, 2)
+    await wait_until(
+        lambda: fetch_replica_health(network.client, [2]), lambda replicas: replicas[0].status
+    )
+    exit_code, error_text = await run_backup(tmp_path / "old/config.toml", tmp_path / "stale")
+    assert exit_code == 1 and "was replaced by generation" in error_text
+
+
+async def test_backup_of_a_stopped_or_recovering_replica_warns(start_network, tmp_path):
+    network = await start_network(3)
+    cluster = network.cluster
+    leader_id = await cluster.wait_until_serving()
+    config_path = cluster.layout.get_config_path(Role.REPLICA, leader_id)
+    await wait_until(
+        lambda: fetch_replica_health(network.client, [leader_id]),
+        lambda replicas: replicas[0].problem is None,
+    )
+    assert await run_backup(config_path, tmp_path / "current") == (0, "")
+
+    for replica_id in range(3):
+        cluster.kill_node(Role.REPLICA, replica_id)
+    exit_code, error_text = await run_backup(config_path, tmp_path / "stopped")
+    assert exit_code == 0 and "does not answer" in error_text
+
+    shutil.rmtree(network.get_data_directory(leader_id).root)
+    await run_mirelay_process("backup", "restore", tmp_path / "current", config_path)
+    cluster.start_node(Role.REPLICA, leader_id)
+    await wait_until(
+        lambda: fetch_replica_health(network.client, [leader_id]),
+        lambda replicas: replicas[0].status,
+    )
+    exit_code, error_text = await run_backup(config_path, tmp_path / "recovering")
+    assert exit_code == 0 and "is recovering" in error_text
