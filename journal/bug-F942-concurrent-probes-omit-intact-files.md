@@ -17,10 +17,11 @@ On three replica processes, with nginx:
 
 | Unanswered files | `limit_conn` | Intact files omitted | Duration |
 |---|---|---|---|
+| 10, the original case | 8 | 0 | 1,412 s |
 | 3 | 2 | 0 | 371 s |
 | 2, with `proxy_ignore_client_abort` | 4 | 0 | 216 s |
 
-**Cost.** About 100 s for each file that the archive never answers.
+**Cost.** About 2 minutes for each file that the archive never answers.
 
 **Limit,** by reading. A server that stays blocked for over 60 s after an abandoned request has an outage that [counts as a loss](bug-F913-outage-during-archive-move.md).
 So can a shorter blockage, if the server queues the next requests until their timeouts.
