@@ -8,7 +8,7 @@
 and a briefly missing directory had the same effect.
 
 **Fix.** For every task, a failed load leaves the previous dataset in place, and the device announces no weights. It tries again after each change, for up to an hour.
-The error is final after 30 s without a change, or 5 s in a turn. Changes do not extend the 30 s for too few examples. A turn that was already assigned uses the previous dataset's unchanged files.
+The error is final after 30 s without a change, or [sooner in a turn](bug-F980-retries-let-a-turn-expire.md). Changes do not extend the 30 s for too few examples. A turn that was already assigned uses the previous dataset's unchanged files.
 
 **Cost.** A real error ends the run 30 s later. A download that stalls for longer still ends it, without a fee. `check`, and the check at the start of `contribute`, report an error at once.
 

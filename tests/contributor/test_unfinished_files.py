@@ -1,6 +1,7 @@
 """Files that are renamed, linked or only partly written when the client loads them."""
 
 import asyncio
+import itertools
 import os
 from types import SimpleNamespace
 
@@ -183,3 +184,23 @@ async def test_restart_in_a_turn_decodes_as_many_photos_as_it_needs(
     assert len(worker.trainer.indices) == min_count
     await worker.load_trainer()
     assert len(worker.trainer.indices) == len(paths)
+
+
+@pytest.mark.parametrize("has_trainer", [False, True])
+async def test_changes_do_not_extend_the_retries_in_a_turn(create_worker, monkeypatch, has_trainer):
+    worker, paths = create_worker("next-byte")
+    if has_trainer:
+        await worker.load_trainer()
+    worker.data_retry_timeout_s, scan_counter = TIMEOUT_S, itertools.count()
+
+    def read_changing_stamps(*arguments):
+        return frozenset([next(scan_counter)])
+
+    monkeypatch.setattr("mirelay.contributor.worker.read_data_stamps", read_changing_stamps)
+    monkeypatch.setattr(type(worker), "has_turn", True)
+    for path in paths:
+        path.write_bytes(CHARACTER[:1])
+    load = worker.refresh_dataset(ignores_new_files=True) if has_trainer else worker.load_trainer()
+    with pytest.raises(TaskError, match="as UTF-8 text"):
+        await asyncio.wait_for(load, TIMEOUT_S / 3)
+    assert next(scan_counter) <= 1

@@ -37,7 +37,6 @@ if TYPE_CHECKING:
 # A turn can be assigned just as a periodic reload starts. Otherwise the second is a margin.
 _STARTUP_RELOAD_COUNT = 2
 _PARTIAL_RELOAD_COUNT = 8
-_TURN_RETRY_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -137,10 +136,9 @@ class Worker:
                 return await asyncio.to_thread(read_data_stamps, task, self.options.data_path)
             return frozenset()
 
-        timeout_s = self.data_retry_timeout_s
-        if self.has_turn:
-            timeout_s = min(timeout_s, _TURN_RETRY_TIMEOUT_S)
-        await retry_data_load(load_data, read_stamps, timeout_s, should_cancel)
+        await retry_data_load(
+            load_data, read_stamps, self.data_retry_timeout_s, should_cancel, lambda: self.has_turn
+        )
 
     async def _refresh_dataset(
         self, ignores_new_files: bool, should_reload: Callable[[], bool]
