@@ -65,6 +65,11 @@ def end_with_group():
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal_group(signal.SIGTERM)
 
+def kill_parent(start_method):
+    executor = ProcessPoolExecutor(2, multiprocessing.get_context(start_method))
+    executor.submit(os.getpid).result()
+    os.kill(os.getpid(), signal.SIGKILL)
+
 def run_nested_pool(depth=2):
     if depth:
         with multiprocessing.pool.Pool(1, context=NestableContext()) as pool:
@@ -99,3 +104,8 @@ def test_workers_end_with_a_parent_that_the_signal_ends(tmp_path):
 
 def test_context_keeps_its_own_process_class(tmp_path):
     assert run_function(tmp_path, "run_nested_pool") == 0
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
+def test_workers_end_with_a_killed_parent(tmp_path, start_method):
+    assert run_function(tmp_path, "kill_parent", start_method) == -signal.SIGKILL

@@ -1,6 +1,9 @@
 import errno
 import os
+import signal
 import stat
+import subprocess
+import sys
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -70,3 +73,31 @@ def test_macos_uses_fsync_only_on_volumes_without_a_full_sync(monkeypatch):
     with pytest.raises(OSError, match="I/O error"):
         files.fsync_file(3)
     fsync.assert_called_once_with(2)
+
+
+FORKING_PROGRAM = """
+import os, pathlib, signal, sys
+from mirelay.storage.files import lock_directory
+
+with lock_directory(pathlib.Path(sys.argv[1])):
+    if os.fork() == 0:
+        print("forked", flush=True)
+        sys.stdin.read()
+        os._exit(0)
+    signal.pause()
+"""
+
+
+@pytest.mark.skipif(sys.platform == "win32", reason="Windows has no fork")
+def test_forked_child_neither_releases_nor_retains_the_lock(tmp_path):
+    command = [sys.executable, "-c", FORKING_PROGRAM, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"forked\n"
+            with pytest.raises(files.DirectoryLockedError), files.lock_directory(tmp_path):
+                pass
+        finally:
+            process.kill()
+        assert process.wait() == -signal.SIGKILL
+        with files.lock_directory(tmp_path):  # The child runs until its stdin closes.
+            pass

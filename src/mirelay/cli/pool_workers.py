@@ -15,18 +15,16 @@ from multiprocessing.context import BaseContext
 from multiprocessing.process import BaseProcess
 from typing import Any
 
-from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE
 
-
-def _exit_after_parent(signal_number: int) -> None:
+def _exit_after_parent() -> None:
+    """An executor's worker would otherwise outlive a parent that crashes or that a signal ends."""
     if (parent := multiprocessing.parent_process()) is not None:
         parent.join()
-        os._exit(SIGNAL_EXIT_CODE_BASE + signal_number)
+        os._exit(1)
 
 
-def _handle_stop_signal(signal_number: int, frame: object) -> None:
-    """An executor's worker would otherwise outlive a parent that the same signal ends."""
-    _thread.start_new_thread(_exit_after_parent, (signal_number,))
+def _ignore_signal(signal_number: int, frame: object) -> None:
+    """Unlike SIG_IGN, a handler is not inherited by a subprocess."""
 
 
 class _ProtectedProcess(BaseProcess):
@@ -44,7 +42,8 @@ class _ProtectedProcess(BaseProcess):
         for name in ("SIGINT", "SIGTERM", "SIGQUIT", "SIGHUP"):
             number = signal.Signals[name]
             if signal.getsignal(number) is not signal.SIG_IGN:
-                signal.signal(number, _handle_stop_signal)  # A subprocess would inherit SIG_IGN.
+                signal.signal(number, _ignore_signal)
+        _thread.start_new_thread(_exit_after_parent, ())
         super().run()
 
     def terminate(self) -> None:

@@ -6,12 +6,13 @@ import re
 import secrets
 import stat
 import sys
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO
+from typing import IO, Any, BinaryIO
 
 if sys.platform == "win32":
     import filelock
@@ -24,6 +25,9 @@ _REPLACE_RETRY_DELAYS_S = (0.01, 0.1, 0.5, 2.0) if sys.platform == "win32" else 
 _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY)
 FULL_DISK_ERRNOS = (errno.ENOSPC, errno.EDQUOT)
 _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.EAGAIN)
+
+_lock_descriptors: set[int] = set()
+_lock_descriptors_mutex = threading.RLock()  # A fork must find every open lock file in the set.
 
 
 class DirectoryLockedError(OSError):
@@ -171,6 +175,37 @@ def remove_temporary_files(directory: Path) -> None:
         path.unlink(missing_ok=True)
 
 
+def _detach_inherited_locks() -> None:
+    """A forked child shares each `flock`, and would hold it after a crash of its parent.
+
+    The descriptors stay valid, because the child may still close them.
+    """
+    _lock_descriptors_mutex.release()
+    while _lock_descriptors:
+        with Path(os.devnull).open("rb") as file:
+            os.dup2(file.fileno(), _lock_descriptors.pop(), inheritable=False)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(
+        before=_lock_descriptors_mutex.acquire,
+        after_in_parent=_lock_descriptors_mutex.release,
+        after_in_child=_detach_inherited_locks,
+    )
+
+
+@contextmanager
+def _open_lock_file(path: Path, mode: str) -> Iterator[IO[Any]]:
+    with _lock_descriptors_mutex:
+        file = path.open(mode)
+        _lock_descriptors.add(file.fileno())
+    try:
+        yield file
+    finally:
+        with _lock_descriptors_mutex, file:
+            _lock_descriptors.discard(file.fileno())
+
+
 @contextmanager
 def _lock_file(path: Path, *, is_blocking: bool, is_shared: bool = False) -> Iterator[None]:
     """filelock polls, so it is used only where `flock` is missing."""
@@ -179,7 +214,7 @@ def _lock_file(path: Path, *, is_blocking: bool, is_shared: bool = False) -> Ite
             if sys.platform == "win32":
                 stack.enter_context(filelock.FileLock(path, blocking=is_blocking))
             else:
-                file = stack.enter_context(path.open("rb" if is_shared else "ab"))
+                file = stack.enter_context(_open_lock_file(path, "rb" if is_shared else "ab"))
                 operation = fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX
                 fcntl.flock(file, operation | (0 if is_blocking else fcntl.LOCK_NB))
         except (BlockingIOError, TimeoutError):
