@@ -29,6 +29,7 @@ class Device:
     def __init__(self, step_ms=1000, max_step_count=1000, uplink_bytes_per_s=5e6):
         self.core, self.now_ms, self._step_ms = ContributorCore(), 0, step_ms
         self.step_versions, self._held_version, self._base_version = [], None, None
+        self.is_leader_reachable = True  # It answers a holder whose estimate of the time is stale.
         self.results = {
             effects.UpdateUsedExamples: None,
             effects.PrepareTraining: None,
@@ -66,6 +67,10 @@ class Device:
                     self.now_ms += self._step_ms
                     self.step_versions.append(self._base_version)
             self.core.handle_result(self.now_ms, effect, self.results[type(effect)])
+            self.core.plan_effects(self.now_ms)
+            machine = self.core.turn_machine
+            if self.is_leader_reachable and machine and machine.is_time_stale:
+                self.finish_effect(effects.SendPoll, replace(self.core.reply, time_ms=self.now_ms))
 
     def receive_reply(self, state, version=0, **fields):
         reply = PresenceReply(state, 1000, self.now_ms, version, f"hash {version}", revision="a")

@@ -31,6 +31,7 @@ class _Announcement(NamedTuple):
     has_result: bool
     is_available: bool
     is_stopping: bool
+    is_time_stale: bool  # The holder needs the ledger time of an immediate reply.
 
 
 class ContributorCore:
@@ -221,7 +222,7 @@ class ContributorCore:
             self.turn_machine = None
         if turn is not None and is_training:
             self.turn_machine = self.turn_machine or TurnMachine(turn, self._running)
-            self.turn_machine.turn = turn
+            self.turn_machine.record_reply(turn)
 
     def _handle_second_device(self, now_ms: float, error: RequestError) -> None:
         self._poll_ms = now_ms + _REFUSAL_RETRY_MS
@@ -313,4 +314,5 @@ class ContributorCore:
             has_result=self.turn_machine is not None and self.turn_machine.progress == 1,
             is_available=self.is_available,
             is_stopping=self.stop_mode is not None,
+            is_time_stale=self.turn_machine is not None and self.turn_machine.is_time_stale,
         )

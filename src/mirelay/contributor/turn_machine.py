@@ -18,6 +18,7 @@ _TURN_ENDED_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT, ErrorCode.
 _UPLOAD_LOST_CODES = (ErrorCode.SEGMENT_MISSING, ErrorCode.HASH_MISMATCH)
 _UPLOAD_RETRY_MS = 100
 _MAX_UNFINISHED_PROGRESS = 0.99  # 1 tells the leader to admit the next member.
+_MAX_TIME_ERROR_SHARE = 1 / 8  # Of the slack. A smaller error of the estimate causes no poll.
 _VERSION_READERS = (effects.StartSession, effects.RebaseSession)
 
 
@@ -42,6 +43,7 @@ class TurnMachine:
         self.turn = turn  # As in the newest reply.
         self.phase = Phase.LOADING
         self.pacer: Pacer | None = None  # Set once the session has started.
+        self.is_time_stale = False  # Until the next reply, the estimate must not end the training.
         self._running = running
         self._is_stopping = False
         self._base_version: int | None = None  # On which the session started or was last rebased.
@@ -82,6 +84,9 @@ class TurnMachine:
     def _has_trained_on_head(self) -> bool:
         turn = self.turn
         return turn.role is TurnRole.HOLDER and self._trained_version == turn.parent_version
+
+    def record_reply(self, turn: Turn) -> None:
+        self.turn, self.is_time_stale = turn, False
 
     def can_replace_version(self, held_version: int | None) -> bool:
         """Only two versions exist at a time: the held one, and the base of the session."""
@@ -150,7 +155,7 @@ class TurnMachine:
                     effect_type = effects.RebaseSession if self.pacer else effects.StartSession
                     start_effect(effect_type(turn))
                 elif self.pacer is not None:
-                    self._plan_training(self.pacer, now_ms, time_ms, reply.position or 1)
+                    self._plan_training(self.pacer, now_ms, time_ms, reply)
             case Phase.DELIVERING if self._result is not None:
                 self._plan_delivery(self._result)
             case Phase.WITHDRAWING if self._withdrawal is not None:
@@ -169,18 +174,25 @@ class TurnMachine:
             return reply.time_ms + pacer.step_ms > deadline_ms
         return reply.time_ms > due_ms + LATE_TRAINING_SHARE * (deadline_ms - due_ms)
 
-    def _plan_training(self, pacer: Pacer, now_ms: float, time_ms: float, position: int) -> None:
+    def _plan_training(
+        self, pacer: Pacer, now_ms: float, time_ms: float, reply: PresenceReply
+    ) -> None:
         turn, running = self.turn, self._running
         if turn.due_ms is None or turn.deadline_ms is None:
-            should_train = pacer.should_successor_train(position)
+            should_train = pacer.should_successor_train(reply.position or 1)
         elif self._base_version != turn.parent_version:
             should_train = pacer.should_successor_train(1)
         else:
             due_in_ms, slack_ms = turn.due_ms - time_ms, turn.deadline_ms - turn.due_ms
+            # An outage may have delayed the first step on the head, or paused this machine too.
+            # Other time since the reply was spent on steps, so the result loses nothing by it.
+            if not self._has_trained_on_head or -due_in_ms > LATE_TRAINING_SHARE * slack_ms:
+                max_error_ms = min(reply.poll_interval_ms, _MAX_TIME_ERROR_SHARE * slack_ms)
+                self.is_time_stale |= time_ms - reply.time_ms > max_error_ms
             should_train = not self._has_trained_on_head or (
                 not self._is_stopping and pacer.should_holder_train(due_in_ms, slack_ms)
             )
-            if not should_train:
+            if not should_train and not self.is_time_stale:
                 self.phase = Phase.ENCODING
                 byte_share = pacer.compute_byte_share(due_in_ms, slack_ms)
                 running.start_effect(effects.EncodeResult(turn, byte_share))
