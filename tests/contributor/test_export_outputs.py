@@ -82,6 +82,12 @@ async def test_model_directory_that_would_contain_the_output_is_refused(tmp_path
     assert (exit_code, "must stay empty" in stderr) == (2, True)
 
 
+async def test_model_directory_with_an_unreadable_output_is_refused(tmp_path):
+    arguments = ("-m", "mirelay", "model", "export", "--model-directory", tmp_path / "model")
+    exit_code, _, stderr = await run_python(tmp_path, *arguments, "-o", os.devnull)
+    assert (exit_code, "is not a regular file" in stderr) == (2, True)
+
+
 async def test_mean_with_a_lost_ancestor_names_the_remedy(network, tmp_path, monkeypatch):
     async def get_lineage(self, version, count):
         return [SimpleNamespace(version=number) for number in (130, 127)]

@@ -20,7 +20,7 @@ from mirelay.protocol.evaluations import describe_evaluation
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.types import MAX_INTEGER
 from mirelay.storage.directories import stage_directory
-from mirelay.storage.files import write_output
+from mirelay.storage.files import is_special_file, write_output
 from mirelay.tasks.photos.model_code import generate_model_code
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe
 
@@ -67,6 +67,11 @@ def export_weights(
                 f"--model-directory {model_directory} must stay empty, but would contain {path}. "
                 "Name a new directory."
             )
+    if model_directory is not None and is_special_file(output):
+        raise click.UsageError(
+            f"--model-directory reads the weights from --output, but {output} is not a regular "
+            "file. Name a file."
+        )
 
     async def fetch_task() -> TaskSpecification:
         async with create_reading_client(directory, invite) as client:
