@@ -1,5 +1,6 @@
 """Faults between a call and its turn must not lead to a fee."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -40,6 +41,54 @@ async def test_turn_after_failed_probes_assumes_the_slowest_uplink(network, monk
     await network.contribute(await network.create_account(), contributor_type=RecordingContributor)
     assert len(replica_ids) >= 3
     assert budgets[0].min_upload_ms == pytest.approx(budgets[0].interval_ms / 2)
+
+
+async def measure_turn_uplink(network):
+    """Return the uplink's rate in the budget of one turn."""
+    budgets = []
+
+    class RecordingContributor(ScriptedContributor):
+        async def start_session(self, turn):
+            budgets.append(await super().start_session(turn))
+            return budgets[-1]
+
+    await network.contribute(await network.create_account(), contributor_type=RecordingContributor)
+    return budgets[0].uplink_bytes_per_s
+
+
+@pytest.mark.parametrize("completed_count", [0, 1])
+async def test_probe_is_repeated_after_an_outage(network, monkeypatch, completed_count):
+    """The outage lasts until a read, which retries, has waited for its end."""
+    outcomes, is_down, get_status = [], False, NetworkClient.get_status
+
+    async def send_probe(self, replica_id, data):
+        nonlocal is_down
+        is_down |= len(outcomes) == completed_count
+        outcomes.append(not is_down)
+        if is_down:
+            raise NetworkUnavailableError("The connection was refused.")
+
+    async def wait_for_status(self, **options):
+        nonlocal is_down
+        is_down = False
+        return await get_status(self, **options)
+
+    monkeypatch.setattr("mirelay.contributor.check.link_probe._FIRST_CHUNK_BYTES", 1)
+    monkeypatch.setattr(NetworkClient, "send_upload_probe", send_probe)
+    monkeypatch.setattr(NetworkClient, "get_status", wait_for_status)
+    await measure_turn_uplink(network)
+    assert outcomes[completed_count : completed_count + 2] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, reason="F938: the probe counts a pause as transfer time.")
+async def test_replica_that_pauses_during_the_probe_lowers_no_rate(network, monkeypatch):
+    delays_s = [3]
+
+    async def send_probe(self, replica_id, data):
+        await asyncio.sleep(delays_s.pop() if delays_s else 0.001)
+
+    monkeypatch.setattr(NetworkClient, "send_upload_probe", send_probe)
+    assert await measure_turn_uplink(network) > 32 * 1024
 
 
 async def test_turn_is_withdrawn_after_a_local_error(network):

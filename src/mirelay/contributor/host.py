@@ -365,8 +365,11 @@ class Contributor(Worker):
         client, byte_count = self.client, self.practice_budget.byte_count // 2
         for offset in range(_PROBE_ATTEMPT_COUNT):
             await asyncio.sleep(offset * _PROBE_BACKOFF_S)
-            await measure_uplink(client, (replica_id + offset) % client.replica_count, byte_count)
-            if client.link.uplink.is_measured:
+            if offset:  # Unlike a probe, a read waits for the end of an outage.
+                await client.get_parameters()
+            target_id = (replica_id + offset) % client.replica_count
+            is_reachable = await measure_uplink(client, target_id, byte_count)
+            if is_reachable and client.link.uplink.is_measured:
                 return
 
     async def _wait_until_deadline_fits(self) -> None:

@@ -39,15 +39,18 @@ async def measure_link(client: NetworkClient, replica_id: int) -> float:
 
 async def measure_uplink(
     client: NetworkClient, replica_id: int, max_total_bytes: float = math.inf
-) -> None:
-    """Discard earlier samples, since a laptop may have moved to a slower link."""
+) -> bool:
+    """Return False if the replica became unreachable, which can leave the rate too low.
+
+    Discard earlier samples, since a laptop may have moved to a slower link.
+    """
 
     async def upload_chunk(byte_count: int) -> None:
         await client.send_upload_probe(replica_id, os.urandom(byte_count))
 
     uplink = client.link.uplink
     uplink.discard_samples()
-    await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
+    return await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
 
 
 async def _measure_direction(
@@ -55,7 +58,7 @@ async def _measure_direction(
     transfer_chunk: Callable[[int], Awaitable[None]],
     max_chunk_bytes: int,
     max_total_bytes: float = math.inf,
-) -> None:
+) -> bool:
     """The chunks double, so that a slow link ends early and round trips do not hide a fast one."""
     end_time = time.monotonic() + _MAX_DURATION_S
     end_bytes = meter.total_bytes + max_total_bytes
@@ -66,8 +69,9 @@ async def _measure_direction(
             await transfer_chunk(byte_count)
         except (RequestError, NetworkUnavailableError) as error:
             _logger.info("The link probe ended early: %s", error)
-            return
+            return isinstance(error, RequestError)
         meter.charge_allowance(byte_count, start_time)
         meter.record_transfer(byte_count, time.monotonic() - start_time)
         if time.monotonic() > end_time or meter.total_bytes >= end_bytes:
-            return
+            break
+    return True
