@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
+from mirelay.client.link import Link
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.requirements import LimitError
 from tests.contributor.scripted import ScriptedContributor
@@ -80,9 +81,21 @@ async def test_probe_is_repeated_after_an_outage(network, monkeypatch, completed
     assert outcomes[completed_count : completed_count + 2] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="F938: the probe counts a pause as transfer time.")
-async def test_replica_that_pauses_during_the_probe_lowers_no_rate(network, monkeypatch):
-    delays_s = [3]
+@pytest.mark.parametrize(
+    "has_earlier_rate",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="F938"))],
+)
+async def test_replica_that_pauses_during_the_probe_lowers_no_rate(
+    network, monkeypatch, has_earlier_rate
+):
+    delays_s, initialize_link = [3], Link.__init__
+
+    def initialize_measured_link(self):
+        initialize_link(self)
+        self.uplink.record_transfer(1_000_000, 1.0)
+
+    if has_earlier_rate:
+        monkeypatch.setattr(Link, "__init__", initialize_measured_link)
 
     async def send_probe(self, replica_id, data):
         await asyncio.sleep(delays_s.pop() if delays_s else 0.001)

@@ -361,15 +361,15 @@ class Contributor(Worker):
         await self._wait_until_deadline_fits()
 
     async def _measure_uplink(self, replica_id: int) -> None:
-        """A probe that fails or is refused is repeated on the next replica."""
+        """A probe that fails, stalls or is refused is repeated on the next replica."""
         client, byte_count = self.client, self.practice_budget.byte_count // 2
         for offset in range(_PROBE_ATTEMPT_COUNT):
             await asyncio.sleep(offset * _PROBE_BACKOFF_S)
             if offset:  # Unlike a probe, a read waits for the end of an outage.
                 await client.get_parameters()
             target_id = (replica_id + offset) % client.replica_count
-            is_reachable = await measure_uplink(client, target_id, byte_count)
-            if is_reachable and client.link.uplink.is_measured:
+            is_reliable = await measure_uplink(client, target_id, byte_count)
+            if is_reliable and client.link.uplink.is_measured:
                 return
 
     async def _wait_until_deadline_fits(self) -> None:

@@ -16,6 +16,9 @@ from mirelay.protocol.errors import RequestError
 _FIRST_CHUNK_BYTES = 32 * 1024
 _MAX_CHUNK_COUNT = 10
 _MAX_DURATION_S = 2.0  # No further chunk starts after it.
+# A probe of this duration, at less than this share of the previous rate, may span an outage.
+_MIN_STALL_S = 1.0
+_MAX_STALL_RATE_SHARE = 1 / 4
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +43,7 @@ async def measure_link(client: NetworkClient, replica_id: int) -> float:
 async def measure_uplink(
     client: NetworkClient, replica_id: int, max_total_bytes: float = math.inf
 ) -> bool:
-    """Return False if the replica became unreachable, which can leave the rate too low.
+    """Return False if an outage may have ended or delayed the probe, and so lowered the rate.
 
     Discard earlier samples, since a laptop may have moved to a slower link.
     """
@@ -48,9 +51,13 @@ async def measure_uplink(
     async def upload_chunk(byte_count: int) -> None:
         await client.send_upload_probe(replica_id, os.urandom(byte_count))
 
-    uplink = client.link.uplink
+    uplink, start_time = client.link.uplink, time.monotonic()
+    previous_bytes_per_s = (uplink.bytes_per_s or 0) if uplink.is_measured else 0
     uplink.discard_samples()
-    return await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes)
+    if not await _measure_direction(uplink, upload_chunk, MAX_UPLOAD_CHUNK_BYTES, max_total_bytes):
+        return False
+    has_rate_dropped = (uplink.bytes_per_s or 0) < _MAX_STALL_RATE_SHARE * previous_bytes_per_s
+    return not (has_rate_dropped and time.monotonic() - start_time > _MIN_STALL_S)
 
 
 async def _measure_direction(
@@ -59,7 +66,10 @@ async def _measure_direction(
     max_chunk_bytes: int,
     max_total_bytes: float = math.inf,
 ) -> bool:
-    """The chunks double, so that a slow link ends early and round trips do not hide a fast one."""
+    """The chunks double, so that a slow link ends early and round trips do not hide a fast one.
+
+    Return False if the replica became unreachable.
+    """
     end_time = time.monotonic() + _MAX_DURATION_S
     end_bytes = meter.total_bytes + max_total_bytes
     for index in range(_MAX_CHUNK_COUNT):
