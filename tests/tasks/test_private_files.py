@@ -123,5 +123,6 @@ def test_subclass_of_a_photo_task_does_not_open_the_trash(tmp_path, monkeypatch)
     task = CustomTask(PhotoClassOptions(class_names=("glass", "trash")))
     assert len(task.load_contributed_dataset(tmp_path, False)) == 2
     write_photos(tmp_path / "glass" / "new", [3, 4])
-    assert len(task.load_contributed_dataset(tmp_path, True)) == 3  # One part of the new photos.
+    dataset = task.load_contributed_dataset(tmp_path, True)  # It has one part of the new photos.
+    assert dataset.labels.tolist() == [0, 0, 0]
     assert len(task.load_dataset(tmp_path)) == 5  # The operator's own class directory.

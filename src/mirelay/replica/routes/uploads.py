@@ -1,6 +1,7 @@
 """The leader's route on which a turn's segments are uploaded and made durable."""
 
 import asyncio
+import errno
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -92,7 +93,7 @@ class UploadApi:
             if received_bytes < segment.size_bytes:
                 return received_bytes
             with self._watch_disk(segment.size_bytes):
-                blob = await asyncio.to_thread(self._commit_blob, segment.hash, name)
+                blob = await asyncio.to_thread(self._commit_blob, segment, name)
         except BlobHashMismatchError as error:
             raise RequestError(ErrorCode.HASH_MISMATCH, f"Upload discarded: {error}.") from error
         except OSError as error:
@@ -131,6 +132,9 @@ class UploadApi:
             return error.expected_offset
         return offset + len(chunk)
 
-    def _commit_blob(self, blob_hash: str, partial_name: str) -> BlobReference:
-        self._blobs.commit_partial(blob_hash, partial_name)
-        return BlobReference(blob_hash, self._blobs.get_path(blob_hash).stat().st_size)
+    def _commit_blob(self, segment: BlobReference, partial_name: str) -> BlobReference:
+        self._blobs.commit_partial(segment.hash, partial_name)
+        size_bytes = self._blobs.get_path(segment.hash).stat().st_size
+        if size_bytes != segment.size_bytes and not self._blobs.verify(segment.hash):
+            raise OSError(errno.EIO, "the disk has changed the verified file")
+        return BlobReference(segment.hash, size_bytes)
