@@ -13,11 +13,14 @@ from mirelay.cli.signals import handle_stop_signals
 
 def signal_group(number):
     os.killpg(0, number)
+    time.sleep(0.5)  # The pool then notices the exit of a fork server before the result.
     return number
 
 def run_pool(start_method, number):
     with multiprocessing.get_context(start_method).Pool(1) as pool:
+        workers = multiprocessing.active_children()
         assert pool.map(signal_group, [number]) == [number]
+        assert workers[0].is_alive()
         pool.apply_async(time.sleep, [3600])  # The pool must still terminate its worker.
     assert not multiprocessing.active_children()
 
@@ -32,7 +35,7 @@ if __name__ == "__main__":
 """
 
 
-@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_pool_map_returns_after_a_group_signal(tmp_path, start_method, number):
     (path := tmp_path / "program.py").write_text(PROGRAM)
@@ -109,3 +112,32 @@ def test_context_keeps_its_own_process_class(tmp_path):
 @pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
 def test_workers_end_with_a_killed_parent(tmp_path, start_method):
     assert run_function(tmp_path, "kill_parent", start_method) == -signal.SIGKILL
+
+
+LOADING_PROGRAM = """
+import asyncio, click, multiprocessing, os, signal, sys, time
+from concurrent.futures import ProcessPoolExecutor
+from mirelay.cli.common import run_command
+
+def signal_group_and_sleep():
+    os.killpg(0, signal.SIGTERM)
+    time.sleep(60)
+
+def load_data():
+    with ProcessPoolExecutor(1, multiprocessing.get_context(sys.argv[1])) as executor:
+        executor.submit(signal_group_and_sleep).result()
+
+if __name__ == "__main__":
+    try:
+        run_command(asyncio.to_thread(load_data))
+    except click.exceptions.Exit as error:
+        sys.exit(error.exit_code)
+"""
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_stopped_command_does_not_wait_for_an_executor(tmp_path, start_method):
+    (path := tmp_path / "program.py").write_text(LOADING_PROGRAM)
+    command = [sys.executable, path, start_method]
+    result = subprocess.run(command, timeout=TIMEOUT_S, start_new_session=True)
+    assert result.returncode == 128 + signal.SIGTERM
