@@ -14,3 +14,6 @@ With a deadline of 30 s, the turn was accepted. That setting was not measured wi
 **Cost.** With any task, one more reload follows such a turn.
 
 **Test.** `test_restart_in_a_turn_decodes_as_many_photos_as_it_needs` in `tests/contributor/test_unfinished_files.py`.
+
+**Still open.** A restart scans every new file and decodes one part of them, even if the index has enough unused photos.
+`test_restart_in_a_turn_spends_no_time_on_unneeded_photos` in the same file shows the decoding, and is expected to fail.

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -204,3 +205,16 @@ async def test_changes_do_not_extend_the_retries_in_a_turn(create_worker, monkey
     with pytest.raises(TaskError, match="as UTF-8 text"):
         await asyncio.wait_for(load, TIMEOUT_S / 3)
     assert next(scan_counter) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F969: a restart decodes new photos")
+async def test_restart_in_a_turn_spends_no_time_on_unneeded_photos(create_worker, monkeypatch):
+    worker, paths = create_worker("masked-photos")
+    await worker.load_trainer()  # The index now has enough unused photos for a turn.
+    for seed in range(4, 12):
+        write_file(paths[0].parent, "masked-photos", seed)
+    create_thumbnail = Mock(wraps=photo_index.create_thumbnail)
+    monkeypatch.setattr(photo_index, "create_thumbnail", create_thumbnail)
+    monkeypatch.setattr(type(worker), "has_turn", True)
+    await type(worker)(worker.client, worker.device, worker.options).load_trainer()
+    assert create_thumbnail.call_count == 0
