@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from mirelay.contributor.appends import AppendTracker, compute_file_stamp
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.photos.scanning import scan_directory
@@ -46,8 +47,13 @@ class ChangeTracker:
             self._stamps = stamps
 
 
-def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
-    """Return a hash for each file that the task may read. It changes with its path or content."""
+def read_data_stamps(
+    task: TaskSpecification, data_path: Path, appends: AppendTracker | None = None
+) -> frozenset[int]:
+    """Return a hash for each file that the task may read. It changes with its path or content.
+
+    `appends` provides those of a custom task's files in linked directories outside `data_path`.
+    """
     if data_path.is_dir():
         if has_example_stamps(task):
             class_names = msgspec.json.decode(task.options_json).get("class_names", ())
@@ -56,11 +62,17 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
             if task.name == TEXT_TASK_NAME:
                 files = [item for item in files if _has_text_suffix(item.path)]
             return frozenset(map(hash, files))
-        stamps = set[int]()
+        stamps, linked_paths, root = set[int](), list[Path](), os.path.realpath(data_path)
         for parent, identity, names in _walk_directories(data_path):
-            stamps |= _read_stamps(Path(parent, name) for name in names)
+            paths = (Path(parent, name) for name in names)
+            if appends is None or Path(os.path.realpath(parent)).is_relative_to(root):
+                stamps |= _read_stamps(paths)
+            else:
+                linked_paths += paths
             if Path(parent).is_symlink():  # Its files may have their stamps under another path.
                 stamps.add(hash((parent, identity, os.path.realpath(parent))))
+        if appends is not None:
+            stamps |= appends.read_stamps(linked_paths)
         return frozenset(stamps)
     return _read_stamps([data_path])
 
@@ -70,6 +82,17 @@ def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset
     if has_example_stamps(task):
         return frozenset()
     return _read_stamps(Path(parent) for parent, _, _ in _walk_directories(data_path))
+
+
+def find_newest_file(data_path: Path) -> Path:
+    """Return the file of a custom task that changed last, or `data_path` if it contains none."""
+    newest = 0, data_path
+    for parent, _, names in _walk_directories(data_path):
+        for name in names:
+            with contextlib.suppress(OSError):
+                status = (path := Path(parent, name)).stat()
+                newest = max(newest, (status.st_ctime_ns, path))
+    return newest[1]
 
 
 def _walk_directories(root: Path) -> Iterator[tuple[str, tuple[int, int], list[str]]]:
@@ -102,8 +125,7 @@ def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:
     stamps = set()
     for path in paths:
         with contextlib.suppress(OSError):
-            status = path.stat()
-            stamps.add(hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
+            stamps.add(compute_file_stamp(path, path.stat()))
     return frozenset(stamps)
 
 

@@ -17,7 +17,12 @@ import numpy as np
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.data_retries import retry_data_load
-from mirelay.contributor.data_stamps import ChangeTracker, read_data_stamps
+from mirelay.contributor.data_stamps import (
+    ChangeTracker,
+    find_newest_file,
+    has_example_stamps,
+    read_data_stamps,
+)
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
@@ -66,6 +71,7 @@ class Worker:
         self._has_failed_reload = False  # The trainer then has its complete previous dataset.
         self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
         self._changes = ChangeTracker()
+        self._reported_path: Path | None = None  # By `_report_changing_file`.
         self._reload_ms = 0.0  # The duration of the last reload.
         self._dataset_lock = asyncio.Lock()
         self._copied_ids = b""  # Of the dataset's copies of used examples.
@@ -167,7 +173,18 @@ class Worker:
             self._reload_ms = 1000 * (time.monotonic() - start_time)
             if not ignores_new_files:  # A file that keeps changing shows before a deposit.
                 await self._scan_data()
+                await self._report_changing_file()
         self.set_dataset_outdated(False)
+
+    async def _report_changing_file(self) -> None:
+        """A custom task's scan includes files that the user may not regard as data."""
+        if not self._changes.has_recurring_changes or self.has_turn:
+            return
+        if not has_example_stamps((await self.client.get_genesis()).task):
+            path = await asyncio.to_thread(find_newest_file, self.options.data_path)
+            if path != self._reported_path:
+                self._reported_path = path
+                _logger.warning("DATA was loaded again. Its most recently changed file is %s", path)
 
     async def _select_loaded_examples(self) -> None:
         """A turn decodes renamed or new photos in parts, until it has enough unused ones."""

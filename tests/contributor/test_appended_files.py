@@ -1,0 +1,93 @@
+"""A growing log below a link in `DATA` must neither delay turns nor hide a removal."""
+
+import pytest
+
+from mirelay.tasks.text import dataset as text_dataset
+from tests.contributor import test_changes_during_loading
+
+create_worker = test_changes_during_loading.create_worker
+custom_loader = test_changes_during_loading.custom_loader
+
+LINE = b"A line.\n"
+
+
+@pytest.fixture
+def linked_path(custom_loader, tmp_path):
+    """A file below a link to a directory, which the loader does not read."""
+    (tmp_path / "project").mkdir()
+    (tmp_path / "data/project").symlink_to(tmp_path / "project")
+    (path := tmp_path / "data/project/server.log").write_bytes(LINE)
+    return path
+
+
+def append_bytes(path, content=LINE):
+    with path.open("ab") as file:
+        file.write(content)
+
+
+async def test_growing_log_causes_one_reload_and_none_in_a_turn(custom_loader, linked_path):
+    await (worker := custom_loader.worker).load_trainer()
+    load_counts = []
+    for ignores_new_files in (True, False, False, False, True):
+        append_bytes(linked_path)
+        await worker.refresh_dataset(ignores_new_files=ignores_new_files)
+        load_counts.append(custom_loader.load_count)
+    assert (load_counts, worker.expected_reload_ms) == ([1, 2, 2, 2, 2], 0)
+
+
+@pytest.mark.parametrize("change", ["removal", "truncation", "longer_content", "binary_record"])
+async def test_other_change_of_a_growing_file_reloads_in_a_turn(custom_loader, linked_path, change):
+    await (worker := custom_loader.worker).load_trainer()
+    append_bytes(linked_path)
+    await worker.refresh_dataset()
+    load_count = custom_loader.load_count
+    if change == "removal":
+        linked_path.unlink()
+    elif change == "binary_record":  # A database's write-ahead log appends its deletions.
+        append_bytes(linked_path, bytes(8))
+    else:
+        linked_path.write_bytes(LINE if change == "truncation" else LINE.upper() + 2 * LINE)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert custom_loader.load_count == load_count + 1
+
+
+async def test_appended_examples_below_a_link_are_loaded(custom_loader, linked_path, monkeypatch):
+    def load_linked_text(path, sequence_length):
+        return text_dataset.load_text(text_path.parent.resolve(), sequence_length)
+
+    text_path = linked_path.rename(linked_path.with_suffix(".txt"))
+    text_path.write_bytes(custom_loader.paths[0].read_bytes())
+    monkeypatch.setattr("mirelay.tasks.text.task.load_text", load_linked_text)
+    await (worker := custom_loader.worker).load_trainer()
+    for path in custom_loader.paths[1:]:
+        example_count = len(worker.trainer.indices)
+        append_bytes(text_path, path.read_bytes())
+        await worker.refresh_dataset()
+        assert len(worker.trainer.indices) > example_count
+
+
+async def test_append_counts_as_a_change_beyond_the_read_limit(
+    custom_loader, linked_path, monkeypatch
+):
+    monkeypatch.setattr("mirelay.contributor.appends._MAX_SCAN_BYTES", len(LINE))
+    await (worker := custom_loader.worker).load_trainer()
+    append_bytes(linked_path)
+    await worker.refresh_dataset(ignores_new_files=True)
+    assert custom_loader.load_count == 2
+
+
+async def test_file_that_keeps_changing_is_named(custom_loader, linked_path, caplog):
+    await (worker := custom_loader.worker).load_trainer()
+    for byte_count in (1, 2, 3):
+        linked_path.write_bytes(bytes(byte_count))
+        await worker.refresh_dataset()
+    assert caplog.text.count(str(linked_path)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F981: unread files count as data")
+async def test_rewritten_unread_file_does_not_delay_turns(custom_loader, linked_path):
+    await (worker := custom_loader.worker).load_trainer()
+    for byte_count in (1, 2, 3):
+        linked_path.write_bytes(bytes(byte_count))
+        await worker.refresh_dataset()
+    assert worker.expected_reload_ms == 0
