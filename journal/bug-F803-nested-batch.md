@@ -8,7 +8,8 @@
 
 **Fix.** It hashes the parts of a nested tensor, and the indices and values of a sparse one. Quantized tensors had the same crash, and are dequantized.
 An independent, model-run test then crashed it with a `MaskedTensor` and with `complex32`. It now hashes the inner tensors of any wrapper subclass, and widens that type.
+Another test found that only the keys of a nested `UserDict` were hashed, so `rotate-secret` accepted the training data. Any mapping and `UserList` is now expanded.
 
 **Cost.** None for a released format: the hashes of dense tensors are unchanged.
 
-**Test.** `test_sparse_examples_are_recognized` in `tests/operator/test_used_examples.py`. Six of its nine cases fail without the fix.
+**Test.** `test_sparse_examples_are_recognized` in `tests/operator/test_used_examples.py`. Eight of its eleven cases fail without the fix.

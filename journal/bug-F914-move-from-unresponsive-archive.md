@@ -4,7 +4,7 @@
 
 **How it showed.** The old archive accepted connections and never answered. `mirror archive NEW --accept-data-loss` processed 6 of 127 files in 300 s.
 
-**Cause.** The command and then the replicas request each file, and each waits for its own timeouts. Since [F913](bug-F913-outage-during-archive-move.md), that is about 2 minutes for each file.
+**Cause.** The command and then the replicas request each file, and each waits for its own timeouts. Since [F913](bug-F913-outage-during-archive-move.md), that is about 3 minutes for each file.
 
 **Failed attempt.** The command probed the remaining files 64 at a time, and asked the replicas for only their own copies of the unanswered ones.
 The move of 127 files took 283 s, but it omitted intact files ([F942](bug-F942-concurrent-probes-omit-intact-files.md)), so it was undone.

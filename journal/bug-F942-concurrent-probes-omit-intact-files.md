@@ -21,7 +21,9 @@ On three replica processes, with nginx:
 | 3 | 2 | 0 | 371 s |
 | 2, with `proxy_ignore_client_abort` | 4 | 0 | 216 s |
 
-**Cost.** About 2 minutes for each file that the archive never answers.
+A later independent, model-run test lost a file to a second short outage during that single retry. Such a file now gets two retries, 60 s apart (`tests/operator/test_lost_file_retries.py`).
+
+**Cost.** Each file that the archive never answers took about 2 minutes in the runs above. The second retry makes that about 3, which is computed, not measured.
 
 **Limit,** by reading. A server that stays blocked for over 60 s after an abandoned request has an outage that [counts as a loss](bug-F913-outage-during-archive-move.md).
 So can a shorter blockage, if the server queues the next requests until their timeouts.

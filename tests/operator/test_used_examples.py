@@ -1,5 +1,7 @@
 """Examples that are equal by chance do not count as reused."""
 
+from collections import UserDict, UserList
+
 import numpy as np
 import pytest
 import torch
@@ -143,8 +145,22 @@ def create_wide_tensor(values):
         lambda values: values.float().to_mkldnn(),
         lambda values: torch.masked.masked_tensor(values, values >= 0),
         lambda values: values.to(torch.complex32),
+        lambda values: UserDict(values=values),
+        lambda values: UserList([values, values.repeat(2)]),
     ],
-    ids=["coo", "wide", "csr", "jagged", "nested", "quantized", "mkldnn", "masked", "complex32"],
+    ids=[
+        "coo",
+        "wide",
+        "csr",
+        "jagged",
+        "nested",
+        "quantized",
+        "mkldnn",
+        "masked",
+        "complex32",
+        "mapping",
+        "sequence",
+    ],
 )
 def test_sparse_examples_are_recognized(tmp_path, convert_values):
     class SparseDataset(IntegerDataset):

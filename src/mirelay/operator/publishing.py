@@ -63,9 +63,10 @@ class Publisher:
 
         If a server fails in it, that pass must start `_OUTAGE_TIMEOUT_S` after the last recovery
         or new slow key. A request for a slow key can occupy the server's connections after its
-        timeout, so only that pass has them, and after the other keys.
+        timeout, so only that pass has them, and after the other keys. They get two such passes,
+        because one can coincide with another brief outage.
         """
-        deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
+        deadline, has_retried_slow_keys = time.monotonic() + _OUTAGE_TIMEOUT_S, False
         while keys := self.lost_keys:
             await asyncio.sleep(_LOST_FILE_RETRY_DELAY_S)
             is_overdue = time.monotonic() > deadline
@@ -78,6 +79,8 @@ class Publisher:
             causes = list(filter(None, (*self._reader.failures.values(), self._replica_failure)))
             if len(self.lost_keys) < len(keys) or self._slow_keys.intersection(keys) != slow_keys:
                 deadline = time.monotonic() + _OUTAGE_TIMEOUT_S
+            elif is_overdue and slow_keys and not has_retried_slow_keys:
+                deadline, has_retried_slow_keys = time.monotonic() + _OUTAGE_TIMEOUT_S, True
             elif is_overdue or not (causes or slow_keys):
                 return
             elif causes:

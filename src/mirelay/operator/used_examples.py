@@ -2,7 +2,8 @@
 
 import glob
 import io
-from collections.abc import Iterator
+from collections import UserList
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 from zipfile import BadZipFile
@@ -194,7 +195,11 @@ def _iterate_arrays(value: object) -> Iterator[NDArray[np.generic]]:
     from torch.utils._pytree import tree_leaves
 
     for leaf in tree_leaves(value):
-        if not isinstance(leaf, torch.Tensor):
+        if isinstance(leaf, Mapping):  # Such as the `BatchEncoding` of a tokenizer.
+            yield from _iterate_arrays(dict(leaf))
+        elif isinstance(leaf, UserList):
+            yield from _iterate_arrays(list(leaf))
+        elif not isinstance(leaf, torch.Tensor):
             yield np.asarray(leaf)
         elif leaf.is_nested:
             yield from _iterate_arrays(leaf.unbind())
