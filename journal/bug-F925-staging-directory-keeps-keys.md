@@ -16,3 +16,10 @@
 
 **Test.** `tests/operator/test_output_paths.py::test_repetition_deletes_the_staging_directory_of_a_killed_command`.
 `tests/end_to_end/test_staged_keys.py` is expected to fail for another output path.
+
+## The secret dataset
+
+An independent, model-run test of this fix found that a killed `replace validator` also left the secret dataset in `operator/tmp*/`, and no repetition deleted it.
+`replace validator`, `rotate-secret` and `recalibrate` now use `operator/.mirelay-temporary-*`, and hold a lock in it. Each first deletes those whose lock is free.
+An earlier release's `tmp*` stays, because that name can be a user's. Files in the system's temporary directory are left to the system.
+`tests/operator/test_rotation.py::test_repetition_deletes_the_secret_copy_of_a_killed_command` shows it. Three kills on real processes left no copy.

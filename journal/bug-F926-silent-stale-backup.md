@@ -19,3 +19,10 @@ A follower that lags without knowing it gets none. `network status` shows both.
 **Cost.** One request, with a timeout of 5 s. The Python function `create_backup` is unchanged.
 
 **Test.** `tests/end_to_end/test_stale_backups.py`.
+
+## A moved replica
+
+An independent, model-run test of this fix copied a replica's directory and started the copy on the same port. With the old configuration, `backup create`
+asked the new process, wrote 7 of 58 entries and exited with 0. It now exits with 1 if the backup ends before the `applied_index` that it fetched first.
+A replica can apply an entry before its own disk has it, so the command first waits 5 s and copies again. A disk that stalls for longer causes the same error.
+After a second copy, `copied_blob_count` counts only that one. The test is `test_backup_of_a_moved_replica_exits_with_1`.

@@ -68,3 +68,25 @@ async def test_backup_of_a_stopped_or_recovering_replica_warns(start_network, tm
     )
     exit_code, error_text = await run_backup(config_path, tmp_path / "recovering")
     assert exit_code == 0 and "is recovering" in error_text
+
+
+async def test_backup_of_a_moved_replica_exits_with_1(start_network, tmp_path):
+    network = await start_network(3)
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, 2)
+
+    async def wait_until_applied(index):
+        (replica,) = await wait_until(
+            lambda: fetch_replica_health(network.client, [2]),
+            lambda replicas: not replicas[0].problem and replicas[0].status.applied_index >= index,
+        )
+        return replica.status.applied_index
+
+    await wait_until_applied(2)
+    network.cluster.kill_node(Role.REPLICA, 2)
+    shutil.copytree(config_path.parent, tmp_path / "old")
+    await run_backup(tmp_path / "old/config.toml", tmp_path / "stale")
+    network.cluster.start_node(Role.REPLICA, 2)
+    await network.operator.set_paused(True)  # Appends an entry.
+    await wait_until_applied(verify_backup(tmp_path / "stale").last_index + 1)
+    exit_code, error_text = await run_backup(tmp_path / "old/config.toml", tmp_path / "stale")
+    assert exit_code == 1 and "another data directory" in error_text

@@ -1,4 +1,4 @@
-"""Payouts continue from the paid files after a repeated recovery (F905, F909, F921)."""
+"""Payouts continue from the paid files after a repeated recovery (F905, F909, F921, F927)."""
 
 import contextlib
 import random
@@ -295,3 +295,33 @@ async def test_output_with_extra_rows_of_a_recorded_batch_is_to_be_kept(tmp_path
     machine, paths = await recover_twice(tmp_path, [[(40, ALICE), (5, BOB)]])
     with pytest.raises(PayoutError, match=r"holds a batch 1 .* Keep that file if it was paid"):
         await export_payouts(machine, number, paid_paths=paths[: number - 1], output_path=paths[0])
+
+
+@pytest.mark.parametrize("is_correction_stored", [False, True])
+@pytest.mark.parametrize("is_second_batch_lost", [False, True])
+@pytest.mark.parametrize("paid_amount", [40, 120, 150])
+async def test_refusal_advises_no_payment_of_a_batch_that_ignores_the_paid_file(
+    tmp_path, paid_amount, is_second_batch_lost, is_correction_stored
+):
+    machine = MockMachine(driver := LedgerDriver.create_funded(), tmp_path / "operator")
+    withdraw_credits(driver, 100, ALICE)
+    (row,) = (await export_payouts(machine, 1)).payments
+    withdraw_credits(driver, 50, ALICE)
+    entry_count = len(driver.entries)
+    await export_payouts(machine, 2)
+    restore_ledger(driver, entry_count if is_second_batch_lost else len(driver.entries))
+    await export_payouts(machine, 2)
+    path = machine.directory / "payouts/payouts-1.paid.csv" if is_correction_stored else None
+    paid_paths = [] if path else [path := tmp_path / "other-history.csv"]
+    path.write_bytes(encode_payments(1, [replace(row, amount=paid_amount)]))
+
+    with pytest.raises(PayoutError, match="Pay no further file of batches 1 to 2") as refusal:
+        await export_payouts(machine, 2, paid_paths=paid_paths, paid_total=paid_amount)
+    assert "export batches 1 to 2 to other paths" in str(refusal.value)
+    assert ("export batch 3" in str(refusal.value)) is is_second_batch_lost
+
+    path.unlink()
+    paths = write_paid_files(tmp_path, [await export_payouts(machine, item) for item in (1, 2)])
+    withdraw_credits(driver, 7, ALICE)
+    export = await export_payouts(machine, 3, is_confirmed_unpaid=True, paid_paths=paths)
+    check_paid_once(driver, load_paid_rows(paths) + export.payments)

@@ -6,12 +6,15 @@ import msgspec
 import numpy as np
 import pytest
 
+from mirelay.operator import rotation as rotation_module
+from mirelay.operator import secret_check
 from mirelay.operator.administration import Operator
 from mirelay.operator.initialization import initialize_network
 from mirelay.operator.layout import NetworkLayout
 from mirelay.operator.replacement import replace_validator
 from mirelay.operator.rotation import rotate_secret_data
 from mirelay.protocol.config_files import ConfigError
+from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.registry import load_task
 from mirelay.validator.secret_data import load_secret_data
 from tests.contributor import network as networks
@@ -157,3 +160,36 @@ async def test_replacement_requires_the_committed_dataset(network, tmp_path):
     with pytest.raises(ConfigError, match="but the ledger commits to"):
         await replace_validator(*arguments, tmp_path / "secret.npy")
     assert (await replace_validator(*arguments, tmp_path / "new.npy")).generation == 1
+
+
+@pytest.mark.parametrize("command", ["replace", "rotate"])
+async def test_repetition_deletes_the_secret_copy_of_a_killed_command(
+    network, tmp_path, monkeypatch, command
+):
+    directory, stage_secret_file = network.operator.directory, secret_check.stage_secret_file
+
+    async def run_command():
+        if command == "rotate":
+            return await rotate_rows(network, create_rows(1024, seed=3))
+        return await replace_validator(
+            network.operator, 0, tmp_path / "successor", tmp_path / "secret.npy"
+        )
+
+    def save_killed_state(*arguments):
+        stage_secret_file(*arguments)
+        shutil.copytree(directory, tmp_path / "killed")
+        raise InterruptedError
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        for module in (secret_check, rotation_module):
+            patch.setattr(module, "stage_secret_file", save_killed_state)
+        await run_command()
+    shutil.copytree(tmp_path / "killed", directory, dirs_exist_ok=True)
+    assert list(directory.rglob("secret_data.npy"))
+    await run_command()
+    assert not list(directory.rglob("secret_data.npy"))
+
+
+def test_temporary_directory_of_a_running_command_is_kept(tmp_path):
+    with create_temporary_directory(tmp_path) as directory, create_temporary_directory(tmp_path):
+        assert directory.is_dir()

@@ -10,11 +10,10 @@ from mirelay.cli.common import json_option, print_result
 from mirelay.operator.backup import (
     BackupError,
     BackupSummary,
-    create_backup,
     restore_backup,
     verify_backup,
 )
-from mirelay.operator.backup_source import find_source_problem
+from mirelay.operator.backup_source import create_checked_backup
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 
@@ -38,8 +37,7 @@ def backup() -> None:
 def create_replica_backup(config: Path, directory: Path, as_json: bool) -> None:
     """Back up the replica CONFIG, which may be running. An existing DIRECTORY is updated."""
     replica_config = load_config(config, ReplicaConfig)
-    problem = find_source_problem(replica_config)  # First, because it can end during the copy.
-    summary = create_backup(replica_config, directory)
+    summary, problem = create_checked_backup(replica_config, directory)
     if problem is not None:
         text = (
             f"Replica {replica_config.index} {problem.description}. {directory} has its "

@@ -69,6 +69,8 @@ class PayoutBook:
         self._unpaid: dict[str, deque[tuple[int, Withdrawal]]] = defaultdict(deque)
         self.corrections: dict[int, list[Payment]] = {}  # By ascending batch number.
         self.replaced_payments: dict[int, list[Payment]] = {}  # The ledger's rows of those batches.
+        # Batches after a correction whose ids do not continue the corrected totals.
+        self.discontinuous_numbers: set[int] = set()
         self._covered_numbers: set[int] = set()  # The `corrections` in a ledger's batch hash.
 
     def list_due_payments(self, withdrawal_count: int) -> list[Payment]:
@@ -227,13 +229,14 @@ class _Exporter:
             if not self._get_correction_path(item).exists()
         }
         if number <= len(batches):
-            self._defer_corrections(list(new_corrections), len(batches) + 1)
+            self._defer_corrections(book, batches, number, list(new_corrections))
             self._save_corrections(book)
             return PayoutExport(number, False, payments)
 
         required_numbers = range(_find_last_new_number(batches), number)
         self._refuse_corrections(
-            [item for item in uncovered_numbers if not is_held or item not in required_numbers]
+            [item for item in uncovered_numbers if not is_held or item not in required_numbers],
+            len(batches),
         )
         lost_batches = self._load_lost_batches(book, len(batches) + 1, number)
         self._require_paid_total(lost_batches, new_corrections, book)
@@ -291,32 +294,59 @@ class _Exporter:
                 self._require_next_batch(book, number, paid_payments, path)
                 book.replaced_payments[number] = payments
                 book.corrections[number] = payments = paid_payments
+        if book.corrections and not book.is_next_batch(payments):
+            book.discontinuous_numbers.add(number)
         book.record_payments(payments)
         return payments
 
-    def _defer_corrections(self, numbers: list[int], next_number: int) -> None:
-        """Batch `next_number`, or a recorded batch that was not read, may pay the difference."""
-        for number in numbers:
+    def _defer_corrections(
+        self, book: PayoutBook, batches: list[PayoutBatch], number: int, new_numbers: list[int]
+    ) -> None:
+        """Refuse to repeat batch `number` if a correction is new, or contradicts its rows."""
+        if not new_numbers and number not in book.discontinuous_numbers:
+            return
+        for batch in batches[number:]:  # It can cover a correction, or ignore it.
+            self._add_paid_batch(book, batch.number, self._recover_payments(book, batch))
+        uncovered_numbers, last_number = book.list_uncovered_corrections(), len(batches)
+        self._refuse_corrections(
+            [item for item in uncovered_numbers if item < _find_last_new_number(batches)],
+            last_number,
+        )
+        is_discontinuous = any(
+            item > min(uncovered_numbers, default=last_number)
+            for item in book.discontinuous_numbers
+        )
+        for item in uncovered_numbers if is_discontinuous else new_numbers:
+            text = f"{self._get_paid_path(item)} differs from the ledger's batch {item}."
+            next_step = (
+                f"export batch {last_number + 1} with"
+                f"{_format_paid_options(range(item, last_number + 1))}, where FILE_N is your "
+                "payment system's copy of batch N."
+            )
+            if is_discontinuous:
+                raise PayoutError(
+                    f"{text} {_format_payment_stop(item, last_number)} If a file of each of those "
+                    f"numbers was paid, settle nothing by hand, and {next_step} Otherwise "
+                    + _format_manual_settlement(item, last_number)
+                )
             raise PayoutError(
-                f"{self._paid_paths[number]} differs from the ledger's batch {number}. Settle "
-                f"nothing by hand. Once batch {next_number - 1} is paid, export batch "
-                f"{next_number} with{_format_paid_options(range(number, next_number))}, where "
-                "FILE_N is your payment system's copy of batch N. To repeat a recorded batch, "
-                "omit --paid-file."
+                f"{text} Settle nothing by hand. Once batch {last_number} is paid, {next_step} "
+                "To repeat a recorded batch, omit --paid-file."
             )
 
-    def _refuse_corrections(self, numbers: list[int]) -> None:
+    def _refuse_corrections(self, numbers: list[int], last_number: int) -> None:
         """An export that did not know a correction may have repeated its payments already."""
         for number in numbers:
-            path = self._paid_paths.get(number, self._get_correction_path(number))
             raise PayoutError(
-                f"{path} differs from the ledger's batch {number}, but payouts are not held, or a "
-                "later batch was exported without that file. If the ledger was rolled back, run "
-                "`mirelay network accept-restore`. If the refusal remains, move that file away, "
-                f"export batch {number} to another path, and settle each account's difference in "
-                "your payment system, under new idempotency keys. From then on, pass that export "
-                f"as the --paid-file of batch {number}, or the difference is paid again."
+                f"{self._get_paid_path(number)} differs from the ledger's batch {number}, but "
+                "payouts are not held, or a later batch was exported without that file. "
+                f"{_format_payment_stop(number, last_number)} If the ledger was rolled back, run "
+                "`mirelay network accept-restore`. If the refusal remains, "
+                + _format_manual_settlement(number, last_number)
             )
+
+    def _get_paid_path(self, number: int) -> Path:
+        return self._paid_paths.get(number, self._get_correction_path(number))
 
     def _save_corrections(self, book: PayoutBook) -> None:
         for number, payments in book.corrections.items():
@@ -634,6 +664,29 @@ def _find_last_new_number(batches: list[PayoutBatch]) -> int:
 
 def _format_paid_options(numbers: range) -> str:
     return "".join(f" --paid-file FILE_{number}" for number in numbers)
+
+
+def _format_batch_range(first_number: int, last_number: int) -> str:
+    if first_number == last_number:
+        return f"batch {first_number}"
+    return f"batches {first_number} to {last_number}"
+
+
+def _format_payment_stop(first_number: int, last_number: int) -> str:
+    batches = _format_batch_range(first_number, last_number)
+    return f"Pay no further file of {batches}, because it can repeat paid credits."
+
+
+def _format_manual_settlement(first_number: int, last_number: int) -> str:
+    """Cover every later batch: an unpaid one can repeat credits of the paid file too."""
+    batches = _format_batch_range(first_number, last_number)
+    return (
+        f"move the differing file away, and export {batches} to other paths, without paying them. "
+        "Then settle each account's difference between the sum of those exports and all that your "
+        f"payment system has paid for {batches}, including earlier settlements, under new "
+        "idempotency keys. From then on, treat those exports as paid and pass them as --paid-file, "
+        "or the difference is paid again."
+    )
 
 
 def _sum_by_account(payments: Iterable[Payment]) -> Counter[str]:

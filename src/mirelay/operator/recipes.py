@@ -1,6 +1,5 @@
 """Changes the recipe and the calibration of a running network."""
 
-import tempfile
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
@@ -22,6 +21,7 @@ from mirelay.operator.threads import run_cancellable_thread
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.config_files import ConfigError, check_keys
 from mirelay.protocol.network import RecipeRecord
+from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings, decode_recipe, encode_recipe
 from mirelay.tasks.task import Task
@@ -94,8 +94,10 @@ async def recalibrate_network(
         status, fields = previous.status, _collect_fixed_settings(previous, values)
         task = await _load_task(operator, client)
         training_examples = await run_cancellable_thread(task.load_dataset, training_data)
-        with tempfile.TemporaryDirectory(dir=operator.directory) as name:
-            head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
+        with create_temporary_directory(operator.directory) as temporary_directory:
+            head = await WeightsSynchronizer(client, temporary_directory).get_weights(
+                status.version
+            )
     parameters, runner = status.parameters, ModelRunner(task)
     secret_examples, _ = load_secret_file(runner, head, secret_data, status.secret_data_hash)
     require_disjoint_datasets(training_examples, secret_examples)

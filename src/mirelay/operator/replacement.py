@@ -6,7 +6,6 @@ ledger that cannot commit until the successor runs (journal/bug-F76-interrupted-
 """
 
 import asyncio
-import tempfile
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
@@ -40,7 +39,7 @@ from mirelay.protocol.network import Member, Role
 from mirelay.protocol.node_config import Peer
 from mirelay.protocol.signing import SigningKey
 from mirelay.protocol.types import Hash, Message
-from mirelay.storage.directories import stage_directory
+from mirelay.storage.directories import create_temporary_directory, stage_directory
 from mirelay.storage.files import fsync_directory, lock_directory, write_file_atomically
 from mirelay.storage.keys import load_key
 
@@ -127,8 +126,8 @@ async def replace_validator(
         operator, Role.VALIDATOR, index, output_directory, {}
     ) as replacement:
         plan = replacement.unfinished_plan or replacement.create_plan(None)
-        with tempfile.TemporaryDirectory(dir=operator.directory) as name:
-            secret_data = await replacement.pack_secret_data(secret_data, Path(name))
+        with create_temporary_directory(operator.directory) as temporary_directory:
+            secret_data = await replacement.pack_secret_data(secret_data, temporary_directory)
             return await replacement.execute_plan(
                 plan,
                 output_directory,

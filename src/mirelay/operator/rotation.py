@@ -1,7 +1,6 @@
 """Replaces the secret dataset of a running network. Requires torch."""
 
 import glob
-import tempfile
 from pathlib import Path
 
 from mirelay.client.synchronizer import WeightsSynchronizer
@@ -16,6 +15,7 @@ from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import Message
+from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
@@ -37,18 +37,23 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
         for config_path in _list_validator_configs(directory)
     ]
     used = UsedExamples(operator.directory)
-    with tempfile.TemporaryDirectory(dir=operator.directory) as name:
-        public_path = Path(name, "public-data")
+    with create_temporary_directory(operator.directory) as temporary_directory:
+        public_path = temporary_directory / "public-data"
         async with operator.connect() as client:
             specification, status = (await client.get_genesis()).task, await client.get_status()
-            head = await WeightsSynchronizer(client, Path(name)).get_weights(status.version)
+            head = await WeightsSynchronizer(client, temporary_directory).get_weights(
+                status.version
+            )
             if specification.public_data is not None:
                 await download_blob(client, specification.public_data, public_path)
         used.confirm_record(status.secret_data_hash)
 
         def distribute_dataset() -> Rotation:
             task = load_pinned_task(specification, operator.find_task_file())
-            runner, source = ModelRunner(task), stage_secret_file(task, secret_data, Path(name))
+            runner, source = (
+                ModelRunner(task),
+                stage_secret_file(task, secret_data, temporary_directory),
+            )
             names = configured_paths or [Path(SECRET_DATA_NAME + source.suffix)]
             secret_data_hash = ""
             for suffix in sorted({path.suffix for path in names}):  # A task may depend on it.

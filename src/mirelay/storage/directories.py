@@ -5,15 +5,22 @@ import secrets
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from mirelay.storage.files import create_directory, fsync_directory
+from mirelay.storage.files import (
+    create_directory,
+    fsync_directory,
+    lock_directory,
+    lock_directory_for_reading,
+    lock_files,
+)
 
 PRIVATE_DIRECTORY_MODE = 0o700
 NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
 _STAGING_PREFIX = ".mirelay-staging-"  # A killed command leaves such a directory.
+_TEMPORARY_PREFIX = ".mirelay-temporary-"
 
 
 def require_empty_directory(output_directory: Path) -> None:
@@ -59,6 +66,24 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
                 path.rename(target / path.name)
                 fsync_directory(target)
     fsync_directory(parent)
+
+
+@contextmanager
+def create_temporary_directory(parent: Path) -> Iterator[Path]:
+    """Yield a private directory in `parent`, after deleting those of killed processes."""
+    with ExitStack() as stack:
+        with lock_files(parent):  # No other process sees the new directory before it is locked.
+            for path in list(parent.glob(f"{_TEMPORARY_PREFIX}*")):
+                with suppress(OSError):  # Includes `DirectoryLockedError`.
+                    with lock_directory_for_reading(path):
+                        pass  # Its owner has released the lock.
+                    shutil.rmtree(path, ignore_errors=True)
+            name = stack.enter_context(
+                tempfile.TemporaryDirectory(prefix=_TEMPORARY_PREFIX, dir=parent)
+            )
+            stack.enter_context(lock_directory(Path(name)))
+        (directory := Path(name, "files")).mkdir()
+        yield directory
 
 
 def _remove_staging_directories(own_directory: Path, prefix: str) -> None:
