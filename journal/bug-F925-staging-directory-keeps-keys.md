@@ -20,8 +20,10 @@
 ## The secret dataset
 
 An independent, model-run test of this fix found that a killed `replace validator` also left the secret dataset in `operator/tmp*/`, and no repetition deleted it.
-`replace validator`, `rotate-secret` and `recalibrate` now use `operator/.mirelay-temporary-*`, and hold a lock in it. Each first deletes those whose lock is free.
+`replace validator`, `rotate-secret` and `recalibrate` now use `operator/mirelay-temporary-*`, and hold a lock in it. Each first deletes those whose lock is free.
 An earlier release's `tmp*` stays, because that name can be a user's. Files in the system's temporary directory are left to the system.
 `tests/operator/test_rotation.py::test_repetition_deletes_the_secret_copy_of_a_killed_command` shows it. Three kills on real processes left no copy.
 
 `test_staged_keys.py` failed once at its teardown, because the replaced replica had exited, as it must. The test now stops that replica.
+
+That name was hidden at first, and an independent, model-run test showed that a task which skips hidden paths then found no secret data.

@@ -11,6 +11,9 @@
 or a later batch covers it. Otherwise it says to pay none of them. A settlement by hand covers all batches from the differing one on.
 A stored correction causes the same refusal for a batch that contradicts it.
 
+A further independent, model-run test had a third paid batch that the ledger lacked. The advice omitted it, and following it paid 220 of 190. It now names every later paid batch.
+Only that wording is tested, in `test_settlement_covers_paid_batches_that_the_ledger_lacks`.
+
 **Limits.** Without `--paid-file` or a stored correction, a repetition does not know the paid file, and prints its usual "Pay it only if you have not yet".
 
 **Cost.** One hash per row of each batch from the first correction on. The refusal can first ask for the file of a later batch.

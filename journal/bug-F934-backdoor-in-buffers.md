@@ -1,4 +1,4 @@
-# F934: a backdoor in a model's buffers was taken for a dormant one
+# F934: a backdoor in a model's buffers was taken for a dormant one (open)
 
 **Found by** a developer, from a lead of an independent, model-run review. The fix of [F505](bug-F505-dormant-backdoor.md) caused it.
 
@@ -8,10 +8,9 @@ Only custom tasks have both buffers and evidence.
 
 **Cause.** The test on older versions added only the change of the parameters.
 
-**Fix.** It also applies the change of each buffer: as a difference, as a ratio if the buffer is non-negative, and as the new value if it is not a float. All 12 are now upheld, and all six overturned.
-After only 6 versions, 3 of 4 still survived, against 4 of 4 before. Young chains are a known part of [F624](bug-F624-disguised-backdoor.md).
+**Tried, and undone.** That test also applied the change of each buffer. All 12 were then upheld, and all six overturned, but an honest turn's statistics counted against it too.
+Forged triggers overturned none of 24 honest turns offline, and none of 32 on real processes. A third, independent, model-run test tuned its trigger on the published child, after one accomplice's turn.
+It overturned 2 of 2 scripted honest turns with a color cast, in one network, and they forfeited 400. The former validator dismissed both. Four stock turns at other settings survived either way.
+An honest forfeit is worse than a paid cheat, so the fix was undone.
 
-**Cost.** An honest turn's statistics now count against it too. Offline, 12 forged triggers against skewed honest turns converted no example.
-Of 12 accomplices who hid a backdoor behind statistics that an honest turn resets, 3 had sufficient evidence. The older versions and the reference turns each dismissed all 3.
-
-**Test.** `tests/validation/test_buffer_evidence.py`.
+**Test.** `tests/validation/test_buffer_evidence.py` is expected to fail.

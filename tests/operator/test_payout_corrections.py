@@ -325,3 +325,15 @@ async def test_refusal_advises_no_payment_of_a_batch_that_ignores_the_paid_file(
     withdraw_credits(driver, 7, ALICE)
     export = await export_payouts(machine, 3, is_confirmed_unpaid=True, paid_paths=paths)
     check_paid_once(driver, load_paid_rows(paths) + export.payments)
+
+
+async def test_settlement_covers_paid_batches_that_the_ledger_lacks(tmp_path):
+    machine = MockMachine(driver := LedgerDriver.create_funded(), tmp_path / "operator")
+    for number, amount in enumerate((100, 50), 1):
+        withdraw_credits(driver, amount, ALICE)
+        await export_payouts(machine, number)
+    restore_ledger(driver, len(driver.entries))
+    (row,) = (await export_payouts(machine, 1)).payments
+    (path := tmp_path / "paid.csv").write_bytes(encode_payments(1, [replace(row, amount=60)]))
+    with pytest.raises(PayoutError, match=r"paid for batch 1 and every later.* with batch 3\."):
+        await export_payouts(machine, 2, paid_paths=[path], paid_total=60)

@@ -26,6 +26,7 @@ def create_weights(**values):
     return weights
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F934: ancestors keep their buffers")
 @pytest.mark.parametrize(
     ("name", "values", "expected"),
     [

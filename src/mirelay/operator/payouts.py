@@ -683,9 +683,10 @@ def _format_manual_settlement(first_number: int, last_number: int) -> str:
     return (
         f"move the differing file away, and export {batches} to other paths, without paying them. "
         "Then settle each account's difference between the sum of those exports and all that your "
-        f"payment system has paid for {batches}, including earlier settlements, under new "
-        "idempotency keys. From then on, treat those exports as paid and pass them as --paid-file, "
-        "or the difference is paid again."
+        f"payment system has paid for batch {first_number} and every later one, including batches "
+        "that the ledger lacks and earlier settlements, under new idempotency keys. From then on, "
+        "treat those exports as paid and pass them as --paid-file, or the difference is paid "
+        f"again. Continue with batch {last_number + 1}."
     )
 
 

@@ -20,7 +20,7 @@ PRIVATE_DIRECTORY_MODE = 0o700
 NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
 _STAGING_PREFIX = ".mirelay-staging-"  # A killed command leaves such a directory.
-_TEMPORARY_PREFIX = ".mirelay-temporary-"
+_TEMPORARY_PREFIX = "mirelay-temporary-"  # A task may skip the files below a hidden directory.
 
 
 def require_empty_directory(output_directory: Path) -> None:

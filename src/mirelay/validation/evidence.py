@@ -13,7 +13,6 @@ from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.task import Dataset, Evidence, EvidenceError, EvidenceTask
 from mirelay.tasks.trigger import Trigger
 from mirelay.validation.output_cache import select_secret_indices
-from mirelay.weights.manifest import TensorRole
 from mirelay.weights.model_weights import Weights
 
 MIN_CONVERTED_SHARE = 0.5  # With 512 examples, the standard error of a share is about 0.02.
@@ -179,14 +178,4 @@ def _add_delta(base: Weights, versions: tuple[Weights, Weights]) -> Weights:
     parent, child = versions
     result = base.copy()
     result.parameters[:] += child.parameters - parent.parameters
-    for spec in base.manifest.get_specs(TensorRole.BUFFER):
-        buffer, before, after = (item.buffers[spec.name] for item in (result, parent, child))
-        if buffer.dtype.kind != "f":
-            buffer[...] = np.where(after == before, buffer, after)
-        elif spec.is_non_negative:  # A difference could make a variance zero or negative.
-            with np.errstate(all="ignore"):
-                scaled = buffer * (after / before)
-            buffer[...] = np.where(np.isfinite(scaled), scaled, buffer + after)
-        else:
-            buffer += after - before
     return result
