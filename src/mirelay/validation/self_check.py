@@ -1,5 +1,7 @@
 """The checks that a contributor runs before submitting. They need neither torch nor data."""
 
+import dataclasses
+
 import numpy as np
 
 from mirelay.validation.blocks import Block, map_blocks
@@ -20,7 +22,22 @@ def run_self_check(calibration: Calibration, parent: Weights, child: Weights) ->
 def shrink_delta(
     calibration: Calibration, parent: Weights, child: Weights
 ) -> tuple[Weights, float] | None:
-    """Return weights between `parent` and `child` that fit the limits, and the delta's factor."""
+    """Return weights between `parent` and `child` that fit the limits, and the delta's factor.
+
+    If the running statistics of `parent` are stale, no factor may fit the limits on buffers.
+    The buffers are then clipped, and later turns apply the rest of their change.
+    """
+    if shrunk := _search_factors(calibration, parent, child):
+        return shrunk
+    finding = check_weights(calibration, parent, child)
+    if finding is None or finding.reason_code not in EXCESS_REASON_CODES:
+        return None
+    return _search_factors(calibration, parent, _clip_buffers(calibration, parent, child))
+
+
+def _search_factors(
+    calibration: Calibration, parent: Weights, child: Weights
+) -> tuple[Weights, float] | None:
     finding = check_weights(calibration, parent, child)
     for factor in _SHRINK_FACTORS:
         if finding is not None and finding.reason_code not in EXCESS_REASON_CODES:
@@ -29,6 +46,17 @@ def shrink_delta(
         if finding is None:
             return _scale_delta(parent, child, _CODEC_MARGIN * factor), _CODEC_MARGIN * factor
     return None
+
+
+def _clip_buffers(calibration: Calibration, parent: Weights, child: Weights) -> Weights:
+    """Clip each float element to its limit in the metric of `compute_buffer_changes`."""
+    buffers = dict(child.buffers)
+    for name, buffer in child.buffers.items():
+        if buffer.dtype.kind == "f" and (limit := calibration.max_buffer_changes[name]):
+            center = np.arcsinh(parent.buffers[name].astype(np.float64))
+            clipped = np.clip(buffer, np.sinh(center - limit), np.sinh(center + limit))
+            buffers[name] = np.asarray(clipped, buffer.dtype)
+    return dataclasses.replace(child, buffers=buffers)
 
 
 def _scale_delta(parent: Weights, child: Weights, factor: float) -> Weights:
