@@ -1,18 +1,16 @@
-# F981: a growing log below a link in `DATA` prevented every turn (partly fixed)
+# F981: a growing log below a link in `DATA` prevents every turn (open)
 
 **Found by** an independent, model-run test of the fix of [F960](bug-F960-removed-file-below-link.md), which caused it.
 
 **How it showed.** `DATA` had a link to a directory that the custom task never read, with a growing log. A load took 6 s. The client took no turn in 100 s, and its warning named no file.
 
-**Cause.** Each append looked like a removal, so the test of the deadline counted two reloads.
+**Cause.** Each append looks like a removal, so the test of the deadline counts two reloads.
 
-**Fix.** For a recently changed text file below such a link, the scan hashes the content. If the old content is a prefix of the new, the change counts like a new file, which a turn ignores.
-After a reload with an equal fingerprint, appends cause no reload for 10 minutes. The client names the newest file when changes recur. The case is now accepted, and a removed file below a link is still not trained on.
+**What failed.** The scan hashed recently changed text files below such links, and counted an append like a new file. The case was then accepted.
+That was undone: it [released the task's file locks](bug-F985-scan-releases-file-locks.md), and ignored an appended line that records a deletion.
 
 **Rejected.** Stamps without size and time would miss a deleted row. Recording the files that a task opens would miss native code and subprocesses.
 
-**Cost.** A scan reads up to 64 MiB. Appended examples can be loaded 10 minutes late. The first append to a file that was unchanged for 10 minutes before the client saw it counts as a change.
+**Still open.** An unread file that keeps changing prevents turns if two reloads do not fit, at no fee, as it does directly in `DATA`. The client now names the newest file when changes recur.
 
-**Still open.** An unread file that is rewritten, binary or larger still prevents turns if two reloads do not fit, at no fee, as it does directly in `DATA`.
-
-**Tests.** `tests/contributor/test_appended_files.py`. `test_rewritten_unread_file_does_not_delay_turns` is expected to fail.
+**Tests.** Two tests in `tests/contributor/test_appended_files.py` are expected to fail.

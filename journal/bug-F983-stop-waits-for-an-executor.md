@@ -1,4 +1,4 @@
-# F983: a stop waited for a task's whole load in an executor
+# F983: a stop waits for a task's whole load in an executor (open)
 
 **Found by** an independent, model-run test of the fix of [F834](bug-F834-group-signal-hangs-pool.md), which caused it (promise K5).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The workers ignore stop signals, and the exit joins the thread that awaits them.
 
-**Fix.** Once a signalled command has finished its cleanup, it kills the workers of executors. The case now exits after 1.7 s.
+**What failed.** A signalled command killed the workers of executors after its cleanup, and the case exited after 1.7 s. That was undone, because it could [hang the exit](bug-F986-killed-worker-hangs-exit.md).
 
-**Cost.** None measured. A load in a `Pool` or in the process itself still runs to its end, because `Pool.map` never returns after a worker's death.
+**Still open.** A load in an executor runs to its end, as it does in a `Pool` or in the process itself.
 
-**Test.** `test_stopped_command_does_not_wait_for_an_executor` in `tests/contributor/test_pool_workers.py`.
+**Test.** `test_stopped_command_does_not_wait_for_an_executor` in `tests/contributor/test_pool_workers.py` is expected to fail.

@@ -1,5 +1,9 @@
 """A growing log below a link in `DATA` must neither delay turns nor hide a removal."""
 
+import fcntl
+import subprocess
+import sys
+
 import pytest
 
 from mirelay.tasks.text import dataset as text_dataset
@@ -25,6 +29,13 @@ def append_bytes(path, content=LINE):
         file.write(content)
 
 
+def is_file_locked(path):
+    program = "import os, sys; os.lockf(os.open(sys.argv[1], os.O_WRONLY), os.F_TLOCK, 0)"
+    result = subprocess.run([sys.executable, "-c", program, path], capture_output=True)
+    return b"BlockingIOError" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F981: unread files count as data")
 async def test_growing_log_causes_one_reload_and_none_in_a_turn(custom_loader, linked_path):
     await (worker := custom_loader.worker).load_trainer()
     load_counts = []
@@ -66,14 +77,20 @@ async def test_appended_examples_below_a_link_are_loaded(custom_loader, linked_p
         assert len(worker.trainer.indices) > example_count
 
 
-async def test_append_counts_as_a_change_beyond_the_read_limit(
-    custom_loader, linked_path, monkeypatch
-):
-    monkeypatch.setattr("mirelay.contributor.appends._MAX_SCAN_BYTES", len(LINE))
+async def test_appended_text_reloads_in_a_turn(custom_loader, linked_path):
+    """An appended line can record a deletion, as in an exclusion list."""
     await (worker := custom_loader.worker).load_trainer()
     append_bytes(linked_path)
     await worker.refresh_dataset(ignores_new_files=True)
     assert custom_loader.load_count == 2
+
+
+async def test_scan_keeps_the_posix_locks_of_the_task(custom_loader, linked_path):
+    """Closing any descriptor of a file releases all POSIX locks of the process on that file."""
+    with linked_path.open("ab") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        await custom_loader.worker.load_trainer()
+        assert is_file_locked(linked_path)
 
 
 async def test_file_that_keeps_changing_is_named(custom_loader, linked_path, caplog):

@@ -117,15 +117,26 @@ def test_workers_end_with_a_killed_parent(tmp_path, start_method):
 LOADING_PROGRAM = """
 import asyncio, click, multiprocessing, os, signal, sys, time
 from concurrent.futures import ProcessPoolExecutor
+from multiprocessing.connection import Connection
 from mirelay.cli.common import run_command
 
 def signal_group_and_sleep():
     os.killpg(0, signal.SIGTERM)
-    time.sleep(60)
+    time.sleep(5)
+    print("The load completed.", flush=True)
+
+def signal_group_during_result():
+    def send_in_two_parts(connection, data):
+        Connection._send = send_data
+        send_data(connection, data[:8])
+        signal_group_and_sleep()
+        send_data(connection, data[8:])
+
+    send_data, Connection._send = Connection._send, send_in_two_parts
 
 def load_data():
     with ProcessPoolExecutor(1, multiprocessing.get_context(sys.argv[1])) as executor:
-        executor.submit(signal_group_and_sleep).result()
+        executor.submit(globals()[sys.argv[2]]).result()
 
 if __name__ == "__main__":
     try:
@@ -135,9 +146,22 @@ if __name__ == "__main__":
 """
 
 
+def run_stopped_load(directory, start_method, function_name):
+    (path := directory / "program.py").write_text(LOADING_PROGRAM)
+    command = [sys.executable, path, start_method, function_name]
+    return subprocess.run(
+        command, timeout=TIMEOUT_S, start_new_session=True, stdout=subprocess.PIPE
+    )
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_stopped_command_exits_after_a_signal_during_a_result(tmp_path, start_method):
+    result = run_stopped_load(tmp_path, start_method, "signal_group_during_result")
+    assert result.returncode == 128 + signal.SIGTERM
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F983: the exit awaits the load")
 @pytest.mark.parametrize("start_method", ["fork", "spawn"])
 def test_stopped_command_does_not_wait_for_an_executor(tmp_path, start_method):
-    (path := tmp_path / "program.py").write_text(LOADING_PROGRAM)
-    command = [sys.executable, path, start_method]
-    result = subprocess.run(command, timeout=TIMEOUT_S, start_new_session=True)
-    assert result.returncode == 128 + signal.SIGTERM
+    result = run_stopped_load(tmp_path, start_method, "signal_group_and_sleep")
+    assert (result.returncode, result.stdout) == (128 + signal.SIGTERM, b"")

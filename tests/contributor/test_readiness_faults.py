@@ -104,6 +104,35 @@ async def test_replica_that_pauses_during_the_probe_lowers_no_rate(
     assert await measure_turn_uplink(network) > 32 * 1024
 
 
+@pytest.mark.parametrize("has_first_probe", [True, False])
+async def test_failed_repetitions_keep_only_the_rate_of_this_call(
+    network, monkeypatch, has_first_probe
+):
+    """The uplink has become slower, and all later probes reach stopped replicas."""
+    delays_s, initialize_link = [2.1] * has_first_probe, Link.__init__
+
+    def initialize_measured_link(self):
+        initialize_link(self)
+        self.uplink.record_transfer(1_000_000, 1.0)
+
+    async def send_probe(self, replica_id, data):
+        if not delays_s:
+            raise NetworkUnavailableError("The connection was refused.")
+        await asyncio.sleep(delays_s.pop())
+
+    rates, measure_uplink = [], ScriptedContributor._measure_uplink
+
+    async def record_rate(self, replica_id):
+        await measure_uplink(self, replica_id)
+        rates.append(self.client.link.uplink.bytes_per_s)
+
+    monkeypatch.setattr(Link, "__init__", initialize_measured_link)
+    monkeypatch.setattr(NetworkClient, "send_upload_probe", send_probe)
+    monkeypatch.setattr(ScriptedContributor, "_measure_uplink", record_rate)
+    await measure_turn_uplink(network)
+    assert 0 < (rates[0] or 0) < 16 * 1024 if has_first_probe else rates[0] is None
+
+
 async def test_turn_is_withdrawn_after_a_local_error(network):
     state, check_count = await network.create_account(), 0
 

@@ -13,7 +13,6 @@ import click
 import msgspec
 
 from mirelay.cli.output_watchdog import SIGNAL_EXIT_CODE_BASE
-from mirelay.cli.pool_workers import kill_executor_workers
 from mirelay.cli.signals import HANGUP_SIGNAL, handle_stop_signals
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.rules_versions import UpgradeRequiredError
@@ -141,9 +140,6 @@ async def _run_until_signal(
         if not received_signals:
             raise
         raise click.exceptions.Exit(SIGNAL_EXIT_CODE_BASE + received_signals[0]) from None
-    finally:
-        if received_signals:
-            kill_executor_workers()
 
 
 def print_result(result: object, as_json: bool, text: str | None = None) -> None:

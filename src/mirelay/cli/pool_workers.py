@@ -30,9 +30,8 @@ def _ignore_signal(signal_number: int, frame: object) -> None:
 class _ProtectedProcess(BaseProcess):
     """Ignores the stop signals, so its pool terminates it with SIGKILL."""
 
-    def __init__(self, context: BaseContext, is_executor_worker: bool, **options: Any) -> None:
+    def __init__(self, context: BaseContext, **options: Any) -> None:
         super().__init__(**options)
-        self.is_executor_worker = is_executor_worker
         # A stop signal ends a fork server, and all its children then appear to have exited.
         self._start_method = context.get_start_method().replace("forkserver", "spawn")
 
@@ -52,21 +51,11 @@ class _ProtectedProcess(BaseProcess):
         self.kill()
 
 
-def _create_worker(context: Any, is_executor_worker: bool = False, **options: Any) -> Any:
+def _create_worker(context: Any, **options: Any) -> Any:
     """A context with a process class of its own keeps it, such as one for nested pools."""
     if context.Process.__module__ != BaseContext.__module__:
         return context.Process(**options)
-    return _ProtectedProcess(context, is_executor_worker, **options)
-
-
-def kill_executor_workers() -> None:
-    """Call it after an orderly stop, because the exit joins every thread that awaits a worker.
-
-    The workers of a `Pool` continue, because its `map` would otherwise never return.
-    """
-    for process in multiprocessing.active_children():
-        if isinstance(process, _ProtectedProcess) and process.is_executor_worker:
-            process.kill()
+    return _ProtectedProcess(context, **options)
 
 
 @functools.cache
@@ -82,8 +71,6 @@ def protect_pool_workers() -> None:
         initialize_executor(executor, *arguments, **options)
         if isinstance(context := executor._mp_context, BaseContext):
             executor._mp_context = copy.copy(context)
-            executor._mp_context.Process = functools.partial(
-                _create_worker, context, is_executor_worker=True
-            )
+            executor._mp_context.Process = functools.partial(_create_worker, context)
 
     executor_class.__init__ = initialize_protected_executor

@@ -1,4 +1,7 @@
-"""Detects changes to a contributor's files without reading them."""
+"""Detects changes to a contributor's files without reading them.
+
+A scan must open no file: closing it would release the task's POSIX locks, such as SQLite's.
+"""
 
 import contextlib
 import math
@@ -12,7 +15,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from mirelay.contributor.appends import AppendTracker, compute_file_stamp
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
 from mirelay.tasks.photos.scanning import scan_directory
@@ -47,13 +49,8 @@ class ChangeTracker:
             self._stamps = stamps
 
 
-def read_data_stamps(
-    task: TaskSpecification, data_path: Path, appends: AppendTracker | None = None
-) -> frozenset[int]:
-    """Return a hash for each file that the task may read. It changes with its path or content.
-
-    `appends` provides those of a custom task's files in linked directories outside `data_path`.
-    """
+def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:
+    """Return a hash for each file that the task may read. It changes with its path or content."""
     if data_path.is_dir():
         if has_example_stamps(task):
             class_names = msgspec.json.decode(task.options_json).get("class_names", ())
@@ -62,17 +59,11 @@ def read_data_stamps(
             if task.name == TEXT_TASK_NAME:
                 files = [item for item in files if _has_text_suffix(item.path)]
             return frozenset(map(hash, files))
-        stamps, linked_paths, root = set[int](), list[Path](), os.path.realpath(data_path)
+        stamps = set[int]()
         for parent, identity, names in _walk_directories(data_path):
-            paths = (Path(parent, name) for name in names)
-            if appends is None or Path(os.path.realpath(parent)).is_relative_to(root):
-                stamps |= _read_stamps(paths)
-            else:
-                linked_paths += paths
+            stamps |= _read_stamps(Path(parent, name) for name in names)
             if Path(parent).is_symlink():  # Its files may have their stamps under another path.
                 stamps.add(hash((parent, identity, os.path.realpath(parent))))
-        if appends is not None:
-            stamps |= appends.read_stamps(linked_paths)
         return frozenset(stamps)
     return _read_stamps([data_path])
 
@@ -125,7 +116,8 @@ def _read_stamps(paths: Iterable[Path]) -> frozenset[int]:
     stamps = set()
     for path in paths:
         with contextlib.suppress(OSError):
-            stamps.add(compute_file_stamp(path, path.stat()))
+            status = path.stat()
+            stamps.add(hash((path, status.st_size, status.st_mtime_ns, status.st_ctime_ns)))
     return frozenset(stamps)
 
 

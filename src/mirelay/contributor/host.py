@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import dataclasses
 import itertools
 import logging
@@ -361,16 +362,24 @@ class Contributor(Worker):
         await self._wait_until_deadline_fits()
 
     async def _measure_uplink(self, replica_id: int) -> None:
-        """A probe that fails, stalls or is refused is repeated on the next replica."""
+        """A probe that fails, stalls or is refused is repeated on the next replica.
+
+        If no probe is reliable, the last one with samples provides the rate.
+        """
         client, byte_count = self.client, self.practice_budget.byte_count // 2
+        snapshot = None
         for offset in range(_PROBE_ATTEMPT_COUNT):
             await asyncio.sleep(offset * _PROBE_BACKOFF_S)
             if offset:  # Unlike a probe, a read waits for the end of an outage.
                 await client.get_parameters()
             target_id = (replica_id + offset) % client.replica_count
             is_reliable = await measure_uplink(client, target_id, byte_count)
-            if is_reliable and client.link.uplink.is_measured:
-                return
+            if client.link.uplink.is_measured:
+                if is_reliable:
+                    return
+                snapshot = copy.deepcopy(client.link.uplink)
+        if snapshot is not None:
+            client.link.uplink.restore_samples(snapshot)
 
     async def _wait_until_deadline_fits(self) -> None:
         """The first repetition is immediate, because the first measurement includes imports."""

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 
-from mirelay.contributor.appends import AppendTracker
 from mirelay.contributor.copies import find_used_copies
 from mirelay.contributor.data_stamps import (
     StampedDataset,
@@ -60,7 +59,6 @@ _DATASET_ATTRIBUTES = (
     "data_stamps",
     "additional_stamps",
     "has_unscanned_files",
-    "_fingerprint",
     "_order",
     "_random_generator",
 )
@@ -97,13 +95,11 @@ class Trainer:
         self._task = task
         self._data_path = data_path
         self._bits_per_parameter = 0.0
-        self._appends = AppendTracker()
-        self._fingerprint: str | None = None
         self.data_stamps = frozenset()
         self.load_dataset(self.read_data_stamps(), ignores_new_files)
 
     def read_data_stamps(self) -> frozenset[int]:
-        return read_data_stamps(self._task, self._data_path, self._appends)
+        return read_data_stamps(self._task, self._data_path)
 
     def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
@@ -120,9 +116,6 @@ class Trainer:
                 break
             del dataset  # The repetition needs its memory.
             data_stamps, previous_fingerprint = self.read_data_stamps(), fingerprint
-        if fingerprint == self._fingerprint:
-            self._appends.suspend_new_stamps()
-        self._fingerprint = fingerprint
         self.dataset: Dataset = dataset
         self._random_generator = np.random.default_rng(int(fingerprint, 16))
         self._order = ExampleOrder(list_example_ids(self.dataset), self._random_generator)
@@ -151,7 +144,7 @@ class Trainer:
         ):
             stamps = frozenset(np.unique(dataset.file_stamps).tolist())
         else:
-            stamps = read_data_stamps(self._task, self._data_path, self._appends)
+            stamps = read_data_stamps(self._task, self._data_path)
         self.additional_stamps = (data_stamps | stamps) - self.data_stamps
         return dataset
 
