@@ -96,3 +96,15 @@ The fix of F601 relaxed two tests, and an independent reader judged their replac
 | The deterministic simulator | 3881138 | No failure in 100,000 seeds from 81000000 |
 | `make test` on two cores | 3881138 | Passed |
 | 103 reproductions | 3881138 | 96 passed. Six no longer apply, as above, and **`resends_use_up_write_quota` timed out** under load. |
+
+## After the fixes F920 to F987
+
+| Test | Source | First result |
+|---|---|---|
+| An independent record, in six runs | 03a763d | No violation in 115,945 attempts and 252 faults. Its checker permits a replica's exit after an injected write error. |
+| Another, with uploads of several chunks and 36 overturns | 26a73d4 or shortly before | No lost data or wrong answer in 98,472 attempts and 186 faults. It exempts cheaters' fees and injected damage to uploads, and one run flags the tracebacks under a limit on descriptors. |
+| The test suite, on another processor | 2104077 | **Failed** one test: the limit on wrong labels of [F68](bug-F68-poison-in-lineage.md) |
+| The deterministic simulator | a6777f6 | No failure in 100,000 seeds from 91000000 |
+| `scenarios/faults.toml` | a6777f6 | **Failed:** a validator exited ([F976](bug-F976-evicted-base-ends-validator.md)). No promise was violated. Three honest turns paid a fee, for causes that were not examined. |
+
+The timeout of `resends_use_up_write_quota` is a race in that reproduction: its last request can meet a second delayed fsync. It recurred in 1 of 16 runs.

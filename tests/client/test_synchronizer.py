@@ -111,3 +111,14 @@ async def test_only_the_newest_version_records_are_kept(mock, synchronizer, monk
     assert not mock.requests
     assert await synchronizer.get_lineage(6, 1) == [mock.versions[6]]
     assert mock.requests
+
+
+async def test_base_that_leaves_the_cache_during_a_replay_is_used(mock, synchronizer, monkeypatch):
+    mock.append_turns(3)
+    await synchronizer.get_weights(1)
+
+    async def replace_cached_weights(sizes):
+        synchronizer.add_weights(mock.versions[3].weights_hash, mock.weights[3])
+
+    monkeypatch.setattr(synchronizer, "_evict_files", replace_cached_weights)
+    assert await check_version(mock, synchronizer, 2) == (set(), 1)

@@ -149,8 +149,9 @@ class WeightsSynchronizer:
         # A client that follows the head would only wait for a mirror, which lags behind it.
         is_mirrored = base.weights_hash not in self._cache
         if base.weights_hash in self._cache:
+            weights = self._cache[base.weights_hash]  # `add_weights` can evict it during an await.
             await self._evict_files({})
-            weights = await asyncio.to_thread(self._copy_weights, self._cache[base.weights_hash])
+            weights = await asyncio.to_thread(self._copy_weights, weights)
         else:
             weights = await self._download_snapshot(base)
         for index in reversed(range(base_index)):
