@@ -1,11 +1,14 @@
-# F977: a holder got no signed refund after an outage (open)
+# F977: a write never went to the only reachable replica
 
-**Found by** CI at 30ddbfb. The same test had passed in two earlier full runs since the fix of [F811](bug-F811-cut-off-follower-slows-chain.md), which changed it.
+**Found by** CI at 30ddbfb. The same test had passed in two earlier full runs.
 
-**Symptom.** The holder reached only a cut-off follower. Its poll timed out after 90 s, and it had no signed refund for its turn.
+**Symptom.** A contributor reached only a cut-off follower. Its poll timed out after 90 s, and that follower never received it.
 
-**Cause.** Unknown. It may be a race in the product or in the test.
+**Wrong guess.** The test's case with an outage failed, so the outage seemed to matter. It is irrelevant.
 
-**Fix.** None was tried, for lack of time.
+**Cause.** `_start_attempt` skipped every replica with a status probe in flight. If replies take longer than the interval between probes,
+the reachable replica always has one. The poll was then repeated at the silent leader, for 4, 8, 16, 32 and 32 s.
 
-**Test.** The case with an outage of `test_client_claims_the_fee_if_the_follower_never_returns` in `tests/end_to_end/test_cut_off_follower.py`. Its timeouts are a non-strict expected failure. Its assertions still must pass.
+**Fix.** While no attempt is in flight, a replica whose last probe succeeded is eligible. One that has answered no probe is still skipped, because it may be silent too.
+
+**Test.** `client/test_failover.py::test_write_reaches_the_only_responsive_replica_during_its_probe`.

@@ -6,7 +6,7 @@ import pytest
 from mirelay.client import failover
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.replica_selector import ReplicaSelector
-from mirelay.protocol.api import UNREACHABLE_HEADER
+from mirelay.protocol.api import UNREACHABLE_HEADER, ReplicaStatus
 from mirelay.protocol.commands import JoinQueue
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
 from mirelay.protocol.records import Receipt
@@ -265,3 +265,32 @@ async def test_reads_reach_the_far_replica_if_the_near_ones_refuse(mock, code, m
             assert await client.get_versions(0) == mock.versions
 
     assert len(mock.list_requests("/versions")) <= max_attempt_count
+
+
+async def test_write_reaches_the_only_responsive_replica_during_its_probe(
+    mock, client, monkeypatch
+):
+    """Replica 2 names no leader, and has a probe in flight when the first attempt fails."""
+    monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
+    await client.submit_request(KEY, JoinQueue())
+    mock.requests.clear()
+    is_probe_pending = asyncio.Event()
+
+    async def close_during_probe(request, handler):
+        await is_probe_pending.wait()
+        mock.interceptors[0] = withhold_response
+        request.transport.close()
+        return await withhold_response(request, handler)
+
+    async def answer_first_probe(request, handler):
+        if request.path != "/v1/replica":
+            request[REPLICA_ID] = mock.leader_id
+            return await handler(request)
+        if [item.replica_id for item in mock.list_requests("/replica")].count(2) == 1:
+            return create_json_response(ReplicaStatus(2, True, False, None, 1, 1, 1))
+        is_probe_pending.set()
+        return await withhold_response(request, handler)
+
+    mock.interceptors = {0: close_during_probe, 1: withhold_response, 2: answer_first_probe}
+    await client.submit_request(KEY, JoinQueue())
+    assert [request.replica_id for request in mock.list_requests("/requests")] == [0, 2]

@@ -11,7 +11,6 @@ from unittest.mock import patch
 import msgspec
 import pytest
 
-from mirelay.client.errors import NetworkUnavailableError
 from mirelay.protocol.api import (
     CLOCK_HEADER,
     MAX_WAIT_MS,
@@ -225,15 +224,8 @@ async def wait_for_signed_refund(client, turn):
     )
 
 
-_MISSING_REFUND = pytest.mark.xfail(
-    strict=False,
-    raises=(TimeoutError, NetworkUnavailableError),
-    reason="F977: the holder sometimes gets no signed refund after an outage",
-)
-
-
 @pytest.mark.timeout(300)
-@pytest.mark.parametrize("has_outage", [False, pytest.param(True, marks=_MISSING_REFUND)])
+@pytest.mark.parametrize("has_outage", [False, True])
 async def test_client_claims_the_fee_if_the_follower_never_returns(start_network, has_outage):
     network = await start_network(3, lease_ms=LEASE_MS)
     async with AsyncExitStack() as stack:

@@ -59,6 +59,7 @@ class CallExecution(Generic[T]):
         self._call = call
         self._attempts: dict[asyncio.Task[T], int] = {}
         self._probes: dict[asyncio.Task[ReplicaStatus], int] = {}
+        self._responsive_ids: set[int] = set()  # Their last completed probe succeeded.
         self._failures: dict[int, str] = {}
         self._failure_count = 0
         self._max_received_bytes = 0  # Since the last failure.
@@ -143,6 +144,8 @@ class CallExecution(Generic[T]):
         busy_ids = set(self._attempts.values())
         if preferred_id is None or preferred_id in busy_ids:
             busy_ids.update(self._probes.values())
+        if not self._attempts:  # On a slow link, a responsive replica always has a probe in flight.
+            busy_ids -= self._responsive_ids
         replica_id = selector.select_replica(preferred_id, busy_ids, self._miss_counts)
         delay_s = self._policy.compute_probe_interval_s(time.monotonic() - self._start_time)
         if replica_id is None:
@@ -186,8 +189,10 @@ class CallExecution(Generic[T]):
         try:
             leader_id = probe.result().leader_id
         except (AttemptError, RequestError):
+            self._responsive_ids.discard(replica_id)
             self._selector.record_failure(replica_id)
             return
+        self._responsive_ids.add(replica_id)
         if leader_id is None:
             return
         if leader_id == replica_id:
