@@ -16,7 +16,7 @@ from mirelay.client.proxies import ProxySettingError, find_proxy, use_system_pro
 PROGRAM = """
 from mirelay.cli.main import main
 from mirelay.client import proxies
-proxies._is_loopback = lambda host: False
+proxies._LOOPBACK_RANGES = ()
 main()
 """
 
@@ -49,7 +49,7 @@ async def proxy(monkeypatch):
     with contextlib.closing(await asyncio.start_server(serve_tunnel, "127.0.0.1", 0)) as server:
         port = server.sockets[0].getsockname()[1]
         monkeypatch.setenv("HTTPS_PROXY", f"http://user:secret@127.0.0.1:{port}")
-        monkeypatch.setattr(proxies, "_is_loopback", lambda host: False)
+        monkeypatch.setattr(proxies, "_LOOPBACK_RANGES", ())
         yield state
 
 
@@ -94,11 +94,14 @@ async def test_invalid_response_of_the_proxy_reveals_no_password(proxy, network,
         ("localhost", False),
         ("127.0.0.2", False),
         ("[::1]", False),
+        ("192.0.2.9", False),
+        ("192.0.2.200", True),
+        ("[2001:db8::9]", False),
     ],
 )
 def test_no_proxy_and_loopback_are_direct(monkeypatch, host, is_proxied):
     monkeypatch.setenv("https_proxy", "proxy.test:3128")
-    monkeypatch.setenv("NO_PROXY", ".campus.test, OTHER.test:7000")
+    monkeypatch.setenv("NO_PROXY", ".campus.test, OTHER.test:7000, 192.0.2.1/25,2001:db8::/32")
     with use_system_proxies():
         proxy_url = find_proxy(f"https://{host}:7000")
     assert (proxy_url and str(proxy_url)) == ("http://proxy.test:3128" if is_proxied else None)
@@ -118,6 +121,8 @@ def test_unsupported_setting_names_the_variable(monkeypatch, setting):
         ("мина:пароль€", "мина:пароль€".encode()),
         ("mina:%FC%40%25%2541", b"mina:\xfc@%%41"),
         (":secret", b":secret"),
+        ("OFFICE\\mina:secret", b"OFFICE\\mina:secret"),
+        ("mina@office.test:a#b/c?[d]:e", b"mina@office.test:a#b/c?[d]:e"),
     ],
 )
 async def test_proxy_receives_the_bytes_of_the_credentials(

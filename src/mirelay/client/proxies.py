@@ -1,6 +1,7 @@
 """Selects the HTTP proxy for a URL (journal/laptop-support.md)."""
 
 import ipaddress
+import re
 import urllib.parse
 import urllib.request
 from contextlib import ExitStack, suppress
@@ -8,6 +9,8 @@ from contextvars import ContextVar
 
 from yarl import URL
 
+_SETTING_PATTERN = re.compile(r"(?:http://)?(?![a-z0-9]+://)(?:(.*)@)?([^@]+)", re.IGNORECASE)
+_LOOPBACK_RANGES = ("127.0.0.0/8", "::1")
 _proxies: ContextVar[dict[str, str] | None] = ContextVar("proxies", default=None)
 
 
@@ -33,26 +36,35 @@ def find_proxy(url: str) -> URL | None:
     setting, host = proxies.get(target.scheme), target.raw_host or ""
     with suppress(UnicodeError):  # An invalid `xn--` name fails later, as one replica's attempt.
         host = target.host or ""
-    if not setting or _is_loopback(host) or urllib.request.proxy_bypass(f"{host}:{target.port}"):
+    if (
+        not setting
+        or host == "localhost"
+        or _is_in_ranges(host, (*_LOOPBACK_RANGES, *proxies.get("no", "").split(",")))
+        or urllib.request.proxy_bypass(f"{host}:{target.port}")
+    ):
         return None
-    with suppress(ValueError):
-        proxy = URL(setting.strip() if "://" in setting else f"http://{setting.strip()}")
-        if proxy.scheme == "http" and proxy.host:
-            user, password = map(_decode_as_latin1, (proxy.raw_user, proxy.raw_password))
-            return proxy.with_user(user).with_password(password)
+    # Credentials bypass the URL parser, which refuses `DOMAIN\user` and splits at `#` and `/`.
+    if match := _SETTING_PATTERN.fullmatch(setting.strip()):
+        user, _, password = (match[1] or "").partition(":")
+        with suppress(ValueError):
+            if (proxy := URL(f"http://{match[2]}")).host:
+                proxy = proxy.with_user(_decode_as_latin1(user))
+                return proxy.with_password(_decode_as_latin1(password))
     raise ProxySettingError(
         f"{target.scheme.upper()}_PROXY must have the form http://[USER:PASSWORD@]HOST:PORT. "
         f"To connect directly, add {host} to NO_PROXY."
     )
 
 
-def _decode_as_latin1(text: str | None) -> str | None:
+def _decode_as_latin1(text: str) -> str | None:
     """aiohttp encodes credentials as Latin-1, so the proxy receives the bytes of `text`."""
-    return text and urllib.parse.unquote(text, encoding="latin-1")
+    return urllib.parse.unquote_to_bytes(text).decode("latin-1") or None
 
 
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+def _is_in_ranges(host: str, ranges: tuple[str, ...]) -> bool:
+    """`urllib` compares only names. Items of `ranges` that are not in CIDR notation are skipped."""
+    for text in ranges:
+        with suppress(ValueError):
+            if ipaddress.ip_address(host) in ipaddress.ip_network(text.strip(), strict=False):
+                return True
+    return False
