@@ -1,12 +1,14 @@
 """A training session, which keeps its optimizer state from one model version to the next."""
 
 import functools
+import logging
 from collections.abc import Callable
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from typing import Self
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
@@ -35,6 +37,17 @@ _MAX_EARLY_UPDATE_COUNT = 16  # Each call of the optimizer iterates over all par
 # For a smaller model, time is scarcer than memory.
 _MIN_RECOMPUTING_PARAMETER_COUNT = 1 << 26
 
+# Past either limit within one step, the weights or most of the data cause the non-finite losses.
+_MAX_BATCH_ATTEMPT_COUNT = 16
+_MAX_CONSECUTIVE_NON_FINITE_COUNT = 16
+
+_logger = logging.getLogger(__name__)
+
+
+class _NonFiniteLossError(Exception):
+    def __init__(self, is_finite: NDArray[np.bool]) -> None:
+        self.is_finite = is_finite
+
 
 class TrainingSession:
     """Created by `ModelRunner.start_session`. One thread at a time may use it."""
@@ -57,6 +70,9 @@ class TrainingSession:
     ) -> None:
         self._checks_frozen_parameters = checks_frozen_parameters
         self.step_count = 0
+        self._read_count = 0
+        self._skipped_indices: set[int] = set()
+        self._requires_finite_losses = True
         self._dataset, self._indices, self._batch_size = dataset, indices, batch_size
         self._backend, self._compute_losses = backend, compute_losses
         is_large = parent.manifest.parameter_count >= _MIN_RECOMPUTING_PARAMETER_COUNT
@@ -97,22 +113,22 @@ class TrainingSession:
     @property
     def used_example_count(self) -> int:
         """The session has read only this many leading entries of its indices."""
-        return min(len(self._indices), self.step_count * self._batch_size)
+        return min(len(self._indices), self._read_count)
 
     def run_step(self, rate_factor: float = 1.0) -> None:
-        """Train on the next batch, at `rate_factor` times the optimizer's initial rates."""
+        """Train on the next batch, at `rate_factor` times the optimizer's initial rates.
+
+        The next unread example replaces one with a non-finite loss. If that yields no finite batch,
+        the step runs regardless, and the caller finds non-finite weights.
+        """
         _, optimizer = self._get_state()
         for group, peak_rate in zip(optimizer.param_groups, self._peak_rates, strict=True):
             group["lr"] = peak_rate * rate_factor
-        batch = self._dataset.load_batch(self._take_batch_indices())
         self.step_count += 1
-        compute_losses = functools.partial(self._run_forward_pass, batch)
-        with self._random_state.activate():
-            with self._backend.use_kernels():
-                backpropagate_mean_loss(
-                    compute_losses, optimizer, self._early_parameters, self._min_group_size
-                )
-            apply_gradients(optimizer)
+        indices = self._take_indices(self._batch_size)
+        if not self._train_finite_batch(indices):
+            self._requires_finite_losses = False
+            self._train_batch(indices)
         torch.get_device_module(self._backend.device).synchronize()  # Callers time the step.
         if self._is_saving_memory and self.step_count == 1:
             release_freed_memory()  # The new optimizer state has fragmented the heap.
@@ -153,19 +169,77 @@ class TrainingSession:
         self._state = None
         self._resources.close()
 
-    def _take_batch_indices(self) -> Indices:
+    def _train_finite_batch(self, indices: Indices) -> bool:
+        """Return False, with unchanged weights, if replacing examples yields no finite batch."""
+        skipped_indices: list[int] = []
+        for _ in range(_MAX_BATCH_ATTEMPT_COUNT):
+            is_finite = self._train_batch(indices)
+            if is_finite.all():
+                for index in sorted(set(skipped_indices) - self._skipped_indices):
+                    _logger.warning(
+                        "Skipped example %d of the dataset (counted from 0), because its loss is "
+                        "NaN or infinite.",
+                        index,
+                    )
+                self._skipped_indices.update(skipped_indices)
+                return True
+            if not is_finite.any():  # Batch statistics propagate one NaN, and need two examples.
+                pairs = indices.repeat(2).reshape(-1, 2)
+                masks = [self._train_batch(pair, is_dry_run=True) for pair in pairs]
+                is_finite = np.array([mask.all() for mask in masks])
+            replaced_indices = indices[~is_finite].tolist()
+            skipped_indices += replaced_indices
+            if not replaced_indices or (
+                not is_finite.any() and len(skipped_indices) >= _MAX_CONSECUTIVE_NON_FINITE_COUNT
+            ):
+                break
+            indices = np.append(indices[is_finite], self._take_indices(len(replaced_indices)))
+        return False
+
+    def _train_batch(self, indices: Indices, *, is_dry_run: bool = False) -> NDArray[np.bool]:
+        """Return which losses are finite. Unless all are, parameters and buffers are unchanged."""
+        weights, optimizer = self._get_state()
+        state = self._model.state_dict() if weights.buffers else {}
+        buffers = {name: state[name].clone() for name in weights.buffers}
+        batch = self._dataset.load_batch(indices)
+        compute_losses = functools.partial(self._run_forward_pass, batch)
+        is_finite = np.ones(len(indices), np.bool)
+        try:
+            with self._random_state.activate():
+                if not is_dry_run:
+                    with self._backend.use_kernels():
+                        backpropagate_mean_loss(
+                            compute_losses, optimizer, self._early_parameters, self._min_group_size
+                        )
+                    apply_gradients(optimizer)
+                    return is_finite
+                compute_losses()
+        except _NonFiniteLossError as error:
+            is_finite = error.is_finite
+        state = self._model.state_dict()  # The forward pass may have assigned new buffers.
+        for name, value in buffers.items():
+            state[name].copy_(value)
+        return is_finite
+
+    def _take_indices(self, count: int) -> Indices:
         indices, generator = self._unread_indices, self._order_generator
-        while len(indices) < self._batch_size:
+        while len(indices) < count:
             epoch = generator.permutation(self._indices) if generator else self._indices
             indices = np.concatenate([indices, epoch])
-        self._unread_indices = indices[self._batch_size :]
-        return indices[: self._batch_size]
+        self._unread_indices = indices[count:]
+        self._read_count += count
+        return indices[:count]
 
     def _run_forward_pass(self, batch: Batch) -> Tensor:
         batch = move_tensors(batch, self._backend.device)
         recomputation = recompute_cheap_tensors() if self._is_saving_memory else nullcontext()
         with self._backend.use_precision(), recomputation:
-            return self._compute_losses(self._model, batch, self._generator)
+            losses = self._compute_losses(self._model, batch, self._generator)
+        # `Tensor.isfinite` would be an unrecorded read, which disables early updates.
+        is_finite = np.isfinite(losses.tolist())
+        if self._requires_finite_losses and not is_finite.all():
+            raise _NonFiniteLossError(is_finite)
+        return losses
 
     def _get_state(self) -> tuple[Weights, Optimizer]:
         if self._state is None:

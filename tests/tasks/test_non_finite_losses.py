@@ -1,0 +1,71 @@
+"""An example with a non-finite loss is skipped and named."""
+
+import re
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.task import TrainingRecipe
+
+INDICES = np.arange(64)
+
+
+class TableDataset:
+    def __init__(self):
+        self.inputs = torch.randn(len(INDICES), 4, generator=torch.Generator().manual_seed(0))
+        self.divisors = torch.ones(len(INDICES))
+
+    def load_batch(self, indices):
+        return {"inputs": self.inputs[indices], "divisors": self.divisors[indices]}
+
+
+class RegressionTask:
+    recipe = TrainingRecipe(torch.optim.AdamW, 8)
+
+    def __init__(self, normalization_type):
+        self._normalization_type = normalization_type
+
+    def create_model(self):
+        return nn.Sequential(nn.Linear(4, 8), self._normalization_type(8), nn.Linear(8, 1))
+
+    def compute_losses(self, model, batch, generator):
+        return (model(batch["inputs"])[:, 0] - 1).square() / batch["divisors"]
+
+
+def train_steps(dataset, indices, step_count, normalization_type=nn.Identity, batch_size=8):
+    runner = ModelRunner(RegressionTask(normalization_type))
+    parent = runner.create_initial_weights(0)
+    with runner.start_session(parent, dataset, indices, seed=0, batch_size=batch_size) as session:
+        for _ in range(step_count):
+            session.run_step()
+        return session.take_snapshot(), session.used_example_count
+
+
+@pytest.mark.parametrize(("column", "value"), [("inputs", torch.nan), ("divisors", 0)])
+@pytest.mark.parametrize("options", [(nn.Identity, 8), (nn.Identity, 1), (nn.BatchNorm1d, 8)])
+def test_weights_equal_those_without_the_examples(column, value, options, caplog):
+    dataset = TableDataset()
+    getattr(dataset, column)[[1, 3]] = value
+    expected, expected_count = train_steps(dataset, np.delete(INDICES, [1, 3]), 4, *options)
+    weights, used_count = train_steps(dataset, INDICES, 4, *options)
+    assert weights.compute_hash() == expected.compute_hash()
+    assert used_count == expected_count + 2
+    assert re.findall(r"Skipped example (\d+)", caplog.text) == ["1", "3"]
+
+
+def test_example_is_named_once_in_several_epochs(caplog):
+    dataset = TableDataset()
+    dataset.divisors[60] = 0
+    weights, _ = train_steps(dataset, INDICES[::-1].copy(), 24)
+    assert np.isfinite(weights.parameters).all()
+    assert re.findall(r"Skipped example (\d+)", caplog.text) == ["60"]
+
+
+def test_no_example_is_named_if_every_loss_is_non_finite(caplog):
+    dataset = TableDataset()
+    dataset.inputs[:] = torch.nan
+    weights, _ = train_steps(dataset, INDICES, 2)
+    assert not np.isfinite(weights.parameters).all() and not caplog.text
