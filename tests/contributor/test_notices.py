@@ -3,6 +3,7 @@ import sys
 import pytest
 
 from mirelay.cli.indexing import index_with_progress
+from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.cli.sessions import Session
 from mirelay.contributor.requirements import Limits
 from mirelay.tasks.task import TaskError
@@ -16,6 +17,22 @@ async def test_privacy_notice_precedes_the_first_ticket(network, capsys):
     text = " ".join(capsys.readouterr().err.split())
     assert "reveals your mix of classes" in text and "whether you trained on it" in text
     assert (await network.get_account(state)).ticket is None
+
+
+@pytest.mark.parametrize(
+    ("task_name", "expected_topics"),
+    [
+        ("masked-photos", {"half of the photos"}),
+        ("photo-classes", {"half of the photos", "mix of classes"}),
+        ("next-byte", {"3 of 4 passages", "8 of 8"}),
+        ("custom", {"half of the photos", "mix of classes", "3 of 4 passages", "8 of 8"}),
+    ],
+)
+def test_privacy_notice_fits_the_task(task_name, expected_topics):
+    text = " ".join(list_privacy_notices(task_name))
+    topics = ("half of the photos", "mix of classes", "3 of 4 passages", "8 of 8")
+    assert {topic for topic in topics if topic in text} == expected_topics
+    assert "offline prototypes" in text
 
 
 def test_index_summary_counts_the_distinct_photos_of_each_class(tmp_path, capsys):

@@ -4,7 +4,7 @@ import click
 from rich.filesize import decimal as format_size
 
 from mirelay.cli.contributor_text import format_stall, format_wait, wrap_text
-from mirelay.cli.privacy_text import PRIVACY_NOTICE
+from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.contributor.check.findings import Finding, Verdict
 from mirelay.contributor.check.readiness import ReadinessReport
 from mirelay.protocol.network import Parameters
@@ -31,7 +31,7 @@ def format_report(report: ReadinessReport) -> str:
             "What you can earn and lose",
             [*_list_payment_terms(report.parameters, report.pay), wait],
         ),
-        _format_section("What leaves this machine", _list_disclosures(report.turn_bytes)),
+        _format_section("What leaves this machine", _list_disclosures(report)),
         *(
             [_format_section("Why the chain is not advancing", [format_stall(stall)])]
             if stall
@@ -78,11 +78,11 @@ def _list_payment_terms(parameters: Parameters, pay: PaySummary) -> list[str]:
     ]
 
 
-def _list_disclosures(turn_bytes: int) -> list[str]:
+def _list_disclosures(report: ReadinessReport) -> list[str]:
     return [
-        f"In each turn, the change to the model's weights: about {format_size(turn_bytes)} or "
-        "less.",
-        *PRIVACY_NOTICE,
+        f"In each turn, the change to the model's weights: about {format_size(report.turn_bytes)} "
+        "or less.",
+        *list_privacy_notices(report.task_name),
         "Signed messages with your account id, a random device id, the client version, hashes of "
         "weights, your progress, and whether you can take a turn. Your turns, "
         "credits and payout references are public. The operator also sees your IP address, and "

@@ -13,7 +13,7 @@ import msgspec
 from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.contributor_text import format_turn, wrap_text
 from mirelay.cli.indexing import index_with_progress
-from mirelay.cli.privacy_text import PRIVACY_NOTICE
+from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.cli.progress import ActivityDisplay
 from mirelay.cli.terminal import convert_output_errors, restrict_suspension
 from mirelay.client.base_client import DEFAULT_TIMEOUT_S
@@ -120,7 +120,7 @@ class Session:
             click.echo(f"Each turn locks a deposit of {deposit} credits.", err=True)
             if not account.turn_ids:
                 click.echo("Before your first turn (Ctrl-C stops):", err=True)
-                for paragraph in PRIVACY_NOTICE:
+                for paragraph in list_privacy_notices((await client.get_genesis()).task.name):
                     click.echo(wrap_text(paragraph, "- ", "  "), err=True)
             return await self._verify_limits(client)
 

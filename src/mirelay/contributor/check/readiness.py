@@ -28,6 +28,7 @@ class ReadinessReport(Message, frozen=True):
     practice: PracticeResult | None  # None if a finding ruled the practice turn out.
     wait: WaitEstimate  # For a new ticket.
     stall: Stall | None  # Of the network, so it does not affect `has_passed`.
+    task_name: str
     turn_bytes: int
     parameters: Parameters
     pay: PaySummary
@@ -78,6 +79,7 @@ class ReadinessCheck:
             practice=self._result,
             wait=overview.wait,
             stall=overview.stall,
+            task_name=(await client.get_genesis()).task.name,
             turn_bytes=link_requirements.turn_bytes,
             parameters=parameters,
             pay=(await client.get_network_page()).pay,
