@@ -89,7 +89,6 @@ def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:
     operator = Operator.load(layout.directory)
     invite, account_id = encode_invite(operator.invite), derive_key(operator, 0).public_key
     replica_directory = layout.get_node_directory(Role.REPLICA, 0)
-    # The first election on a prefilled log is a cold start, which holds payouts.
     lines = f"""
         network invite
         network voucher 1000 --count {voucher_count} -o vouchers.txt
@@ -102,8 +101,8 @@ def list_commands(layout: NetworkLayout, voucher_count: int) -> list[list[str]]:
         network set deposit=500 --explanation benchmark
         network exclude {account_id} --explanation benchmark
         network readmit {account_id} --explanation benchmark
-        network payouts 1 --confirm-unpaid
-        network payouts 2
+        network payouts 1
+        network payouts 2 --paid-file payouts-1.csv
         model export --version {_VERSION_COUNT} --invite {invite}
         model export --invite {invite}
         ledger export --invite {invite}

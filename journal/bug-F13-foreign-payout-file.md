@@ -31,3 +31,5 @@ intact batch 2, and then refused the right batch 1, because it recorded each fil
 - Cost: a wrong later file blocks the recording of an intact earlier one, until it is replaced.
 - [F302](bug-F302-edited-payout-file.md) remains: the edit passes if no later file in the directory pays the same account.
 - Test: `tests/operator/test_edited_payout_files.py::test_later_files_are_checked_before_a_lost_batch_is_recorded`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -13,3 +13,5 @@
 **Cost.** A script that reuses one path must remove the file after paying it.
 
 **Test.** `tests/operator/test_output_paths.py::test_payouts_fail_if_nothing_is_due_and_the_output_holds_a_batch`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

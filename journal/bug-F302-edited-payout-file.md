@@ -28,3 +28,5 @@ edited file and an acceptance of the intact one, both without a hash. They now r
 require the rest as before. Three tests of `tests/operator/test_payouts.py`, and the test of later files, copy the hash
 or give the total too.
 A second reader accepted these changes.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

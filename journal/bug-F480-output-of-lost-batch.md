@@ -13,7 +13,6 @@ or without the option. This also covers the rollback of a single replica, which 
 
 **Not fixable.** Without any file, a false confirmation and a true one give the command identical inputs. Only the payment system
 knows. The first row of each account keeps its `payment_id`, so that system can refuse it.
-`tests/end_to_end/test_restore_limits.py::test_false_confirmation_repeats_no_payment` is expected to fail.
 
 **Cost.** One read of the output file.
 
@@ -22,3 +21,7 @@ knows. The first row of each account keeps its `payment_id`, so that system can 
 **An independent, model-run attempt to break the fix** found two more cases, each with a test in that file. An output that held a later
 lost batch was still overwritten. It is refused now, also if it may be another network's, since its ids cannot be checked without
 the earlier batches. The output of a concurrent export looked like a lost batch, so the file is now read before the ledger.
+
+**Since 0.4.0** there is no confirmation: every export [subtracts the paid rows](payout-export.md#one-rule-without-state), and none replaces
+a file with other content. A repeated number keeps the `payment_id` of every account and reference. The tests above went with the old
+exporter, and `tests/end_to_end/test_payouts.py` replaces them.

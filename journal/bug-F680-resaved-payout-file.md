@@ -19,3 +19,5 @@ is computed from the payments, and still verifies them.
 
 **An independent, model-run attempt to break the fix** found that a payout reference in the form of a payment id was reported as a lost batch (the reproduction
 `payout_reference_read_as_payment_id`). Only the first id of a row counts now. `test_reference_is_no_payment_id` shows it.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -1,4 +1,4 @@
-# F852: a rollback of a single replica's whole directory can repeat a payment (open, no fix is possible)
+# F852: a rollback of a single replica's whole directory can repeat a payment
 
 **Found by** reasoning in the journal, and reproduced on a real replica by a model-run audit of the suspected bugs.
 
@@ -7,7 +7,10 @@ operator directory exported a batch 1 of 783.
 
 **Cause.** The write counter is rolled back with the log. This is the remainder of [F14](bug-F14-accepted-rollback.md).
 
-**Why no fix is possible.** The replica and that directory have exactly the files of a history in which batch 1 was never exported, and in which the export must succeed.
+**Why no fix seemed possible.** The replica and that directory have exactly the files of a history in which batch 1 was never exported, and in which the export must succeed.
 A directory that saw a lost entry refuses, and so does an output path with the batch ([F480](bug-F480-output-of-lost-batch.md)).
 
-**Test.** `tests/end_to_end/test_restore_limits.py::test_unreported_rollback_repeats_no_payment` is expected to fail.
+**Fix.** That argument assumed that the command has no other input. Every export now [subtracts the payment system's rows](payout-export.md#one-rule-without-state),
+so the rollback need not be detected. The second directory pays 6.
+
+**Test.** `tests/end_to_end/test_payouts.py::test_unreported_rollback_repeats_no_payment`.

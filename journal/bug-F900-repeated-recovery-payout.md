@@ -31,3 +31,5 @@ them with the payment system. A confirmed export sends one more request. No form
 
 **Test.** `tests/operator/test_repeated_recovery.py`. Seven existing tests that confirm a batch after the first, and the promise check, now pass
 the paid files too. Their assertions are unchanged.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

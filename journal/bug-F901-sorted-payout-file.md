@@ -13,3 +13,5 @@ a duplicate row or a gap keeps its order, and is refused as before.
 **Cost.** One more hash for each row of a stored file.
 
 **Test.** `tests/operator/test_sorted_payout_files.py`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -14,3 +14,5 @@ An invalid number is refused with its line, column and value.
 **Cost.** A file with a duplicate required column, in any case, is refused.
 
 **Test.** `tests/operator/test_resaved_payout_files.py`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

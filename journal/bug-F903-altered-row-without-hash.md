@@ -17,3 +17,5 @@ The remainder of a withdrawal that an earlier batch partly paid is treated like 
 `test_sorted_payout_files.py` now passes it.
 
 **Test.** `tests/operator/test_resaved_payout_files.py`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -12,3 +12,5 @@ which then passed as `--paid-file`. Only 107 of 157 credits were paid.
 **Cost.** An output file whose rows were deleted by hand needs another output path.
 
 **Test.** `tests/operator/test_repeated_recovery.py::test_paid_file_with_a_subset_of_the_rows_is_not_overwritten`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -23,3 +23,5 @@ A batch that the ledger recorded from a stored file needs that file, even if it 
 **Test.** `tests/operator/test_payout_corrections.py`, which includes random repeated recoveries with three operator directories.
 The expected failure used the manual settlement, which no longer exists, and required only a new batch. Its successor passes the paid files, and
 also requires exact totals and unique ids. On three real replicas, 107 credits stayed unpaid without the fix, and none with it.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

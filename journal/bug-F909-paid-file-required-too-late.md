@@ -20,3 +20,5 @@ exits with 1 where it said that nothing was due, unless N is 1.
 
 **Test.** `tests/operator/test_payout_corrections.py`. Four existing tests that expect an empty batch during a hold now pass the paid
 file, with unchanged assertions. Both cases were repeated on three real replicas, and failed only without the fix.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

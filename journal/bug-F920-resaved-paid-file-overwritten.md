@@ -13,3 +13,5 @@ it must have every id and amount of that batch.
 **Cost.** An output file with unreadable amounts needs another output path.
 
 **Test.** `tests/operator/test_repeated_recovery.py::test_resaved_output_is_overwritten_only_if_it_equals_the_batch`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

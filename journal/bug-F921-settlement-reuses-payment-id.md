@@ -10,3 +10,5 @@ documented settlement, batch 2 listed 200 credits under the id of the 30. A paym
 **Fix.** The [corrections of F905](bug-F905-two-paid-batches-block-payouts.md) replace the manual settlement, so ids continue from what was paid.
 
 **Test.** `tests/operator/test_payout_corrections.py::test_correction_reuses_no_paid_payment_id`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

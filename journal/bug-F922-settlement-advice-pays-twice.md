@@ -16,3 +16,5 @@ so it cannot know that. It gave the same advice when a later batch had already p
 
 The same test found that the fix of F905 had weakened `test_lost_batch_does_not_hide_a_reused_number`: its refused export no longer recorded batch 2.
 It now records that batch explicitly. `test_correction_without_a_hold_is_refused` covers a guard that had no test.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -14,3 +14,5 @@
 **Cost.** Up to 2^n small hashes for a batch, where n counts the uncovered corrections. A recovery usually leaves at most one.
 
 **Test.** `tests/operator/test_payout_corrections.py::test_earlier_correction_can_follow_a_later_one`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -12,3 +12,5 @@ The operator had paid no batch 2, so the advice was to remove the file.
 **Cost.** None.
 
 **Test.** `tests/operator/test_payout_corrections.py::test_output_with_extra_rows_of_a_recorded_batch_is_to_be_kept`.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -20,3 +20,5 @@ Only that wording is tested, in `test_settlement_covers_paid_batches_that_the_le
 
 **Test.** `tests/operator/test_payout_corrections.py::test_refusal_advises_no_payment_of_a_batch_that_ignores_the_paid_file`.
 On three real replicas, following the advice paid 150 of 150, and the case of F922 still paid 480 of 480.
+
+**Since 0.4.0,** [one rule](payout-export.md#one-rule-without-state) replaces this code and its tests.

@@ -6,7 +6,9 @@ A withdrawal only records that the operator owes money. The first release told h
 `credits_withdrawn` events from a ledger export, which pays twice after any slip in her own
 bookkeeping. The export must survive a crash, a rerun, a second operator machine and a restored ledger.
 
-## Options
+The design of 0.4.0 is [below](#one-rule-without-state). The next two sections describe its predecessor.
+
+## Options for 0.1.0
 
 Only the last was built.
 
@@ -50,6 +52,55 @@ Recording a lost batch again from its file does not end the hold, because a late
 The price is one needless confirmation after a majority reboots. The network's first election is exempt,
 so a log that has only the genesis entry is no longer backed up. A false confirmation still repeats a
 payment: only the payment system knows the truth. The machine with the copy then refuses to go on.
+
+## One rule without state
+
+By 0.3.0 the exporter had 854 lines: recorded batches, copies with hash files, holds, confirmations, corrections and
+advice for settling by hand. Eighteen bug entries concern it, most of them found in the fix of another. It still paid one
+voucher of 5,000 twice on three real replicas, although every statement of the operator was true (U1): after a restore,
+a second account redeemed it. A directory without a correction's file repeated paid credits (U5), and so did an unnoticed
+rollback ([F852](bug-F852-unreported-rollback.md)) and a habitual confirmation ([F480](bug-F480-output-of-lost-batch.md)).
+
+The common cause: the ledger and the operator directory know what was *exported*, and a restore rolls both back. Only the
+payment system knows what was *paid*. The old code asked it only after it had detected a loss, so each undetected loss was
+a double payment, and each detected one a procedure that nobody had practised. Now every export takes the paid rows, and is
+a function of them and of the current ledger. It records nothing.
+
+| Rejected design | The case that breaks it |
+|---|---|
+| Withdrawals minus paid, for each account | U1: the second account was paid nothing. |
+| Totals for each payout reference | The second account gives another reference. |
+| Total payments of at most the ledger's `funded` | The reward pool and idle balances leave room for the second payment. When the limit does bind, it stops whoever withdraws last, who is honest. |
+| One cumulative sum from the payment system | It shows that something is missing, but not for whom. |
+| Redeemed serials in the ledger's batch, or in the operator directory | They are lost in the same restore as the redemption. |
+| Commit corrections to the ledger; require three replicas | A repeated recovery loses the correction, and U1 had three replicas. |
+| Void all vouchers at a restore | Honest holders lose theirs, and an unnoticed rollback voids none. |
+| A voucher belongs to the first account that was paid from it | A is paid 100 of 5,000, and B redeems it after a restore. Nobody can get the other 4,900. |
+| Charge the second redeemer, and keep charging the payee | A is paid voucher 1. After a restore B redeems it, and A redeems voucher 2. One payment is deducted twice, and voucher 2 is never paid. |
+| Attribute a payment to the account's oldest voucher | A payment of 0.3.0 names no voucher, so the oldest looks unused. The voucher that really funded the payment can then be paid again. |
+| Attribute it to the newest | A withdrawal that survives the restore is attributed to a lost voucher, and is due again once another account redeems that. |
+| `payment_id` from the account's paid total, as in 0.3.0 | Of two rows, only the second is paid. The next export reuses its id, and the payment system drops the row. |
+| `payment_id` from the batch number | A row that is paid late is also in the next batch, under another key. |
+
+These were rejected on paper, by the case shown. What was built:
+
+- Withdrawals use up the vouchers that were redeemed before them, oldest first, and each row names those parts. A paid part is
+  charged to the voucher's redeemer in the current ledger. Each paid credit is charged exactly once, and no voucher funds more than its amount.
+- While nobody has redeemed the voucher again, the payee is charged. Charging nobody would pay twice if the operator replaces the lost voucher with a new serial.
+- `payment_id` is the first hash of network, account, reference and a counter that is not paid yet. All exports agree on it until it is paid.
+- The batch number remains only to detect a forgotten file. A checksum in each row detects another network's file, and a cleared `vouchers` cell.
+- A batch that an earlier release recorded counts as paid in full. Its rows have other ids, so a row that is missing from its
+  file would otherwise be paid again, and no idempotency key would stop that.
+
+**Results.** The reproduction of U1 pays 5,000 and 0. In 40 random histories of 100 steps, with silent rollbacks, shared vouchers, partial
+payments and resubmitted files, the total paid equals the sum of the vouchers. Of 62 generated variants of a file, 30 gave the
+same payments, 31 were refused with their cause, and one had no rows. Exponents are now refused, because a spreadsheet rounds when it writes one.
+
+**Costs.** Every export reads the whole ledger, since no route lists redemptions. Every export needs the paid files.
+
+**Limits.** A restore returns paid rewards to the pool, which pays them again for other turns. Refusing that would leave honest work
+unpaid, so the operator bears it, and the command reports the amount. The same holds for a challenger's share of a deposit that came from a voucher that was
+redeemed again. An omitted row cannot be told from an unpaid one, so only its unchanged `payment_id` protects it.
 
 ## Spreadsheets
 

@@ -29,7 +29,6 @@ _REQUIRED_COVERAGE = (
     "challenge is_upheld=True",
     "challenge is_upheld=False",
     "window with an outage",
-    "event payouts_recorded",
     "fault mirror altered_file",
     "paid with is_next_release=False",
     "paid with is_next_release=True",

@@ -204,8 +204,8 @@ class Observer:
         return False
 
     async def export_payouts(self, *, check: bool = False) -> None:
-        """`_batches` is the payment system, so `--confirm-unpaid` is always true."""
-        command = ("network", "payouts", len(self._batches) + 1, "--json", "--confirm-unpaid")
+        """`_batches` is the payment system."""
+        command = ("network", "payouts", len(self._batches) + 1, "--json")
         options = [f"--paid-file=payouts-{index + 1}.csv" for index in range(len(self._batches))]
         exit_code, output = await self.network.run_command(*command, *options, check=check)
         if not exit_code and (payments := json.loads(output)["payments"]):
@@ -221,7 +221,7 @@ class Observer:
                 withdrawn[item["account_id"]] += item["amount"]
         for item in (item for batch in self._batches for item in batch):
             paid[item["account_id"]] += item["amount"]
-        is_equal = paid == withdrawn | lost_totals
+        is_equal = bool(paid) and paid == withdrawn | lost_totals
         self.recorder.record_assertion("each credit is paid out once", is_equal, (paid, withdrawn))
         return withdrawn
 

@@ -82,11 +82,11 @@ async def test_network_is_changed_closed_and_paid_out(start_network, tmp_path):
 
     await holder.send_request(commands.WithdrawCredits(INITIAL_BALANCE + 100, "=SUM(A1)"))
     path = tmp_path / "batch.csv"
-    for is_new in (True, False):
-        assert (await run_network_command(network, "payouts", 1, "-o", path))["is_new"] is is_new
+    for _ in range(2):
+        await run_network_command(network, "payouts", 1, "-o", path)
     (row,) = csv.DictReader(path.read_text(encoding="utf-8-sig").splitlines())
     assert (row["amount"], row["payout_reference"]) == (str(INITIAL_BALANCE + 100), "'=SUM(A1)")
-    assert (await run_network_command(network, "payouts", 2))["payments"] == []
+    assert (await run_network_command(network, "payouts", 2, "--paid-file", path))["payments"] == []
 
     text = (await network.fetch_raw(0, "/metrics")).body.decode()
     samples = {

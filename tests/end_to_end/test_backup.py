@@ -11,11 +11,8 @@ from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
 from mirelay.consensus.log_files import checkpoint_log
 from mirelay.consensus.log_format import open_connection, read_state
-from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_network_health
-from mirelay.operator.payout_files import PayoutError
-from mirelay.operator.payouts import export_payouts
-from mirelay.protocol import commands, events
+from mirelay.protocol import events
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ReplicaConfig
@@ -23,8 +20,7 @@ from mirelay.replica.disk.data_directory import DataDirectory
 from mirelay.replica.disk.trust import DataLossError
 from mirelay.replica.server import run_replica
 from mirelay.storage.blobs import get_blob_path
-from tests.operator.test_payouts import write_paid_files
-from tests.support.commands import get_error_message, run_mirelay_json, run_mirelay_process
+from tests.support.commands import get_error_message, run_mirelay_json
 from tests.support.faults import flip_bit
 from tests.support.networks import WRITE_COUNTER_FILE, connect_network, list_events
 from tests.support.waiting import wait_until
@@ -57,11 +53,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     assert (await back_up_leader(network, backup_directory))["copied_blob_count"] == 1
     await network.pay_turn(holder)  # The backup lacks this version.
     await network.pay_turn(holder)
-    operator_copy = shutil.copytree(cluster.layout.operator_directory, tmp_path / "operator-copy")
-    await holder.send_request(commands.WithdrawCredits(100, "payee"))
-    export = await export_payouts(Operator.load(cluster.layout.directory), 1)
-    assert export.is_new
-    (paid_path,) = write_paid_files(tmp_path, [export])
+    await network.operator.fetch_parameters()  # The operator sees the entries that will be lost.
     await asyncio.gather(holder.stop_polling(), network.validator.stop_polling())
 
     for replica_id in range(3):
@@ -100,17 +92,6 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
         assert hashes[: len(entries)] == [entry.hash for entry in entries]
         assert len(list_events(new_entries, events.VersionAccepted)) == 3
         await restored.check_weights(2)
-
-        # Neither the restored ledger nor this copy of the operator's directory has batch 1.
-        await restored_holder.send_request(commands.WithdrawCredits(130, "payee"))
-        with pytest.raises(PayoutError, match="batch 1 may have been exported"):
-            await export_payouts(Operator.load(operator_copy), 1)
-        # With the file, the batch is recorded again, and the next one needs a confirmation.
-        shutil.copytree(cluster.layout.operator_directory / "payouts", operator_copy / "payouts")
-        arguments = ("payouts", 2, "-o", tmp_path / "batch.csv", "--directory", operator_copy)
-        arguments += ("--paid-file", paid_path)
-        exit_code, output, _ = await run_mirelay_process("network", *arguments, "--confirm-unpaid")
-        assert (exit_code, "1 payments, 130 credits" in output) == (0, True)
 
 
 async def require_refusal(config, message):

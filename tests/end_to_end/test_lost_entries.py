@@ -9,8 +9,6 @@ import pytest
 
 from mirelay.client.errors import HistoryDivergedError
 from mirelay.client.network_client import NetworkClient
-from mirelay.operator.administration import Operator
-from mirelay.operator.payout_files import PayoutError
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol import commands, rules_versions
 from mirelay.protocol.checkpoints import Checkpoint
@@ -19,7 +17,6 @@ from mirelay.protocol.network import Role
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.protocol.vouchers import VoucherToken
-from tests.operator.test_payouts import write_paid_files
 from tests.support.commands import run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 
@@ -79,7 +76,7 @@ async def test_lost_requests_with_a_surviving_checkpoint_are_not_replayed(start_
         copy = key.sign(network.invite.network_id, Purpose.REQUEST, request)
         assert await replay_message(network, copy) is ErrorCode.REQUEST_REPLAYED
 
-    export = await export_payouts(operator, 1, is_confirmed_unpaid=True)
+    export = await export_payouts(operator, 1)
     assert [(item.amount, item.payout_reference) for item in export.payments] == [(7, "new")]
 
 
@@ -144,34 +141,3 @@ async def test_published_keyless_voucher_is_refused_and_can_be_reissued(start_ne
         await redeem_voucher(stranger, keyless)
     async with NetworkClient(network.invite) as client:
         assert (await client.get_account(owner.public_key)).balance == 50
-
-
-@pytest.mark.parametrize("rules_version", [2, 3])
-@pytest.mark.parametrize("has_seen_batch", [True, False])
-async def test_accepted_rollback_holds_payouts(
-    start_network, tmp_path, monkeypatch, rules_version, has_seen_batch
-):
-    with monkeypatch.context() as patch:
-        patch.setattr(rules_versions, "MAX_RULES_VERSION", rules_version)  # Of the genesis entry.
-        network = await start_network(1)
-    await network.validator.stop_polling()
-    key = (await network.add_contributor()).key
-    await commit_request(network, key, commands.WithdrawCredits(777, "payee"))
-    node_directory = network.cluster.layout.get_node_directory(Role.REPLICA, 0)
-    await copy_stopped_disk(network, node_directory, tmp_path / "old-disk")
-    second = Operator.load(shutil.copytree(network.operator.directory, tmp_path / "second"))
-    paid_paths = write_paid_files(tmp_path, [await export_payouts(network.operator, 1)])
-    if has_seen_batch:
-        await second.fund_pool(1)
-    await copy_stopped_disk(network, tmp_path / "old-disk", node_directory)
-
-    assert (await second.accept_restore() is not None) == has_seen_batch
-    with pytest.raises(PayoutError, match="batch 1 may have been exported already"):
-        await export_payouts(second, 1)
-
-    shutil.copytree(network.operator.directory / "payouts", second.directory / "payouts")
-    for number in (2, 3):  # One confirmation ends the hold.
-        await commit_request(network, key, commands.WithdrawCredits(6, "payee"))
-        options = {"is_confirmed_unpaid": True, "paid_paths": paid_paths} if number == 2 else {}
-        export = await export_payouts(second, number, **options)
-        assert [payment.amount for payment in export.payments] == [6]

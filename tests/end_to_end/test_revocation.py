@@ -24,7 +24,6 @@ from mirelay.operator.health import fetch_network_health
 from mirelay.operator.payouts import export_payouts
 from mirelay.operator.replacement import ReplacementError, replace_replica
 from mirelay.protocol import rules_versions
-from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
@@ -393,12 +392,9 @@ async def test_replica_of_an_earlier_release_hides_no_restore(start_with_rules, 
 
 
 @pytest.mark.parametrize("start_with_rules", [2], indirect=True)
-async def test_confirmed_payout_does_not_hide_an_accepted_rollback(start_with_rules, tmp_path):
+async def test_accepted_rollback_prevents_a_revocation_under_rules_2(start_with_rules, tmp_path):
     network = await start_with_rules(1)
-    key = (await network.add_contributor()).key
-    await network.client.submit_request(key, WithdrawCredits(5, "payee"))
     await network.operator.accept_restore()  # The ledger has no cold start, as after a rollback.
-    assert (await export_payouts(network.operator, 1, is_confirmed_unpaid=True)).is_new
     with pytest.raises(ReplacementError, match="cannot revoke"):
         await replace_stub_validator(
             network.operator, 0, tmp_path / "new", tmp_path / "secret_data.txt"

@@ -3,7 +3,7 @@
 import errno
 import re
 from pathlib import Path
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -59,13 +59,13 @@ def test_blob_store_of_an_unknown_format_is_refused(backup, tmp_path):
 
 
 def test_payouts_fail_if_nothing_is_due_and_the_output_holds_a_batch(tmp_path, monkeypatch):
-    monkeypatch.setattr(Operator, "load", lambda directory: None)
-    export = AsyncMock(return_value=PayoutExport(2, False, []))
+    monkeypatch.setattr(Operator, "load", lambda directory: Mock())
+    export = AsyncMock(return_value=PayoutExport(2, [], {}))
     monkeypatch.setattr(credits, "export_payouts", export)
     arguments = ("network", "payouts", 2, "--directory", tmp_path, "-o", path := tmp_path / "a.csv")
     assert run_mirelay(*arguments).exit_code == 0
-    path.write_bytes(content := encode_payments(1, [Payment("pay-1", "a" * 64, 777, "")]))
-    assert "Do not pay it again" in get_error_message(*arguments)
+    path.write_bytes(content := encode_payments("", [Payment(1, "pay-1", "a" * 64, 777, "", {})]))
+    assert "exists with other content" in get_error_message(*arguments)
     assert path.read_bytes() == content
 
 

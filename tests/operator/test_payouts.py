@@ -1,244 +1,181 @@
-"""Payout exports on a real ledger in memory, with crashes, two machines and restores."""
+"""Payouts from a real ledger in memory, through files, with restores and double redemptions."""
 
-import asyncio
-import contextlib
-import csv
-import io
 import random
-import shutil
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
-from mirelay.client.errors import NetworkUnavailableError
-from mirelay.ledger.decisions import decide_command
-from mirelay.ledger.machine import Ledger, create_genesis_entry
-from mirelay.ledger.overview import create_network_status
-from mirelay.operator.payout_files import Payment, PayoutError, encode_payments
-from mirelay.operator.payouts import PayoutBook, export_payouts
-from mirelay.protocol import commands
-from mirelay.protocol.entries import Proposal
-from tests.ledger.driver import CONTRIBUTORS, HOLDER, OPERATOR, LedgerDriver
+from mirelay.ledger.machine import Ledger
+from mirelay.operator.payout_files import PayoutError, load_payments
+from mirelay.operator.payouts import WithdrawalTotals, compute_batch
+from mirelay.protocol import commands, events
+from mirelay.protocol.records import PayoutBatch
+from tests.ledger.driver import CONTRIBUTORS, LedgerDriver, compute_hash, forge_entry
+from tests.support.payouts import PaymentSystem, sum_by_account
 
-PAGE_SIZE = 3
-
-
-class MockMachine:
-    """An `Operator` and its client. Each call yields, so that two exports interleave."""
-
-    key = OPERATOR
-
-    def __init__(self, driver, directory):
-        self.driver, self.directory = driver, directory
-        self.network_id = driver.state.network_id
-        self.loses_reply = False
-
-    def connect(self):
-        return contextlib.nullcontext(self)
-
-    async def get_status(self):
-        await asyncio.sleep(0)
-        return create_network_status(self.driver.state)
-
-    async def get_withdrawals(self, start):
-        await asyncio.sleep(0)
-        return self.driver.state.withdrawals[start : start + PAGE_SIZE]
-
-    async def get_payout_batches(self, start):
-        await asyncio.sleep(0)
-        return self.driver.state.payout_batches[start : start + PAGE_SIZE]
-
-    async def submit_request(self, key, request):
-        message = self.driver.sign(key, request)
-        decide_command(self.driver.state, message)  # The leader's check, which raises a refusal.
-        self.driver.apply(message)
-        if self.loses_reply:
-            raise NetworkUnavailableError("No reply")
+FIRST, SECOND, THIRD = CONTRIBUTORS
 
 
-def restore_ledger(driver, entry_count):
-    entries, driver.ledger = (
-        driver.entries[1:entry_count],
-        Ledger(create_genesis_entry(driver.state.genesis)),
-    )
-    driver.state, driver.entries = driver.ledger.state, driver.entries[:entry_count]
-    for entry in entries:
-        driver.ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))
-    driver.apply(commands.RecordColdStart())
+class PayoutDriver(LedgerDriver):
+    def __init__(self, directory):
+        super().__init__()
+        self.payment_system = PaymentSystem(self.state.network_id, directory / "paid")
+
+    def roll_back_ledger(self, entry_count=1):
+        """Without a cold start, so nothing in the ledger reveals the loss."""
+        del self.entries[entry_count:]
+        self.ledger = Ledger(self.entries[0])
+        self.state = self.ledger.state
+        for entry in self.entries[1:]:
+            self.ledger.apply_entry(entry)
+
+    def redeem_token(self, key, token):
+        self.send(key, token.create_request(key.public_key))
+
+    def withdraw_credits(self, key, amount, reference="payee"):
+        self.send(key, commands.WithdrawCredits(amount, reference))
+
+    def export_batch(self, number=None):
+        totals, network_id, system = WithdrawalTotals(), self.state.network_id, self.payment_system
+        for entry in self.entries:
+            totals.add_entry(entry)
+        paid_payments = load_payments(network_id, [system.directory])
+        return compute_batch(network_id, number or system.next_number, totals, paid_payments)
+
+    def pay_batch(self):
+        """Return the amounts of `CONTRIBUTORS`."""
+        self.payment_system.pay_rows(payments := self.export_batch().payments)
+        return [sum_by_account(payments)[key.public_key] for key in CONTRIBUTORS]
 
 
 @pytest.fixture
-def driver():
-    return LedgerDriver.create_funded()
+def driver(tmp_path):
+    return PayoutDriver(tmp_path)
 
 
-@pytest.fixture
-def machines(driver, tmp_path):
-    return [MockMachine(driver, tmp_path / name) for name in ("first", "second")]
+def lose_paid_voucher(driver, paid_amount):
+    driver.redeem_token(FIRST, token := driver.create_voucher(5000))
+    driver.withdraw_credits(FIRST, paid_amount)
+    assert driver.pay_batch() == [paid_amount, 0, 0]
+    driver.roll_back_ledger()
+    return token
 
 
-def withdraw_credits(driver, amount, key=HOLDER):
-    driver.send(key, commands.WithdrawCredits(amount, "reference"))
+@pytest.mark.parametrize("key", [FIRST, SECOND])
+@pytest.mark.parametrize("paid_amount", [100, 5000])
+def test_voucher_that_is_redeemed_again_is_paid_once(driver, key, paid_amount):
+    driver.redeem_token(key, lose_paid_voucher(driver, paid_amount))
+    driver.withdraw_credits(key, 5000, "another payee")
+    assert sum(driver.pay_batch()) == 5000 - paid_amount
 
 
-def list_amounts(export):
-    return [payment.amount for payment in export.payments]
+def test_double_redemption_costs_no_other_account(driver):
+    token = lose_paid_voucher(driver, 5000)
+    assert driver.export_batch().overpaid_amounts == {FIRST.public_key: 5000}
+    driver.redeem_token(SECOND, token)
+    for key, amount in zip(CONTRIBUTORS, (700, 5700, 700), strict=True):
+        driver.redeem_voucher(key, 700)
+        driver.withdraw_credits(key, amount)
+    assert driver.pay_batch() == [700, 700, 700]
+    assert driver.export_batch().overpaid_amounts == {}
 
 
-def write_paid_files(directory, exports):
-    """Return the paths of the payment system's copies of `exports`."""
-    paths = [directory / f"paid-{export.number}.csv" for export in exports]
-    for path, export in zip(paths, exports, strict=True):
-        path.write_bytes(encode_payments(export.number, export.payments))
-    return paths
-
-
-async def test_concurrent_and_repeated_exports_yield_one_batch(driver, machines):
-    assert (await export_payouts(machines[0], 1)).payments == []
-    withdraw_credits(driver, 5)
-    first, second = await asyncio.gather(*(export_payouts(machine, 1) for machine in machines))
-    assert (first.payments, first.is_new + second.is_new) == (second.payments, 1)
-    withdraw_credits(driver, 7)
-    assert list_amounts(await export_payouts(machines[1], 1)) == [5]
-    with pytest.raises(PayoutError, match="the ledger lacks batch 2"):
-        await export_payouts(machines[1], 3)
-    assert list_amounts(await export_payouts(machines[1], 2)) == [7]
-
-
-async def test_credits_that_a_restore_returned_are_not_paid_again(driver, machines, tmp_path):
+def test_payment_names_only_the_vouchers_that_funded_it(driver):
+    driver.redeem_voucher(FIRST, 900, is_sponsored=True)
+    driver.redeem_voucher(FIRST, 500)
+    driver.withdraw_credits(FIRST, 500)
     entry_count = len(driver.entries)
-    withdraw_credits(driver, 100)
-    paths = write_paid_files(tmp_path, [await export_payouts(machines[0], 1)])
-    restore_ledger(driver, entry_count)
-    withdraw_credits(driver, 130)
-    with pytest.raises(PayoutError, match="the ledger lacks batch 1"):
-        await export_payouts(machines[1], 2)
-    export = await export_payouts(machines[0], 2, is_confirmed_unpaid=True, paid_paths=paths)
-    assert list_amounts(export) == [30]
-    with pytest.raises(PayoutError, match="exported before the ledger was restored"):
-        await export_payouts(machines[1], 2)
+    driver.redeem_token(FIRST, token := driver.create_voucher(300))
+    driver.withdraw_credits(FIRST, 1)
+    assert driver.pay_batch() == [501, 0, 0]
+    driver.roll_back_ledger(entry_count)
+    driver.redeem_token(SECOND, token)
+    driver.withdraw_credits(SECOND, 300)
+    assert driver.pay_batch() == [0, 299, 0]
 
 
-async def test_lost_batch_is_not_exported_again_by_a_machine_without_its_file(
-    driver, machines, tmp_path
-):
-    entry_count, paths = len(driver.entries), []
-    for number in (1, 2):
-        withdraw_credits(driver, 50)
-        paths += write_paid_files(tmp_path, [await export_payouts(machines[0], number)])
-    restore_ledger(driver, entry_count)
-    withdraw_credits(driver, 130)
-    archive_directory = machines[1].directory / "payouts"
-    archive_directory.mkdir(parents=True)
-    for number in (1, 2):  # A file that is recorded again does not prove that it was the last.
-        with pytest.raises(PayoutError, match=f"batch {number} may have been exported"):
-            await export_payouts(machines[1], number)
-        for path in machines[0].directory.glob(f"payouts/payouts-{number}.*"):
-            shutil.copy(path, archive_directory)
-        assert not (await export_payouts(machines[1], number)).is_new
-    export = await export_payouts(machines[1], 3, is_confirmed_unpaid=True, paid_paths=paths)
-    assert list_amounts(export) == [30]
-    withdraw_credits(driver, 7)
-    assert list_amounts(await export_payouts(machines[0], 4)) == [7]
+def test_unpaid_part_of_a_batch_is_due_to_the_same_references(driver):
+    driver.redeem_voucher(FIRST, 1000)
+    for amount, reference in ((100, "failed"), (50, "paid"), (30, "partial")):
+        driver.withdraw_credits(FIRST, amount, reference)
+    rows = {item.payout_reference: item for item in driver.export_batch().payments}
+    driver.payment_system.pay_rows([rows["paid"], replace(rows["partial"], amount=10)])
+    due = {item.payout_reference: item for item in driver.export_batch().payments}
+    assert {key: item.amount for key, item in due.items()} == {"failed": 100, "partial": 20}
+    assert due["failed"].payment_id == rows["failed"].payment_id
+    assert due["partial"].payment_id != rows["partial"].payment_id
 
 
-async def test_false_confirmation_after_a_restore_is_detected(driver, machines):
-    entry_count = len(driver.entries)
-    withdraw_credits(driver, 100)
-    (first,) = (await export_payouts(machines[0], 1)).payments
-    restore_ledger(driver, entry_count)
-    withdraw_credits(driver, 130)
-    (second,) = (await export_payouts(machines[1], 1, is_confirmed_unpaid=True)).payments
-    assert first.payment_id == second.payment_id
-    with pytest.raises(PayoutError, match="differs from the ledger's batch 1"):
-        await export_payouts(machines[0], 2)
-
-
-@pytest.mark.parametrize("seed", range(20))
-async def test_random_histories_pay_each_account_its_highest_withdrawn_total(
-    driver, machines, seed, tmp_path
-):
-    paid_paths = []
-    generator, first_count = random.Random(seed), len(driver.entries)
-    paid_totals, highest_totals, payment_ids, number = Counter(), Counter(), [], 1
-
-    def sum_withdrawals():
-        return sum((Counter({w.account_id: w.amount}) for w in driver.state.withdrawals), Counter())
-
-    async def pay_next_batch(machine):
-        nonlocal number
-        try:
-            export = await export_payouts(machine, number)
-        except PayoutError:  # Its remedy: copy the files of the other machine, and confirm.
-            for path in machine.directory.parent.glob("*/payouts/payouts-*"):
-                (machine.directory / "payouts").mkdir(parents=True, exist_ok=True)
-                (machine.directory / "payouts" / path.name).write_bytes(path.read_bytes())
-            export = await export_payouts(
-                machine, number, is_confirmed_unpaid=True, paid_paths=paid_paths
-            )
-        if export.payments:
-            number += 1
-            paid_paths.extend(write_paid_files(tmp_path, [export]))
-        for payment in export.payments:
-            paid_totals[payment.account_id] += payment.amount
-            payment_ids.append(payment.payment_id)
-
-    for action in generator.choices(["withdraw", "export", "restore"], [6, 4, 1], k=40):
-        if action == "withdraw":
-            withdraw_credits(driver, generator.randint(1, 50), generator.choice(CONTRIBUTORS))
-            highest_totals |= sum_withdrawals()
-        elif action == "restore":
-            restore_ledger(driver, generator.randint(first_count, len(driver.entries)))
-        else:
-            machine = generator.choice(machines)
-            machine.loses_reply = generator.random() < 0.3
-            with contextlib.suppress(NetworkUnavailableError):
-                await pay_next_batch(machine)
-        assert paid_totals <= highest_totals
-    machines[0].loses_reply = False
+def test_number_must_follow_the_paid_batches(driver):
+    driver.redeem_voucher(FIRST, 1000)
     for _ in range(2):
-        await pay_next_batch(machines[0])
-    assert sum_withdrawals() <= paid_totals <= highest_totals
-    assert len(set(payment_ids)) == len(payment_ids)
+        driver.withdraw_credits(FIRST, 5)
+        driver.pay_batch()
+    with pytest.raises(PayoutError, match="the next batch is 3, not 2"):
+        driver.export_batch(2)
+    with pytest.raises(PayoutError, match="no --paid-file has batch 3"):
+        driver.export_batch(4)
+    (driver.payment_system.directory / "paid-1.csv").unlink()
+    with pytest.raises(PayoutError, match="no --paid-file has batch 1"):
+        driver.export_batch(3)
 
 
-@pytest.mark.parametrize("delimiter", ",;\t")
-@pytest.mark.parametrize(
-    "text", ["=1+1", "-1", "@A1", "007", "", "a;=1", "a\t=1", "a\r\n=1", 'a",=1', "é 50%3B"]
-)
-async def test_reference_stays_text_with_any_delimiter(driver, machines, text, delimiter):
-    data = encode_payments(1, [Payment("pay-0", "account", 5, text)]).decode("utf-8-sig")
-    _, row = csv.reader(io.StringIO(data), delimiter=delimiter)
-    assert row[-1].startswith("'") if delimiter == "," else len(row) == 1
-
-    driver.send(HOLDER, commands.WithdrawCredits(5, text))
-    for _ in range(2):  # The second export reads the stored file.
-        assert (await export_payouts(machines[0], 1)).payments[0].payout_reference == text
-
-
-@pytest.mark.parametrize("source", ["other network", "other history", "no rows"])
-@pytest.mark.parametrize("is_restored", [True, False])
-async def test_foreign_file_is_refused_and_not_recorded(driver, machines, source, is_restored):
-    withdraw_credits(driver, 100)
-    entry_count = len(driver.entries)
-    original = await export_payouts(machines[0], 1)
-    network_id = "f" * 64 if source == "other network" else driver.state.network_id
-    book = PayoutBook(network_id, driver.state.withdrawals)
-    if source == "other history":
-        book.record_payments([Payment("", HOLDER.public_key, 40, "")])
-    foreign_payments = [] if source == "no rows" else book.list_due_payments(1)
-    if is_restored:
-        restore_ledger(driver, entry_count)
-    (path := machines[1].directory / "payouts" / "payouts-1.csv").parent.mkdir(parents=True)
-    path.write_bytes(encode_payments(1, foreign_payments))
-
-    with pytest.raises(PayoutError, match=r"payouts-1\.csv is not batch 1 of this network"):
-        await export_payouts(machines[1], 2, is_confirmed_unpaid=True)
-
-    path.write_bytes(encode_payments(1, original.payments))
-    paths = write_paid_files(machines[1].directory, [original])
-    export = await export_payouts(
-        machines[1], 2, is_confirmed_unpaid=True, paid_paths=paths, paid_total=100
+def test_batch_of_an_earlier_release_is_never_due_again(driver):
+    for key, amount in ((FIRST, 100), (SECOND, 200), (FIRST, 7)):
+        driver.redeem_voucher(key, amount)
+        driver.withdraw_credits(key, amount, f"payee {amount}")
+    event = events.PayoutsRecorded(PayoutBatch(1, 2, compute_hash("file")))
+    driver.entries.append(forge_entry(driver.entries[-1], events=[event]))
+    with pytest.raises(PayoutError, match="An earlier release exported the batches up to 1"):
+        driver.export_batch(1)
+    with pytest.raises(PayoutError, match="no --paid-file has batch 1"):
+        driver.export_batch(2)
+    (driver.payment_system.directory / "truncated.csv").write_text(
+        "format_version,batch,payment_id,account_id,amount,payout_reference\n"
+        f"1,1,pay-1,{SECOND.public_key},200,'payee 200\n"
     )
-    assert export.payments == []
-    assert (await export_payouts(machines[1], 1)).payments == original.payments
+    (payment,) = driver.export_batch(2).payments
+    assert (payment.amount, payment.payout_reference) == (7, "payee 7")
+    assert payment.vouchers == {list(driver.state.redeemed_serials)[-1]: 7}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_histories_pay_every_voucher_exactly_once(driver, seed):
+    generator, system = random.Random(seed), driver.payment_system
+    amounts = [generator.randint(50, 200) for _ in range(8)]
+    tokens = list(map(driver.create_voucher, amounts))
+    # Only THIRD has the last two vouchers. The other accounts share the rest.
+    redeemers = [(FIRST, SECOND)] * 6 + [(THIRD,)] * 2
+    highest_totals, exported_rows = Counter(), []
+
+    def redeem_voucher(index):
+        driver.redeem_token(generator.choice(redeemers[index]), tokens[index])
+
+    for action in generator.choices(["redeem", "withdraw", "pay", "restore"], [4, 6, 3, 1], k=100):
+        if action == "redeem":
+            redeem_voucher(generator.randrange(8))
+        elif action == "withdraw":
+            key, reference = generator.choice(CONTRIBUTORS), generator.choice("ab")
+            driver.withdraw_credits(key, generator.randint(1, 100), reference)
+            highest_totals |= sum_by_account(driver.state.withdrawals)
+        elif action == "restore":
+            driver.roll_back_ledger(generator.randint(1, len(driver.entries)))
+        elif generator.random() < 0.5:
+            system.pay_rows(exported_rows := driver.export_batch().payments)
+            withdrawn = sum_by_account(driver.state.withdrawals)
+            assert system.paid_totals[THIRD.public_key] >= withdrawn[THIRD.public_key]
+        else:  # The last complete file is submitted again, and the next is paid in part.
+            system.pay_rows(exported_rows)
+            rows = [item for item in driver.export_batch().payments if generator.random() < 0.7]
+            system.pay_rows([replace(row, amount=generator.randint(0, row.amount)) for row in rows])
+        assert system.paid_totals[THIRD.public_key] <= highest_totals[THIRD.public_key]
+
+    for index in range(8):
+        redeem_voucher(index)
+    for key in CONTRIBUTORS:
+        driver.withdraw_credits(key, driver.get_balance(key) or 1)
+    driver.pay_batch()
+    assert system.paid_totals.total() == sum(amounts)
+    assert system.paid_totals[THIRD.public_key] == sum(amounts[6:])
+    assert driver.export_batch().payments == []

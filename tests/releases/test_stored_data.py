@@ -37,7 +37,6 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.tokens import decode_voucher
 from mirelay.simulation.cluster.local import reserve_replicas
 from tests.contributor.network import EXAMPLES_PER_TURN, Network
-from tests.operator.test_payouts import write_paid_files
 from tests.releases.create_archive import ACCOUNT_NAMES, REPLICA_COUNT, VOUCHER_AMOUNT
 
 ARCHIVE_PATHS = sorted((Path(__file__).parent / "archives").glob("*.tar.xz"))
@@ -160,13 +159,11 @@ async def test_network_opens_whole_and_continues(directory, tmp_path):
         )
         assert tensors == stored_tensors
 
-        batches = [await export_payouts(network.operator, 1)]
-        paths = write_paid_files(tmp_path, batches)
-        batches.append(
-            await export_payouts(network.operator, 2, is_confirmed_unpaid=True, paid_paths=paths)
-        )
-        amounts = [(item.is_new, [payment.amount for payment in item.payments]) for item in batches]
-        assert amounts == [(False, [100]), (True, [50])]
+        with pytest.raises(ValueError, match="An earlier release exported the batches up to 1"):
+            await export_payouts(network.operator, 1)
+        paid_path = network.operator.directory / "payouts" / "payouts-1.csv"
+        export = await export_payouts(network.operator, 2, [paid_path])
+        assert [payment.amount for payment in export.payments] == [50]
 
         newcomer = StateDirectory(tmp_path / "newcomer")
         voucher = decode_voucher((directory / "voucher.txt").read_text())

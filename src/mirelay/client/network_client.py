@@ -56,7 +56,7 @@ from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.overview import Overview
 from mirelay.protocol.pages import NetworkPage
 from mirelay.protocol.receipts import Statement
-from mirelay.protocol.records import PayoutBatch, Receipt, Turn, Version, Withdrawal
+from mirelay.protocol.records import Receipt, Turn, Version
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 from mirelay.protocol.signing import Purpose, SignedMessage, SigningKey
 from mirelay.protocol.types import MAX_TEXT_LENGTH, BlobReference, T, encode_canonical_json
@@ -165,12 +165,6 @@ class NetworkClient(BaseClient):
                 f"/v1/recipes/{revision}", RecipeRecord, is_immutable=True
             )
         return self._recipes[revision]
-
-    async def get_withdrawals(self, start: int) -> list[Withdrawal]:
-        return await self._read(f"/v1/withdrawals?start={start}", list[Withdrawal])
-
-    async def get_payout_batches(self, start: int) -> list[PayoutBatch]:
-        return await self._read(f"/v1/payouts?start={start}", list[PayoutBatch])
 
     async def get_head(self, *, min_index: int = 0, timeout_s: float | None = None) -> Head:
         """Return the verified head. A `min_index` above `index` waits for that ledger entry."""

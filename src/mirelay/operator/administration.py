@@ -24,7 +24,6 @@ from mirelay.operator.layout import (
     CONFIG_FILE,
     INVITE_FILE,
     OPERATOR_DIRECTORY,
-    PAYOUT_HOLD_FILE,
     RESTORE_MARKER_FILE,
     SIGNING_KEY_FILE,
     TASK_FILE,
@@ -195,7 +194,7 @@ class Operator:
             yield client
 
     async def accept_restore(self) -> Restore | None:
-        """Hold payouts. Return None if the ledger contains the checkpoint of this directory."""
+        """Return None if the ledger contains the checkpoint of this directory."""
         earlier_urls = self.generation_file.earlier_urls.load_urls()
         urls = await find_restored_urls(self.invite, earlier_urls=earlier_urls)
         if urls != self.invite.urls:
@@ -210,15 +209,12 @@ class Operator:
         return restore
 
     async def _record_restore(self) -> None:
-        hold_path = self.directory / PAYOUT_HOLD_FILE
         async with self.create_client(uses_checkpoint=False) as client:
             if (await client.get_status()).rules_version >= 3:
                 await client.submit_request(self.key, AcceptRestore())
-                hold_path.unlink(missing_ok=True)
                 await repeat_lost_revocations(client, self.key, self.directory)
             else:
                 write_file_atomically(self.directory / RESTORE_MARKER_FILE, b"")
-                write_file_atomically(hold_path, b"")
 
     def issue_voucher(
         self, amount: int, *, is_sponsored: bool = False, serial: str | None = None

@@ -1,28 +1,26 @@
-"""The CSV file of one batch of payments, which a spreadsheet can open safely."""
+"""The CSV file of payments, which a spreadsheet can open safely and save again."""
 
 import csv
 import io
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
-from decimal import Decimal
 from pathlib import Path
 from urllib.parse import quote, unquote
 
 import msgspec
 from blake3 import blake3
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _COLUMNS = ("format_version", "batch", "payment_id", "account_id", "amount", "payout_reference")
+_FORMAT_2_COLUMNS = ("vouchers", "checksum")
 # Spreadsheets detect UTF-8 only by its byte order mark.
 _ENCODING = "utf-8-sig"
-_DELIMITERS = ",;\t"  # A spreadsheet saves with that of its locale.
+# A spreadsheet saves with the delimiter of its locale.
+_DELIMITER_PATTERN = re.compile(r'(?:payment|account)[_ ]id[" ]*([,;\t])', re.IGNORECASE)
 # Three digits after a separator are excluded, because "1.000" is 1000 in some locales.
-_NUMBER_PATTERN = re.compile(r"\d+([.,]00?)?|\d([.,]\d+)?[Ee]\+?\d\d?")
-_PAYMENT_ID_PATTERN = r"pay-[0-9a-f]{32}"
-# A `payment_id`, with the batch number and the amount if their columns keep the exported order.
-_ROW_PATTERN = re.compile(
-    rf"(\d{{0,16}})\W{{0,3}}({_PAYMENT_ID_PATTERN})(?:\W+[0-9a-f]{{64}}\W+(\d{{1,20}}))?"
-)
+_NUMBER_PATTERN = re.compile(r"(\d{1,20})([.,]00?)?")
+_MAX_CELL_LENGTH = 1 << 30  # The `vouchers` of one payment can exceed the default of `csv`.
 
 
 class PayoutError(ValueError):
@@ -30,27 +28,66 @@ class PayoutError(ValueError):
 
 
 class Payment(msgspec.Struct, frozen=True):
+    batch: int
     payment_id: str  # An idempotency key for the payment system.
     account_id: str
     amount: int
     payout_reference: str
+    vouchers: dict[str, int]  # By serial: the part of `amount` that the voucher funded.
 
 
-class ScannedRow(msgspec.Struct, frozen=True):
-    number: int  # Of the batch, or 0 if it is unreadable.
-    amount: int  # 0 if it is unreadable.
-    is_valid: bool  # False if the file is invalid, so the values may come from other columns.
+def take_credits(amounts: Counter[str], max_total: int) -> Counter[str]:
+    """Remove up to `max_total` credits from the first items of `amounts`, and return them."""
+    taken: Counter[str] = Counter()
+    while amounts and max_total:
+        key = next(iter(amounts))
+        taken[key] = min(amounts[key], max_total)
+        max_total -= taken[key]
+        amounts[key] -= taken[key]
+        if not amounts[key]:
+            del amounts[key]
+    return taken
 
 
-def encode_payments(number: int, payments: Iterable[Payment]) -> bytes:
+def encode_payments(network_id: str, payments: Iterable[Payment]) -> bytes:
     text = io.StringIO()
     writer = csv.writer(text)
-    writer.writerow(_COLUMNS)
+    writer.writerow(_COLUMNS + _FORMAT_2_COLUMNS)
     for payment in payments:
-        reference = _escape_text(payment.payout_reference)
-        fields = (payment.payment_id, payment.account_id, payment.amount, reference)
-        writer.writerow((FORMAT_VERSION, number, *fields))
+        identity = (payment.batch, payment.payment_id, payment.account_id)
+        vouchers = " ".join(f"{serial}:{amount}" for serial, amount in payment.vouchers.items())
+        texts = map(_escape_text, (payment.payout_reference, vouchers))
+        checksum = _compute_checksum(network_id, *identity, vouchers)
+        writer.writerow((FORMAT_VERSION, *identity, payment.amount, *texts, checksum))
     return text.getvalue().encode(_ENCODING)
+
+
+def load_payments(network_id: str, paths: Iterable[Path]) -> list[Payment]:
+    """Read files, and the files in directories. A row that several files share counts once."""
+    payments: dict[str, tuple[Path, Payment]] = {}
+    for path in dict.fromkeys(file for item in paths for file in _list_files(item)):
+        try:
+            rows = list(_parse_rows(network_id, path.read_text(encoding=_ENCODING)))
+        except UnicodeDecodeError as error:
+            raise PayoutError(f"{path} is not UTF-8 text. Save it as CSV in UTF-8.") from error
+        except (ValueError, csv.Error) as error:
+            raise PayoutError(f"{path} is not a valid payout file: {error}.") from error
+        for payment in rows:
+            other_path, other = payments.get(payment.payment_id, (None, payment))
+            if other_path == path or other != payment:
+                raise PayoutError(
+                    f"{payment.payment_id} is listed twice: in {other_path} with batch="
+                    f"{other.batch} and amount={other.amount}, and in {path} with batch="
+                    f"{payment.batch} and amount={payment.amount}. Keep one row, with the total "
+                    "amount that was paid under that payment_id."
+                )
+            payments[payment.payment_id] = path, payment
+    return [payment for _, payment in payments.values()]
+
+
+def _list_files(path: Path) -> list[Path]:
+    """A file with any extension is read, because a skipped payment would be due again."""
+    return sorted(path.glob("[!.]*")) if path.is_dir() else [path]
 
 
 def _escape_text(text: str) -> str:
@@ -65,86 +102,61 @@ def _escape_text(text: str) -> str:
     )
 
 
-def decode_payments(number: int, data: bytes, path: Path) -> list[Payment]:
-    """Accept the file as a spreadsheet saves it. The caller verifies the payments themselves."""
-    try:
-        rows = list(_parse_rows(data.decode(_ENCODING)))
-    except (ValueError, csv.Error) as error:
-        raise PayoutError(f"{path} is not a payout file: {error}") from error
-    for version, batch, _ in rows:
-        if (version, batch) != (FORMAT_VERSION, number):
-            raise PayoutError(
-                f"{path} is not batch {number} as it was exported: a row has "
-                f"format_version='{version}' and batch='{batch}'."
+def _compute_checksum(*values: str | int) -> str:
+    return "sum-" + blake3(msgspec.json.encode(values)).hexdigest(8)
+
+
+def _parse_rows(network_id: str, text: str) -> Iterator[Payment]:
+    """A title may precede the header, and concatenated files repeat the header."""
+    match = _DELIMITER_PATTERN.search(text)
+    if match is None:
+        raise ValueError(f"it has no header with the columns {', '.join(_COLUMNS)}")
+    csv.field_size_limit(_MAX_CELL_LENGTH)
+    reader = csv.reader(io.StringIO(text), delimiter=match[1], skipinitialspace=True, strict=True)
+    header: list[str] = []
+    for row in reader:
+        names = ["_".join(cell.lstrip("\ufeff").lower().split()) for cell in row]
+        if len(set(_COLUMNS).intersection(names)) > 1:  # One can be a `payout_reference`.
+            if invalid_columns := [name for name in _COLUMNS if names.count(name) != 1]:
+                raise ValueError(f"its header lacks or repeats {', '.join(invalid_columns)}")
+            header = names
+        elif any(names) if header else any(name.startswith("pay-") for name in names):
+            try:
+                yield _parse_payment(network_id, dict(zip(header, row, strict=False)))
+            except KeyError as error:
+                raise ValueError(f"line {reader.line_num} lacks the column {error}") from error
+            except ValueError as error:
+                raise ValueError(f"line {reader.line_num} has {error}") from error
+
+
+def _parse_payment(network_id: str, cells: dict[str, str]) -> Payment:
+    version, batch, amount = (
+        _parse_integer(name, cells[name]) for name in ("format_version", "batch", "amount")
+    )
+    payment_id, account_id = (cells[name].strip().lower() for name in ("payment_id", "account_id"))
+    vouchers: Counter[str] = Counter()
+    if version == FORMAT_VERSION:
+        text = cells["vouchers"].strip().removeprefix("'")
+        checksum = _compute_checksum(network_id, batch, payment_id, account_id, text)
+        if cells["checksum"].strip().lower() != checksum:
+            raise ValueError(
+                "a wrong checksum: it is from another network, or its batch, payment_id, "
+                "account_id or vouchers was changed"
             )
-    return sorted((payment for _, _, payment in rows), key=lambda payment: payment.account_id)
+        for serial, _, share in (item.partition(":") for item in text.split()):
+            vouchers[serial] = int(share)
+    elif version != 1 or cells.get("checksum"):
+        raise ValueError(f"format_version={version}, expected {FORMAT_VERSION}")
+    # Not stripped: whitespace can be part of a `payout_reference`.
+    reference = unquote(cells["payout_reference"].removeprefix("'"))
+    funding = dict(take_credits(vouchers, amount))  # `amount` is lower after a partial payment.
+    return Payment(batch, payment_id, account_id, amount, reference, funding)
 
 
-def scan_payments(path: Path) -> dict[str, ScannedRow]:
-    """Return the rows of any file by `payment_id`, even if it is no longer a valid payout file."""
-    data = path.read_bytes() if path.is_file() else b""
-    # Every scanned column is ASCII. NUL is from UTF-16.
-    text = data.replace(b"\0", b"").decode("ascii", errors="ignore")
-    try:
-        return {
-            payment.payment_id: ScannedRow(number, payment.amount, is_valid=True)
-            for _, number, payment in _parse_rows(text)
-            if re.fullmatch(_PAYMENT_ID_PATTERN, payment.payment_id)
-        }
-    except (ValueError, csv.Error):
-        # A later match in a row is from its `payout_reference`, which a contributor chooses.
-        matches = filter(None, map(_ROW_PATTERN.search, re.split(r"[\r\n]", text)))
-        return {
-            match[2]: ScannedRow(int(match[1] or 0), int(match[3] or 0), is_valid=False)
-            for match in matches
-        }
-
-
-def _parse_rows(text: str) -> Iterator[tuple[int, int, Payment]]:
-    """Yield the `format_version`, the `batch` and the payment of each row that is not blank."""
-    first_line = text.lstrip().partition("\n")[0]
-    delimiter = max(_DELIMITERS, key=first_line.count)
-    reader = csv.reader(
-        io.StringIO(text, newline=""),
-        delimiter=delimiter,
-        skipinitialspace=f"{delimiter} " in first_line,
-    )
-    rows = (row for row in reader if any(map(str.strip, row)))
-    indexes = _find_column_indexes(next(rows, []))
-    for row in rows:
-        if len(row) <= max(indexes.values()):
-            raise ValueError(f"line {reader.line_num} has fewer columns than the first row")
-        cells = {name: row[index].strip() for name, index in indexes.items()}
-        version, batch, amount = (
-            _parse_integer(cells[name], name, reader.line_num)
-            for name in ("format_version", "batch", "amount")
-        )
-        # Not stripped: whitespace can be part of a `payout_reference`.
-        reference = unquote(row[indexes["payout_reference"]].removeprefix("'"))
-        yield version, batch, Payment(cells["payment_id"], cells["account_id"], amount, reference)
-
-
-def _find_column_indexes(header: list[str]) -> dict[str, int]:
-    names = ["_".join(cell.lower().split()) for cell in header]
-    if missing_columns := [name for name in _COLUMNS if name not in names]:
-        raise ValueError(f"its first row lacks the columns {', '.join(missing_columns)}")
-    if duplicate_columns := [name for name in _COLUMNS if names.count(name) > 1]:
-        raise ValueError(f"its first row repeats the columns {', '.join(duplicate_columns)}")
-    return {name: names.index(name) for name in _COLUMNS}
-
-
-def _parse_integer(text: str, column: str, line_number: int) -> int:
-    if _NUMBER_PATTERN.fullmatch(text) and (value := Decimal(text.replace(",", "."))) == int(value):
-        return int(value)
+def _parse_integer(column: str, text: str) -> int:
+    if match := _NUMBER_PATTERN.fullmatch(text.strip()):
+        return int(match[1])
     raise ValueError(
-        f"line {line_number} has {column}={text!r}, expected a non-negative integer without "
-        "a thousands separator"
+        f"{column}={text!r}, expected a non-negative integer without a thousands separator or "
+        "an exponent"
     )
-
-
-def get_file_name(number: int) -> str:
-    return f"payouts-{number}.csv"
-
-
-def compute_file_hash(number: int, payments: list[Payment]) -> str:
-    return blake3(encode_payments(number, payments)).hexdigest()

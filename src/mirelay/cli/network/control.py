@@ -18,7 +18,6 @@ from mirelay.cli.network.options import (
 )
 from mirelay.cli.restore_text import print_restore
 from mirelay.operator.administration import Operator
-from mirelay.operator.layout import PAYOUT_HOLD_FILE
 from mirelay.protocol.rules_versions import MAX_RULES_VERSION
 
 
@@ -111,18 +110,10 @@ async def revert_version(operator: Operator, version: int, explanation: str) -> 
 @directory_option
 @json_option
 def accept_restore(directory: Path, as_json: bool) -> None:
-    """Continue on a ledger that has lost entries. The next new payout needs a confirmation."""
+    """Continue on a ledger that has lost entries."""
     advice = "Repeat the lost fundings, parameter changes, exclusions, rotations and replacements."
     operator = Operator.load(directory)
     print_restore(run_command(operator.accept_restore()), as_json, advice)
-    click.echo("The next new batch of `network payouts` needs --confirm-unpaid.", err=True)
-    click.echo("Unless it is batch 1, it also needs --paid-file.", err=True)
-    if (operator.directory / PAYOUT_HOLD_FILE).exists():
-        click.echo(
-            "Only this directory knows of the restore, because rules version 2 cannot record it. "
-            "Run `mirelay network activate-rules`, and then this command again.",
-            err=True,
-        )
 
 
 COMMANDS = (

@@ -14,7 +14,7 @@ from mirelay.cli.network.options import (
     describe_receipt,
 )
 from mirelay.operator.administration import Operator
-from mirelay.operator.payout_files import encode_payments, get_file_name
+from mirelay.operator.payout_files import encode_payments
 from mirelay.operator.payouts import export_payouts
 from mirelay.protocol.tokens import encode_voucher
 from mirelay.storage.files import write_output
@@ -82,68 +82,40 @@ async def fund_pool(operator: Operator, amount: int | None, reference: str | Non
     help="Default: payouts-NUMBER.csv.",
 )
 @click.option(
-    "--confirm-unpaid",
-    "is_confirmed_unpaid",
-    is_flag=True,
-    help="Your payment system has never had batch NUMBER. Needed once after a restore.",
-)
-@click.option(
     "--paid-file",
     "paid_paths",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    type=click.Path(exists=True, path_type=Path),
     multiple=True,
-    help="After a restore: the file that was paid as the previous batch. Repeat the option "
-    "for several batches, oldest first.",
-)
-@click.option(
-    "--paid-total",
-    type=POSITIVE_INTEGER,
-    metavar="CREDITS",
-    help="What your payment system shows for lost batches that have no .blake3 file, and for "
-    "paid files that differ from the ledger's batches.",
+    help="A file with rows that your payment system has paid, or a directory of such files. "
+    "Repeat the option until it covers every earlier batch.",
 )
 async def write_payouts(
-    operator: Operator,
-    number: int,
-    output: Path | None,
-    is_confirmed_unpaid: bool,
-    paid_paths: tuple[Path, ...],
-    paid_total: int | None,
+    operator: Operator, number: int, output: Path | None, paid_paths: tuple[Path, ...]
 ) -> Output:
-    """Export batch NUMBER of payments for withdrawals, as CSV.
+    """Export batch NUMBER as CSV: all withdrawals, minus the payments in --paid-file.
 
-    Give the number after the last one that you have paid, starting with 1. The same number always
-    yields the same file, and no credit is in two batches.
+    Give the number after the last one that you have paid, starting with 1.
     """
-    output = output or Path(get_file_name(number))
-    export = await export_payouts(
-        operator,
-        number,
-        is_confirmed_unpaid=is_confirmed_unpaid,
-        paid_paths=paid_paths,
-        paid_total=paid_total,
-        output_path=output,
-    )
-    if not export.payments:
-        _require_no_stale_file(output, number)
-        return export, [f"Nothing is due, so batch {number} does not exist yet."]
-    write_output(output, encode_payments(number, export.payments))
-    total = sum(payment.amount for payment in export.payments)
-    text = (
-        f"Wrote batch {number} to {output}: {len(export.payments):,} payments, {total:,} credits."
-    )
-    if not export.is_new:
-        text += " It was exported before. Pay it only if you have not yet."
-    return export, [text]
-
-
-def _require_no_stale_file(output: Path, number: int) -> None:
-    """A script would pay it as batch `number`. It stays, as it may be a lost batch's only copy."""
-    if output.is_file() and output.stat().st_size:
+    output = output or Path(f"payouts-{number}.csv")
+    export = await export_payouts(operator, number, paid_paths)
+    content = encode_payments(operator.invite.network_id, export.payments)
+    # Also if nothing is due, because a script would pay the file as batch `number`.
+    if output.is_file() and output.read_bytes() not in (b"", content):
         raise FileExistsError(
-            f"Nothing is due, so batch {number} does not exist yet. {output} is unchanged, and "
-            "holds earlier content. Do not pay it again."
+            f"{output} exists with other content, and is unchanged. If any of it was paid, pass "
+            "those rows as --paid-file for the next number. Otherwise delete it."
         )
+    lines = [f"Nothing is due, so batch {number} does not exist yet."]
+    if export.payments:
+        write_output(output, content)
+        count, total = len(export.payments), sum(payment.amount for payment in export.payments)
+        lines = [f"Wrote batch {number} to {output}: {count:,} payments, {total:,} credits."]
+    lines += [
+        f"Account {account_id} or its vouchers were paid {amount:,} credits more than it has "
+        "withdrawn. They are deducted from its next withdrawals."
+        for account_id, amount in export.overpaid_amounts.items()
+    ]
+    return export, lines
 
 
 COMMANDS = (issue_vouchers, fund_pool, write_payouts)

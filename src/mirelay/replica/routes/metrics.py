@@ -95,7 +95,5 @@ def _list_ledger_gauges(state: LedgerState) -> _Gauges:
     yield "audit_backlog", "Accepted turns without an audit.", len(state.unaudited_turns)
     yield "max_audit_backlog", "Assignment stops at this backlog.", parameters.max_audit_backlog
     yield "max_reward_credits", "What a turn reserves from the pool.", parameters.max_reward
-    paid_count = state.payout_batches[-1].withdrawal_count if state.payout_batches else 0
-    yield "unexported_withdrawals", "Not yet in a batch.", len(state.withdrawals) - paid_count
     for name, amount in asdict(state.balances.compute_books()).items():
         yield f"{name}_credits", f"The term {name} of the books.", amount

@@ -39,7 +39,6 @@ class ReadApi:
             web.get("/v1/parameters/{revision}", self.get_parameters),
             web.get("/v1/recipes/{revision}", self.get_recipe),
             web.get("/v1/withdrawals", self.get_withdrawals),
-            web.get("/v1/payouts", self.get_payout_batches),
             web.get("/v1/head", self.get_head),
             web.get("/v1/ledger", self.get_entries),
             web.get("/v1/versions", self.get_versions),
@@ -82,10 +81,6 @@ class ReadApi:
     async def get_withdrawals(self, request: web.Request) -> web.Response:
         start, count = _parse_page(request, first_index=0)
         return create_json_response(self._state.withdrawals[start : start + count])
-
-    async def get_payout_batches(self, request: web.Request) -> web.Response:
-        start, count = _parse_page(request, first_index=0)
-        return create_json_response(self._state.payout_batches[start : start + count])
 
     async def get_head(self, request: web.Request) -> web.Response:
         ledger = self._core.get_ledger()
