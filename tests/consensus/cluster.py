@@ -39,7 +39,7 @@ class Machine:
 class Process:
     """The host of one node, which meets the obligations of a real replica."""
 
-    def __init__(self, cluster, replica_id, *, is_override):
+    def __init__(self, cluster, replica_id, *, is_restored):
         self.cluster, self.replica_id = cluster, replica_id
         self.machine = machine = cluster.machines[replica_id]
         self.boot_nonce = cluster.random.getrandbits(64)
@@ -49,7 +49,7 @@ class Process:
         self._fetching = set()
         self._transfer_deadline_ms = 0
         hard_state = machine.store.load_hard_state()
-        is_trusted = is_override or is_state_current(hard_state, machine.counter)
+        is_trusted = is_state_current(hard_state, machine.counter)
         if not is_trusted:
             machine.counter = None
         cluster.statistics["trusted_starts" if is_trusted else "recovering_starts"] += 1
@@ -63,7 +63,7 @@ class Process:
             random=cluster.random,
             now_ms=self.now_ms,
             log_loss=machine.log_loss,
-            is_trust_overridden=is_override,
+            is_restored=is_restored,
             get_wall_time_ms=lambda: cluster.get_wall_time_ms(),
         )
         self.update_limit()
@@ -266,9 +266,9 @@ class Cluster:
         if is_reboot:
             machine.counter = None
 
-    def start_replica(self, replica_id, *, is_override=False):
+    def start_replica(self, replica_id, *, is_restored=False):
         if self.processes[replica_id] is None:
-            self.processes[replica_id] = Process(self, replica_id, is_override=is_override)
+            self.processes[replica_id] = Process(self, replica_id, is_restored=is_restored)
 
     def replace_disk(self, replica_id, backup=None):
         """Restart the replica on a copy of `backup`, or on an empty disk."""

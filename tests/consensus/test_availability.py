@@ -51,16 +51,28 @@ def test_empty_disks_never_create_a_ledger(replica_count):
     assert [process.node.last_index for process in cluster.processes] == [0] * replica_count
 
 
-def test_power_loss_waits_for_all_replicas_unless_overridden():
+def test_power_loss_waits_for_all_replicas_and_one_may_be_empty():
     cluster, _, _ = start_cluster()
     for replica_id in cluster.replica_ids:
         cluster.stop_replica(replica_id, is_reboot=True)
-    for is_override in (False, True):
-        for replica_id in (0, 1):
-            cluster.stop_replica(replica_id)
-            cluster.start_replica(replica_id, is_override=is_override)
+    for replica_id in (0, 1):
+        cluster.start_replica(replica_id)
+    cluster.run_for(10_000)
+    assert not cluster.has_converged()
+    cluster.replace_disk(2)
+    cluster.wait_for_convergence()
+
+
+def test_empty_majority_elects_only_a_restored_log():
+    cluster, leader_id, follower_ids = start_cluster()
+    cluster.stop_replica(leader_id)
+    for replica_id in follower_ids:
+        cluster.replace_disk(replica_id)
+    for is_restored in (False, True):
+        cluster.stop_replica(leader_id, is_reboot=is_restored)
+        cluster.start_replica(leader_id, is_restored=is_restored)
         cluster.run_for(10_000)
-        assert cluster.has_converged() == is_override
+        assert cluster.has_converged() == is_restored
 
 
 def test_process_crash_keeps_a_bare_majority_available():

@@ -10,24 +10,24 @@ from tests.consensus.test_availability import start_cluster
 from tests.consensus.test_safety import elect_replica, heal_cluster, restart_replica
 
 
-def switch_machine(cluster, replica_id, machine=None, **options):
+def switch_machine(cluster, replica_id, machine=None):
     """Start on `machine`, or on a new one with a copy of the disk. Return the former machine."""
     cluster.stop_replica(replica_id)
     former = cluster.machines[replica_id]
     cluster.machines[replica_id] = machine or replace(
         former, store=former.store.copy(), counter=None
     )
-    cluster.start_replica(replica_id, **options)
+    cluster.start_replica(replica_id)
     return former
 
 
-def commit_on_second_machine(entry_count, is_override):
+def commit_on_second_machine(entry_count):
     """Return the cluster, the first machine, and the ids of the moved and the lagging replica."""
     cluster, leader_id, (moved_id, lagging_id) = start_cluster()
     cluster.stop_replica(moved_id)
     for _ in range(entry_count):
         cluster.propose_payload(leader_id, b"before the move")
-    first_machine = switch_machine(cluster, moved_id, is_override=is_override)
+    first_machine = switch_machine(cluster, moved_id)
     cluster.run_for(1000)
     cluster.stop_replica(lagging_id)
     index = cluster.propose_payload(leader_id, b"acknowledged")
@@ -37,10 +37,10 @@ def commit_on_second_machine(entry_count, is_override):
     return cluster, first_machine, moved_id, lagging_id
 
 
-@pytest.mark.parametrize(("entry_count", "is_override"), [(0, False), (100, False), (0, True)])
-def test_returned_replica_and_a_lagging_one_elect_no_leader(entry_count, is_override, monkeypatch):
+@pytest.mark.parametrize("entry_count", [0, 100])
+def test_returned_replica_and_a_lagging_one_elect_no_leader(entry_count, monkeypatch):
     monkeypatch.setattr(disk_claims, "MAX_BATCH_ENTRIES", 1)  # The scan spans several pre-votes.
-    cluster, first_machine, moved_id, _ = commit_on_second_machine(entry_count, is_override)
+    cluster, first_machine, moved_id, _ = commit_on_second_machine(entry_count)
     switch_machine(cluster, moved_id, first_machine)
     assert cluster.get_node(moved_id).is_active
     cluster.run_for(10_000)
@@ -106,12 +106,13 @@ def test_leader_that_crashed_before_storing_its_first_entry_stays_active():
     assert cluster.wait_for_convergence() == leader_id
 
 
-def test_operator_can_override_the_rejoin_of_a_move_that_never_completed():
+def test_empty_peer_ends_the_recovery_of_a_move_that_never_completed():
     cluster, _, (moved_id, stopped_id) = start_cluster()
     cluster.stop_replica(stopped_id)
     first_machine = switch_machine(cluster, moved_id)
-    for is_override in (False, True):
+    for _ in range(2):
         cluster.run_for(5000)
         assert not cluster.has_converged()
-        switch_machine(cluster, moved_id, first_machine, is_override=is_override)
+        switch_machine(cluster, moved_id, first_machine)
+    cluster.replace_disk(stopped_id)
     cluster.wait_for_convergence()

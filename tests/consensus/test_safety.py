@@ -93,7 +93,7 @@ def run_deposed_leader(node_type):
 def run_successive_disk_losses(node_type):
     """A candidate collects votes from replicas that lose their disks one at a time."""
     cluster = start_cluster(5, node_type)
-    held_requests = {}
+    held_requests, backup = {}, cluster.machines[1].store.copy()
 
     def hold_vote_requests(message):
         if isinstance(message, VoteRequest) and not message.is_pre_vote:
@@ -113,7 +113,7 @@ def run_successive_disk_losses(node_type):
     for replica_id in reversed(others):
         cluster.run_for(500)
         cluster.set_partition([0, replica_id])
-        cluster.replace_disk(replica_id)
+        cluster.replace_disk(replica_id, backup)
         cluster.send_message(held_requests[replica_id])
         cluster.run_for(50)
         vote = cluster.machines[replica_id].store.load_hard_state().voted_for

@@ -27,6 +27,7 @@ class Machine:
     corrupt_hashes: set[str] = field(default_factory=set)
     write_counter: WriteId | None = None  # A reboot clears it.
     log_loss: LogLoss | None = None
+    is_restored: bool = False
     write_delay_ms: int = 0
     send_delay_ms: int = 0
     is_disk_full: bool = False

@@ -45,6 +45,7 @@ class Process:
             is_disk_trusted=is_trusted,
             random=world.random,
             now_ms=self.now_ms,
+            is_restored=machine.is_restored,
             log_loss=machine.log_loss,
             get_wall_time_ms=lambda: self.now_ms,  # Each process has another clock offset.
         )
@@ -158,7 +159,7 @@ class Process:
         effects = core.advance(self.now_ms)
         if self.node.is_active:
             self.machine.write_counter = self.node.durable_hard_state.write_id
-            self.machine.log_loss = None
+            self.machine.log_loss, self.machine.is_restored = None, False
         else:
             self.machine.write_counter = None
         world.checker.check_step(self, effects)

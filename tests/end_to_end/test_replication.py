@@ -184,22 +184,6 @@ async def test_empty_disk_does_not_form_a_majority_with_a_lagging_replica(start_
     await network.check_weights(1)
 
 
-async def test_trust_disk_ends_a_recovery_that_a_lost_machine_blocks(start_network):
-    network = await start_network(3)
-    holder = await network.add_contributor()
-    await network.pay_turn(holder)
-    kill_replicas(network, range(3), is_reboot=True)
-    start_replicas(network, [0, 1])
-    for replica_id in (0, 1):
-        response = await wait_for_response(network, replica_id, "/v1/head")
-        assert response.decode_error().code is ErrorCode.REPLICA_RECOVERING
-    for replica_id in (0, 1):
-        network.cluster.kill_node(Role.REPLICA, replica_id)
-    start_replicas(network, [0, 1], ["--trust-disk"])
-    assert (await network.pay_turn(holder)).version == 2
-    await network.audit_ledger()
-
-
 @pytest.mark.skipif(sys.platform != "linux", reason="psutil lists memory maps only on Linux")
 async def test_replica_has_not_imported_torch_after_rebuilding_a_version(start_network):
     network = await start_network()

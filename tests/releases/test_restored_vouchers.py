@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from mirelay.client.exports import export_ledger
-from mirelay.consensus.log import LogWrite, WriteId
+from mirelay.consensus.log import LogLoss, LogWrite, WriteId
+from mirelay.consensus.log_loss import record_log_loss
 from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.backup import restore_backup
@@ -34,10 +35,13 @@ def replace_disks(directory, disk_states):
     layout = NetworkLayout(extract_archive(ARCHIVE_PATHS[0], directory) / "network")
     for index, state in enumerate(disk_states):
         config = load_replica_config(layout, index)
-        if state != "intact":
+        if state in ("erased", "restored"):
             shutil.rmtree(config.data_directory)
         if state == "restored":
             restore_backup(directory / "backup", config)
+        if state == "accepted":
+            log_path = DataDirectory(config.data_directory).log_path
+            record_log_loss(log_path, LogLoss(is_accepted=True))
     return layout
 
 
@@ -56,7 +60,7 @@ async def test_keyless_voucher_is_refused_after_a_restore_of_format_1(tmp_path):
             await redeem_stored_voucher(network)
 
 
-@pytest.mark.parametrize("first_state", ["restored", "intact"])
+@pytest.mark.parametrize("first_state", ["restored", "accepted"])
 async def test_refusal_needs_no_command_and_no_restored_leader(tmp_path, first_state):
     replace_disks(tmp_path, [first_state, "erased", "erased"])
     async with start_stored_network(tmp_path) as network:
@@ -77,9 +81,9 @@ def test_restart_after_the_first_write_still_reports_the_restore(tmp_path):
     layout = replace_disks(tmp_path, ["restored"])
     directory = DataDirectory(load_replica_config(layout, 0).data_directory)
     with closing(SqliteLogStore(directory.log_path)) as log:
-        assert record_log_replacement(directory, log, is_overridden=False)
+        assert record_log_replacement(directory, log)
         log.write(LogWrite(replace(log.load_hard_state(), write_id=WriteId(1, 1)), ()))
-        assert record_log_replacement(directory, log, is_overridden=False)
+        assert record_log_replacement(directory, log)
 
 
 async def test_voucher_that_arrives_before_the_upgrade_entry_is_refused(tmp_path, monkeypatch):

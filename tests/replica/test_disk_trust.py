@@ -12,6 +12,7 @@ from mirelay.consensus.log_store import SqliteLogStore
 from mirelay.consensus.messages import Entry, Rejoin
 from mirelay.consensus.write_counter import WriteCounter
 from mirelay.replica.disk import trust
+from mirelay.replica.disk.data_directory import DataDirectory
 from tests.consensus.test_log_store import ENTRIES, HARD_STATE, corrupt_entry
 
 BARRIER = b'{"events":[{"type":"turn_closed"}]}'
@@ -37,23 +38,19 @@ async def test_salvaged_log_is_not_trusted_until_it_has_recovered(log_path, coun
     corrupt_entry(log_path, 41)
     for _ in range(2):
         with closing(SqliteLogStore(log_path)) as log:
-            with pytest.raises(ValueError, match="Cannot trust this disk"):
-                trust.check_disk(log, counter, True)
-            assert not trust.check_disk(log, counter, False)
-    with closing(SqliteLogStore(log_path)) as log:
-        await trust.remove_loss_after_recovery(log, SimpleNamespace(is_active=True))
-        assert trust.check_disk(log, counter, True)
+            assert not trust.check_disk(log, counter)
+    node = SimpleNamespace(is_active=True, log_loss=read_log_loss(log_path))
+    assert node.log_loss is not None
+    await trust.remove_loss_after_recovery(DataDirectory(log_path.parent), node)
+    assert read_log_loss(log_path) is None
 
 
 def test_lost_write_stays_recorded_after_the_counter_is_cleared(log_path, counter):
     counter.record_state(HardState(HARD_STATE.term, write_id=WriteId(5, 3)))
     with closing(SqliteLogStore(log_path)) as log:
-        assert not trust.check_disk(log, counter, False)
-        assert read_log_loss(log_path) == LogLoss()
-        with pytest.raises(ValueError, match="Cannot trust this disk"):
-            trust.check_disk(log, counter, True)
-        trust.accept_data_loss(log, counter)
-        assert trust.check_disk(log, counter, True)
+        for _ in range(2):
+            assert not trust.check_disk(log, counter)
+            assert read_log_loss(log_path) == LogLoss()
 
 
 @pytest.mark.parametrize(
@@ -80,7 +77,7 @@ def test_start_stores_the_commit_index_that_the_entries_prove(
 def test_disk_that_returns_from_another_machine_recovers_without_a_loss(log_path, counter):
     counter.record_state(HardState(HARD_STATE.term - 1, write_id=WriteId(4, 9)))
     with closing(SqliteLogStore(log_path)) as log:
-        assert not trust.check_disk(log, counter, False)
+        assert not trust.check_disk(log, counter)
     assert read_log_loss(log_path) is None
 
 
@@ -89,5 +86,5 @@ def test_write_that_is_lost_during_a_downgrade_is_recorded(log_path, counter, tm
     # Commit 6b06b76 writes only this file.
     (tmp_path / "counter").write_bytes(msgspec.json.encode((1, WriteId(5, 3))))
     with closing(SqliteLogStore(log_path)) as log:
-        assert not trust.check_disk(log, counter, False)
+        assert not trust.check_disk(log, counter)
     assert read_log_loss(log_path) == LogLoss()

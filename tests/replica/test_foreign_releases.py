@@ -84,6 +84,9 @@ def test_running_survivor_recovers_after_discarding_the_releases_of_lost_entries
     assert (last_index := survivor.log.get_last_index()) < release_index
     for machine in (network.leader, other):
         network.start_machine(machine)
+    network.run_for(5000)
+    assert network.find_leader() is None
+    survivor.process.node._state.is_loss_declared = True  # A restart would discard the releases.
     assert not require_recovery(network, entries[last_index - 1]).pending_turns
 
 

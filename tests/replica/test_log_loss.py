@@ -48,6 +48,7 @@ def take_backup(machine):
 def restore_backup(machine, backup):
     disasters.erase_disk(machine)
     machine.log, machine.blob_sizes = backup
+    machine.is_restored = True
 
 
 def salvage_machine(machine, last_index, **options):
@@ -103,6 +104,7 @@ def test_running_followers_do_not_wait_for_a_lost_commit_index():
     disasters.stop_world(network)
     for machine in network.followers:
         disasters.erase_disk(machine)
+    network.leader.is_restored = True
     with patch("mirelay.consensus.leader.MAX_BATCH_ENTRIES", 1):
         disasters.start_machines(network)
         nodes = [machine.process.node for machine in network.followers]

@@ -24,14 +24,6 @@ _logger = logging.getLogger(__name__)
 @click.command()
 @click.argument("config", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option(
-    "--trust-disk",
-    "is_disk_trusted",
-    is_flag=True,
-    help="Vote with this disk without confirming that it is current. Use it for one start, and "
-    "only if recovery is blocked by a machine that will never return. Risk: if this disk is old, "
-    "restored or empty, acknowledged versions and payments can be lost and the ledger can fork.",
-)
-@click.option(
     "--accept-data-loss",
     "is_loss_accepted",
     is_flag=True,
@@ -39,21 +31,17 @@ _logger = logging.getLogger(__name__)
     "that no other replica has.",
 )
 @log_format_option
-def replica(config: Path, is_disk_trusted: bool, is_loss_accepted: bool, log_format: str) -> None:
+def replica(config: Path, is_loss_accepted: bool, log_format: str) -> None:
     """Run the replica that the file CONFIG describes, until SIGINT or SIGTERM."""
     click.get_current_context().with_resource(use_log_format(log_format))
     settings = load_config(config, ReplicaConfig)
     gc.set_threshold(_GC_THRESHOLD)
     while True:
         try:
-            run_command(
-                run_replica(
-                    settings, is_disk_trusted=is_disk_trusted, is_loss_accepted=is_loss_accepted
-                )
-            )
+            run_command(run_replica(settings, is_loss_accepted=is_loss_accepted))
             return
         except UnusableSnapshotError as error:
             _logger.warning("Starting again without the %s", error)
-            is_disk_trusted = is_loss_accepted = False  # They apply to one start.
+            is_loss_accepted = False  # It applies to one start.
         except (LedgerInvariantError, LogCorruptionError, LogFormatError, LogWriteError) as error:
             raise click.ClickException(str(error)) from error

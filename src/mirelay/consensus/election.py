@@ -58,20 +58,23 @@ class Election:
 
     @property
     def has_active_majority(self) -> bool:
-        """A process that is ACTIVE only by the operator's override may have an old disk."""
         state = self._state
-        active_count = (not state.needs_rejoin) + sum(
-            reply.is_active and not reply.needs_rejoin for reply in self._grants.values()
-        )
+        active_count = state.is_active + sum(reply.is_active for reply in self._grants.values())
         return active_count > state.replica_count // 2
 
     def get_quorum_contact_ms(self) -> int | None:
         """Return the send time of the newest request that a quorum has granted, if any."""
         state = self._state
-        loss_count = state.has_lost_entries_after(state.log.last_index) + sum(
-            reply.has_lost_entries for reply in self._grants.values()
-        )
-        if loss_count > state.replica_count // 2:
-            return None  # An entry that a majority has lost may have been committed.
+        if self._may_lose_entries():
+            return None
         send_times = [(reply, reply.request_sent_ms) for reply in self._grants.values()]
         return get_quorum_value(state.replica_count, state.now_ms, state.is_active, send_times)
+
+    def _may_lose_entries(self) -> bool:
+        """An entry that a majority has lost may have been committed."""
+        state, grants = self._state, self._grants.values()
+        is_declared = state.is_loss_declared or any(reply.is_loss_declared for reply in grants)
+        loss_count = state.has_lost_entries_after(state.log.last_index) + sum(
+            reply.has_lost_entries or (reply.is_log_empty and not is_declared) for reply in grants
+        )
+        return loss_count > state.replica_count // 2

@@ -68,7 +68,6 @@ class Follower:
             durable_index=durable_index,
             acknowledged_index=acknowledged_index,
             rejection=rejection,
-            needs_rejoin=state.needs_rejoin,
             ordered_sent_ms=self._ordered_sent_ms,
         )
 

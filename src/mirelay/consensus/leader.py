@@ -47,7 +47,7 @@ class Leader:
         self.quorum_contact_ms = quorum_contact_ms
         # An ACTIVE leader appends a `Rejoin` too, since only entries of its term can be committed.
         # It may crash before storing that entry, which must not refute its successor's `DiskClaim`.
-        boot_nonce = state.boot_nonce if state.needs_rejoin else NO_PROCESS_NONCE
+        boot_nonce = NO_PROCESS_NONCE if state.is_active else state.boot_nonce
         self._append_rejoin(Rejoin(state.replica_id, boot_nonce, is_cold_start))
         self.first_index = state.log.last_index
         self._progress = {peer_id: self._create_progress() for peer_id in state.peer_ids}
@@ -71,7 +71,7 @@ class Leader:
                 f"{reply.acknowledged_index} and matched_index {reply.matched_index}, "
                 f"but the last index is {log.last_index}"
             )
-        if reply.needs_rejoin or not reply.is_active:
+        if not reply.is_active:
             self._append_rejoin(Rejoin(reply.source, reply.boot_nonce))
         previous_reply = self._progress[reply.source].reply
         if previous_reply and previous_reply.boot_nonce != reply.boot_nonce:

@@ -98,7 +98,9 @@ class VoteReply(Reply, frozen=True):
     # The voter's log may have lost entries after the candidate's last one.
     has_lost_entries: bool = False
     disk_claim: DiskClaim | None = None
-    needs_rejoin: bool = False  # As in `AppendReply`.
+    reserved: bool = False  # Unused. Fields are encoded by position.
+    is_log_empty: bool = False
+    is_loss_declared: bool = False  # The operator has restored this log, or accepted its loss.
 
 
 class AppendRequest(Request, frozen=True):
@@ -146,7 +148,7 @@ class AppendReply(Reply, frozen=True):
     max_rules_version: Unsigned = 1  # Of the sender's ledger. Consensus does not read it.
     disk_claim: DiskClaim | None = None
     fetched_bytes: Unsigned = 0  # Of blobs, since the sender started.
-    needs_rejoin: bool = False  # Implied if the sender is not ACTIVE.
+    reserved: bool = False  # Unused. Fields are encoded by position.
     ordered_sent_ms: int | None = None  # Of the newest request that was not expedited.
     # The sender's log was restored, erased or damaged at some time. Consensus does not read it.
     is_log_replaced: bool = False

@@ -71,7 +71,8 @@ class RaftNode:
 
     `boot_nonce` is a fresh random unsigned 64-bit integer. Unless `is_disk_trusted`, the node is
     RECOVERING until its own `Rejoin` entry is committed. A trusted node also becomes RECOVERING if
-    the replica turns out to have run on another disk, unless `is_trust_overridden` by the operator.
+    the replica turns out to have run on another disk. If most logs are empty or damaged, an
+    election needs a log that `is_restored` from a backup, or whose `log_loss` is accepted.
     `now_ms` is a monotonic clock, and `get_wall_time_ms` returns the Unix time.
     """
 
@@ -85,7 +86,7 @@ class RaftNode:
         is_disk_trusted: bool,
         random: random.Random,
         now_ms: int,
-        is_trust_overridden: bool = False,
+        is_restored: bool = False,
         log_loss: LogLoss | None = None,
         get_wall_time_ms: Callable[[], int] = lambda: 0,
     ) -> None:
@@ -107,7 +108,7 @@ class RaftNode:
             voted_for=hard_state.voted_for,
             commit_index=hard_state.commit_index,
             is_active=is_disk_trusted,
-            is_trust_overridden=is_trust_overridden,
+            is_loss_declared=is_restored or (log_loss is not None and log_loss.is_accepted),
             now_ms=now_ms,
             release_index=max(hard_state.release_index, log.get_last_index() if log_loss else 0),
             log_loss=log_loss,
@@ -115,7 +116,7 @@ class RaftNode:
         self._state.record_nonce(config.replica_id, boot_nonce)
         # As in `DiskClaim`. None unless only the write counter vouches for the disk.
         self._known_nonces: frozenset[int] | None = None
-        if is_disk_trusted and not is_trust_overridden and config.replica_count > 1:
+        if is_disk_trusted and config.replica_count > 1:
             self._known_nonces = list_known_nonces(config.replica_id, self._state.log, hard_state)
         self._claim_verifier = ClaimVerifier(self._state.log)
         self._commit_timer = CommitTimer(config.replica_count)
@@ -176,10 +177,6 @@ class RaftNode:
     @property
     def is_active(self) -> bool:
         return self._state.is_active
-
-    @property
-    def needs_rejoin(self) -> bool:
-        return self._state.needs_rejoin
 
     @property
     def committed_rejoin_index(self) -> int | None:
@@ -448,7 +445,8 @@ class RaftNode:
             is_pre_vote=request.is_pre_vote,
             is_granted=self._can_grant_vote(request),
             has_lost_entries=state.has_lost_entries_after(request.last_index),
-            needs_rejoin=state.needs_rejoin,
+            is_log_empty=self.last_index == 0,
+            is_loss_declared=state.is_loss_declared,
         )
         if not reply.is_granted:
             self._outbox.append(reply)
@@ -529,7 +527,7 @@ class RaftNode:
             self._leader.evaluate_quorum()
         if not state.is_active and state.has_recovered and not self.is_activation_deferred:
             state.is_active = True
-            state.log_loss = None
+            state.log_loss, state.is_loss_declared = None, False
             self._apply_transitions()
 
     def _check_quorum(self, leader: Leader) -> None:
@@ -573,8 +571,7 @@ class RaftNode:
     def _become_candidate(self, *, is_cold_start: bool = False) -> None:
         """If entries may be lost, only the wall clock gives a term above all of theirs."""
         state, term = self._state, self._state.term + 1
-        is_overriding = state.is_trust_overridden and not state.has_recovered
-        if (is_cold_start or is_overriding) and state.replica_count > 1:
+        if is_cold_start and state.replica_count > 1:
             term = max(term, self._get_wall_time_ms())
         self._enter_term(term)
         state.voted_for = Vote(state.replica_id, state.boot_nonce)

@@ -20,7 +20,7 @@ class NodeState:
     commit_index: int
     is_active: bool
     now_ms: int
-    is_trust_overridden: bool = False  # The operator has made this process ACTIVE.
+    is_loss_declared: bool = False  # As in `VoteReply`. False once this process has recovered.
     acknowledgment_limit: int | None = None
     # Whether no peer could supply the blobs of entry `acknowledgment_limit + 1`.
     is_repair_failing: bool = False
@@ -59,11 +59,6 @@ class NodeState:
         if self.acknowledgment_limit is None:
             return self.log.durable_index
         return min(self.log.durable_index, self.acknowledgment_limit)
-
-    @property
-    def needs_rejoin(self) -> bool:
-        """After an override, the entry shows that any other disk of this replica is old."""
-        return not self.is_active or (self.is_trust_overridden and not self.has_recovered)
 
     @property
     def has_recovered(self) -> bool:

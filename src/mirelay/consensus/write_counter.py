@@ -5,13 +5,10 @@ memory-backed storage, so no backup or disk snapshot restores it together with t
 
 Obligations of the host:
 
-1. At start, pass `is_disk_trusted = counter.is_disk_current(hard_state)` to the node, unless the
-   operator overrides it. If the node `needs_rejoin`, call `clear()` before the node runs.
-2. Unless it `needs_rejoin`, call `record(node.durable_hard_state)` before sending any message or
-   client response. A call that repeats the previous state costs nothing. Stop if it raises.
-3. Never call `record` while it `needs_rejoin`: it is RECOVERING, or only an override trusts it.
-4. Call `clear()` before starting a write of a node that was ACTIVE and has become RECOVERING. It
-   has learned that the replica ran elsewhere, so this machine's counter is outdated.
+1. At start, pass `is_disk_trusted = counter.is_disk_current(hard_state)` to the node.
+2. While the node is ACTIVE, call `record_state(node.durable_hard_state)` before sending any message
+   or client response. A call that repeats the previous state costs nothing. Stop if it raises.
+3. Otherwise call `clear()` before starting a write.
 """
 
 import os

@@ -407,7 +407,7 @@ def _check_successor(
             f"backup, which ends at index {previous.last_entry.index}. Wait until the replica has "
             "caught up, or use another directory."
         )
-    # The log does not show whether that majority was ACTIVE only by `--trust-disk`.
+    # That majority can include a replica whose rollback no process has detected.
     replaced_path = backup.root / "replaced-log-{}-{}.sqlite".format(*previous_position)
     if not replaced_path.exists():
         backup_log(backup.log_path, replaced_path)

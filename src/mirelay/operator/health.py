@@ -173,13 +173,20 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
     has_current_majority = states[RecoveryState.CURRENT] >= majority_count
     if has_current_majority and any(status.is_leader for status in statuses):
         return None
+    empty_count = sum(not status.last_index for status in statuses)
     damaged_ids = [
         item.replica_id for item in statuses if item.has_lost_entries and item.leader_id is None
     ]
     if len(statuses) < majority_count:
         remedy = "Start the unreachable replicas, or renew their certificates if they expired."
-    elif not any(status.last_index for status in statuses) and len(statuses) == len(replicas):
+    elif empty_count == len(replicas):
         remedy = "Every log is empty. Restore a backup."
+    elif empty_count >= majority_count and not damaged_ids and len(statuses) == len(replicas):
+        remedy = (
+            "A majority of the logs is empty, so the others may lack committed entries. Restore "
+            "a backup on the empty replicas, or start another one once with "
+            "`mirelay replica CONFIG --accept-data-loss`."
+        )
     elif damaged_ids and len(statuses) == len(replicas):
         remedy = (
             f"The logs of replicas {damaged_ids} have lost entries. If no leader is elected within "
@@ -197,9 +204,8 @@ def find_ledger_stop(replicas: list[ReplicaHealth]) -> LedgerStop | None:
         remedy = (
             "A recovering replica counts only while all replicas run. Start the unreachable ones, "
             "with an empty data directory if a disk is lost. If a machine is gone, start its "
-            "replica on another one with the same keys and address. If that is impossible, start "
-            "each recovering replica once with `mirelay replica CONFIG --trust-disk`, unless its "
-            "disk was restored or erased."
+            "replica on another one with the same keys and address. If that is impossible, give "
+            "it new ones with `mirelay network reissue-keys`."
         )
     elif not has_current_majority and any(replica.is_lagging for replica in replicas):
         remedy = f"A replica that is catching up counts toward no commit. {LAG_REMEDY}"

@@ -59,8 +59,6 @@ class ReplicaRuntime:
         self.history_conflict: str | None = None  # Why this process only reports its status.
         self._log = snapshots.log
         self._counter = counter
-        if core.node.needs_rejoin:  # Its writes will not be recorded, so a counter would go stale.
-            counter.clear()
         self._was_active = core.node.is_active
         self._inbox: deque[tuple[NodeIdentity, Message]] = deque()
         self._write: asyncio.Future[None] | None = None
@@ -195,9 +193,9 @@ class ReplicaRuntime:
 
     def _execute_effects(self, effects: Effects, log_thread: ThreadPoolExecutor) -> None:
         core = self.core
-        if not core.node.needs_rejoin:
+        if core.node.is_active:
             self._counter.record_state(core.node.durable_hard_state)
-        elif self._was_active and not core.node.is_active:
+        elif self._was_active:
             _logger.warning("This replica has run with another disk since this one was written.")
             self._counter.clear()
         self._was_active = core.node.is_active

@@ -37,7 +37,6 @@ from mirelay.replica.disk.trust import (
     accept_data_loss,
     check_disk,
     check_only_copy,
-    complete_restore,
     open_write_counter,
     record_log_replacement,
     remove_loss_after_recovery,
@@ -65,14 +64,11 @@ from mirelay.storage.snapshots import SnapshotCache
 _SNAPSHOT_COUNT = 3  # The one for newcomers, its predecessor and one other version.
 
 
-async def run_replica(
-    config: ReplicaConfig, *, is_disk_trusted: bool = False, is_loss_accepted: bool = False
-) -> None:
-    """Serve until cancelled. The flags are the operator's overrides of `disk.trust`.
+async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) -> None:
+    """Serve until cancelled.
 
-    Each resumes a ledger that has stopped, and is off by default because it can lose committed
-    entries. `is_disk_trusted` is for a majority whose peer never returns (journal/consensus.md),
-    and `is_loss_accepted` for entries that no replica or backup has (journal/backup.md).
+    `is_loss_accepted` resumes a ledger whose committed entries no replica or backup has. It is off
+    by default because it loses them (journal/backup.md).
 
     After `UnusableSnapshotError`, call it again: the snapshot has been deleted.
     """
@@ -84,7 +80,8 @@ async def run_replica(
     async with AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory.root))
         counter = open_write_counter(config)
-        complete_restore(directory, counter)
+        if is_restored := directory.restore_marker_path.exists():
+            counter.clear()  # `backup restore` cannot clear that of another user or machine.
         state_snapshots = stack.enter_context(_open_state_snapshots(directory, counter))
         log = state_snapshots.log
         blobs = BlobStore(directory.blob_directory)
@@ -97,9 +94,9 @@ async def run_replica(
             config,
             state_snapshots,
             blobs,
-            check_disk(log, counter, is_disk_trusted),
-            is_trust_overridden=is_disk_trusted,
-            is_log_replaced=record_log_replacement(directory, log, is_disk_trusted),
+            check_disk(log, counter),
+            is_restored=is_restored,
+            is_log_replaced=record_log_replacement(directory, log),
         )
         runtime = ReplicaRuntime(core, state_snapshots, counter, client_context)
         connector = RevocationConnector(core.peers.is_current, client_context)  # Quotas bound it.
@@ -149,6 +146,7 @@ async def run_replica(
             PublicProbe(core, session).run_probes(),
             BandwidthProbe(core, session, load_key(config.signing_key_file)).run_probes(),
             archive.run(),
+            remove_loss_after_recovery(directory, core.node),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),
             pacer.adapt_rate(probes.get_delay_s, quotas.downloads.count_operations),
         )
@@ -182,7 +180,7 @@ def _create_core(
     snapshots: StateSnapshots,
     blobs: BlobStore,
     is_disk_trusted: bool,
-    is_trust_overridden: bool = False,
+    is_restored: bool = False,
     is_log_replaced: bool = False,
 ) -> ReplicaCore:
     generator = random.SystemRandom()  # Contributors must not predict the draw of calls.
@@ -194,7 +192,7 @@ def _create_core(
         is_disk_trusted=is_disk_trusted,
         random=generator,
         now_ms=get_monotonic_ms(),
-        is_trust_overridden=is_trust_overridden,
+        is_restored=is_restored,
         log_loss=read_log_loss(snapshots.log.path),
         get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
     )
@@ -228,8 +226,6 @@ async def _run_until_failure(
             tasks.create_task(scrub_log(runtime.snapshots.log, scrub_index))
             if not runtime.core.node.is_active and runtime.snapshots.restored_state:
                 tasks.create_task(scrub_structure(runtime.snapshots.log))
-            if (node := runtime.core.node).log_loss is not None:
-                tasks.create_task(remove_loss_after_recovery(runtime.snapshots.log, node))
             tasks.create_task(files.keep_recent_snapshot())
             for serving_loop in serving_loops:
                 tasks.create_task(serving_loop)

@@ -62,8 +62,8 @@ class Schedule(simulator.Simulation):
         survivor.blob_sizes |= list_blobs_archived_from(entries, last_index)
         survivor.log, survivor.log_loss = salvage_log(survivor.log, None, last_index)
         disasters.start_machines(world)
-        # A single replica is a majority, so every entry that it has lost counts.
-        if last_index < (survivor.log_loss.commit_index if others else len(entries)):
+        # The erased majority may have committed entries that the survivor never had.
+        if others or last_index < len(entries):
             world.run_for(3000)
             if world.find_leader():
                 raise ViolationError("silent_loss", f"the ledger resumed from index {last_index}")

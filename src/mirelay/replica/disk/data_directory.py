@@ -36,7 +36,7 @@ class DataDirectory:
 
     @property
     def restore_marker_path(self) -> Path:
-        """An empty file that exists from `backup restore` until the next start."""
+        """An empty file that exists from `backup restore` until the replica has recovered."""
         return self.root / "restored"
 
     @property

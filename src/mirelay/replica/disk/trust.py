@@ -38,43 +38,27 @@ def open_write_counter(config: ReplicaConfig) -> WriteCounter:
     return WriteCounter(get_default_counter_path(name))
 
 
-def complete_restore(directory: DataDirectory, counter: WriteCounter) -> None:
-    """`backup restore` cannot clear the counter of another user or another machine."""
-    if directory.restore_marker_path.exists():
-        counter.clear()
-        directory.restore_marker_path.unlink()
-        fsync_directory(directory.root)
-
-
-def record_log_replacement(
-    directory: DataDirectory, log: SqliteLogStore, is_overridden: bool
-) -> bool:
-    """Return whether any start has found the log empty, restored, damaged or trusted by override.
+def record_log_replacement(directory: DataDirectory, log: SqliteLogStore) -> bool:
+    """Return whether any start has found the log empty, restored or damaged.
 
     The upgrade from 0.1.0 needs that to tell a restore from a reboot. The file survives a restart
     between the first write, which gives the log a write id, and the commit of the upgrade.
     """
     path = directory.replaced_log_marker_path
     has_own_write = log.load_hard_state().write_id is not None
-    if not path.exists() and (is_overridden or not has_own_write or read_log_loss(log.path)):
+    if not path.exists() and (not has_own_write or read_log_loss(log.path)):
         write_file_atomically(path, b"")
     return path.exists()
 
 
-def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) -> bool:
+def check_disk(log: SqliteLogStore, counter: WriteCounter) -> bool:
     """Return whether the replica may vote at once, instead of recovering first."""
     loss, last_index = read_log_loss(log.path), log.get_last_index()
     hard_state = log.load_hard_state()
     has_lost_writes = counter.has_lost_writes(hard_state) and not counter.is_superseded(hard_state)
     if loss is None and last_index > 0 and has_lost_writes:
         record_log_loss(log.path, loss := LogLoss())  # The counter is cleared below.
-    is_damaged = loss is not None and not loss.is_accepted
-    if is_overridden and (is_damaged or last_index == 0):
-        raise ValueError(
-            "Cannot trust this disk: its log is empty or damaged. Start without --trust-disk, so "
-            "that it recovers from the other replicas."
-        )
-    if is_damaged:
+    if loss is not None and not loss.is_accepted:
         _logger.warning(
             "The log may have lost entries after index %d. If no other replica has them, the "
             "ledger stays stopped until this one is started once with --accept-data-loss.",
@@ -83,10 +67,10 @@ def check_disk(log: SqliteLogStore, counter: WriteCounter, is_overridden: bool) 
     if loss is not None and last_index == GENESIS_INDEX:
         _restore_first_rejoin(log)
     is_current = loss is None and counter.is_disk_current(log.load_hard_state())
-    if not (is_current or is_overridden):
+    if not is_current:
         counter.clear()
     _logger.info("The log ends at index %d; is_disk_current=%s", last_index, is_current)
-    return is_current or is_overridden
+    return is_current
 
 
 def _restore_first_rejoin(log: SqliteLogStore) -> None:
@@ -142,7 +126,10 @@ def restore_commit_index(log: SqliteLogStore, replica_count: int) -> None:
         log.write(LogWrite(replace(hard_state, commit_index=commit_index), ()))
 
 
-async def remove_loss_after_recovery(log: SqliteLogStore, node: RaftNode) -> None:
+async def remove_loss_after_recovery(directory: DataDirectory, node: RaftNode) -> None:
+    if node.log_loss is None and not directory.restore_marker_path.exists():
+        return
     while not node.is_active:  # noqa: ASYNC110
         await asyncio.sleep(_RECOVERY_CHECK_INTERVAL_S)
-    await asyncio.to_thread(remove_log_loss, log.path)
+    await asyncio.to_thread(directory.restore_marker_path.unlink, missing_ok=True)
+    await asyncio.to_thread(remove_log_loss, directory.log_path)
