@@ -1,11 +1,14 @@
 """A task on subset files behaves as the task does on the same examples of the source."""
 
+import json
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
 
+from mirelay.contributor.trainer import Trainer
+from mirelay.protocol.network import TaskSpecification
 from mirelay.simulation.data.subset_task import create_task
 from mirelay.simulation.data.subsets import (
     DATA_PATH_VARIABLE,
@@ -16,11 +19,12 @@ from mirelay.simulation.data.subsets import (
 from mirelay.simulation.observers.scoring import ScoringSet
 from mirelay.tasks import task as protocols
 from mirelay.tasks.model_state import write_weights
-from mirelay.tasks.registry import load_task
+from mirelay.tasks.registry import find_task_source, load_task
 from mirelay.tasks.runner import ModelRunner
 from mirelay.tasks.synthetic.image_options import TINY_TASK_OPTIONS
 from tests.simulation.table_task import RegressionTask, write_table
 from tests.tasks.example_tasks import create_dataset
+from tests.tasks.photo_files import write_photos
 
 INDICES = np.arange(900, 0, -3)
 
@@ -50,6 +54,20 @@ def test_adapted_task_keeps_the_abilities(datasets):
     assert adapted_task.flip_labels(subset).load_batch(indices)["labels"].equal(expected_labels)
     for ability in (protocols.ClassifierTask, protocols.MetricTask, protocols.EvidenceTask):
         assert isinstance(adapted_task, ability)
+
+
+def test_trainer_loads_a_subset_of_photos(tmp_path):
+    source_path = write_photos(tmp_path / "photos", range(8))
+    source = load_task("masked-photos", {"preset": "mini"}).load_dataset(source_path)
+    path = SubsetWriter(source, source_path, tmp_path).write_subset("a", np.array([5, 2]))
+    options = json.dumps({"name": "masked-photos", "options": {"preset": "mini"}})
+    name = f"{create_task.__module__}:create_task"
+    source_hash = find_task_source(name, None).compute_hash()
+    task = TaskSpecification(name, options, "", "", source_hash=source_hash, recipe_json="{}")
+
+    dataset = Trainer(task, None, path).dataset
+
+    assert dataset.get_example_ids().tolist() == source.get_example_ids()[[5, 2]].tolist()
 
 
 def test_subset_has_the_sources_of_its_examples():

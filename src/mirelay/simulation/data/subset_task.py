@@ -4,6 +4,7 @@ A task can read a dataset, but need not be able to write one (journal/real-data-
 """
 
 import functools
+import re
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -22,14 +23,16 @@ from mirelay.tasks.task import (
     TrainingLossTask,
 )
 
+# Private members, and methods that would read a subset file as a dataset in the task's own format.
+_OMITTED_MEMBER = re.compile(r"_.*|(load|pack)_.*dataset")
+
 
 def create_task(name: str, options: dict[str, Any]) -> Task:
     """Return the task `name` with the same abilities, whose datasets are subsets."""
     loader = get_subset_loader(name, encode_canonical_json(options))
     task = loader.task
     # From Python 3.12, `isinstance` with a protocol does not find members through `__getattr__`.
-    members = {member: getattr(task, member) for member in dir(task) if not member.startswith("_")}
-    members.pop("pack_dataset", None)
+    members = {key: getattr(task, key) for key in dir(task) if not _OMITTED_MEMBER.fullmatch(key)}
     members["load_dataset"] = loader.load_subset
     if isinstance(task, TrainingLossTask):
         members["create_training_loss"] = functools.partial(_create_training_loss, task)
