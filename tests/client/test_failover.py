@@ -3,7 +3,7 @@ import asyncio
 import msgspec
 import pytest
 
-from mirelay.client import failover
+from mirelay.client import failover, replica_selector
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.replica_selector import ReplicaSelector
 from mirelay.protocol.api import UNREACHABLE_HEADER, ReplicaStatus
@@ -267,8 +267,9 @@ async def test_reads_reach_the_far_replica_if_the_near_ones_refuse(mock, code, m
     assert len(mock.list_requests("/versions")) <= max_attempt_count
 
 
+@pytest.mark.parametrize("is_suspected", [False, True])
 async def test_write_reaches_the_only_responsive_replica_during_its_probe(
-    mock, client, monkeypatch
+    mock, client, monkeypatch, is_suspected
 ):
     """Replica 2 names no leader, and has a probe in flight when the first attempt fails."""
     monkeypatch.setattr(failover, "SILENCE_TIMEOUT_S", 3600)
@@ -278,6 +279,9 @@ async def test_write_reaches_the_only_responsive_replica_during_its_probe(
 
     async def close_during_probe(request, handler):
         await is_probe_pending.wait()
+        if is_suspected:  # As after a concurrent read that it refused with `replica_behind`.
+            client._selector.record_failure(2)
+            monkeypatch.setattr(replica_selector, "SUSPICION_S", 0)  # Replica 0 would win a tie.
         mock.interceptors[0] = withhold_response
         request.transport.close()
         return await withhold_response(request, handler)

@@ -141,11 +141,12 @@ class CallExecution(Generic[T]):
             self._next_attempt_time = time.monotonic() + 2 * HEDGE_DELAY_S
             return
         preferred_id = selector.leader_id if call.needs_leader else self._preferred_id
+        if preferred_id is None and not self._attempts and self._responsive_ids:
+            # It may be the only reachable one, although it is suspected or has a probe in flight.
+            preferred_id = self._responsive_ids.pop()
         busy_ids = set(self._attempts.values())
         if preferred_id is None or preferred_id in busy_ids:
             busy_ids.update(self._probes.values())
-        if not self._attempts:  # On a slow link, a responsive replica always has a probe in flight.
-            busy_ids -= self._responsive_ids
         replica_id = selector.select_replica(preferred_id, busy_ids, self._miss_counts)
         delay_s = self._policy.compute_probe_interval_s(time.monotonic() - self._start_time)
         if replica_id is None:
