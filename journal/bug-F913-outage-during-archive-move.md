@@ -23,3 +23,5 @@ Now only `storage_unavailable` from every replica is a definite answer. That cas
 
 **Tests.** In `end_to_end/test_archive_outages.py`: `test_briefly_unavailable_segment_is_not_lost`, `test_slow_archive_with_an_outage_loses_no_file`,
 `test_replica_outage_loses_no_file` and `test_checkpoint_of_a_revert_is_requested_again`.
+
+**Superseded.** Since [F855](bug-F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.

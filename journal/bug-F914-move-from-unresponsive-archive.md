@@ -1,4 +1,4 @@
-# F914: a move from an unresponsive archive waits for every file (open)
+# F914: a move from an unresponsive archive waited for every file
 
 **Found by** an independent, model-run test of the operator's tools.
 
@@ -10,9 +10,7 @@
 The move of 127 files took 283 s, but it omitted intact files ([F942](bug-F942-concurrent-probes-omit-intact-files.md)), so it was undone.
 Its test was also too weak: an independent, model-run test removed the skipping of unanswered files, and it still passed.
 
-**Why it is open.** A cache in front of a dead origin answers for only some files, so every file needs its own request.
-Concurrent requests are no evidence, because a server may refuse or queue those beyond a limit.
+**Fix.** Since [F855](bug-F855-archive-has-the-only-copy.md), a move copies from the remaining store. The old URLs are only mirrors then: one timeout excludes each for 5 minutes.
+The replicas are not asked for an archived segment, or for a checkpoint that needs a lost one.
 
-**Workaround.** Make the old URL refuse connections or answer 404.
-
-**Test.** `end_to_end/test_archive_outages.py::test_unresponsive_archive_is_not_asked_for_every_file`, the original expected failure.
+**Test.** `end_to_end/test_archive_outages.py::test_unresponsive_archive_is_not_asked_for_every_file`. Each silent URL gets one request.

@@ -12,3 +12,5 @@
 **Cost.** One more request to each mirror for each lost file and pass.
 
 **Test.** `end_to_end/test_archive_outages.py::test_corrupt_file_does_not_exclude_a_mirror`.
+
+**Superseded.** Since [F855](bug-F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.

@@ -30,3 +30,5 @@ So can a shorter blockage, if the server queues the next requests until their ti
 
 **Tests.** In `end_to_end/test_archive_outages.py`: `test_connection_limit_loses_no_available_file` (refused and queued), `test_abandoned_request_loses_no_available_file`
 and `test_archive_that_only_replicas_reach_loses_no_available_file`.
+
+**Superseded.** Since [F855](bug-F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.

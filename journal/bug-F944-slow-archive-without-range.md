@@ -11,3 +11,5 @@
 **Cost.** One write for each 64 KiB, in this fallback only.
 
 **Test.** `tests/operator/test_archive_reader.py`.
+
+**Superseded.** Since [F855](bug-F855-archive-has-the-only-copy.md), the command copies from a second store. This code and its tests were removed.

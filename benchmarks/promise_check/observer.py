@@ -235,7 +235,9 @@ class Observer:
     async def archive_versions(self, url: str) -> None:
         """Wait until versions can be archived, and then until every replica has deleted them."""
         await self.wait_for_status(lambda status: status["version"] > _MIN_HEAD_FOR_ARCHIVE)
-        command = ("mirror", "archive", "archive", "--url", url, "--keep", 1, "--json")
+        command = ["mirror", "archive", "--keep", "1", "--json"]
+        for index, directory in enumerate(self._server.archive_directories):
+            command += [str(directory.absolute()), "--url", f"{url}/{index}"]
         while not self._archived_count:
             await self.wait_for_versions(8)
             _, output = await self.network.run_command(*command)

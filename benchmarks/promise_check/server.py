@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -22,7 +23,7 @@ class ObserverServer:
         self.recorder = recorder
         self._phases = phases
         self.is_archive_online = True
-        self._archive_directory = archive_directory
+        self.archive_directories = [archive_directory]
         self._phase_index = -1
         self._pending_nodes: set[str] = set()
 
@@ -32,13 +33,18 @@ class ObserverServer:
         application.router.add_get("/phase", self._get_phase_index)
         application.router.add_post("/records", self._post_record)
         application.router.add_get("/archived-hashes", self._list_archived_hashes)
-        application.router.add_get("/archive/{key:v1(/[0-9a-z]+)+}", self._get_archived_file)
+        application.router.add_get(
+            "/archive/{index:[01]}/{key:v1(/[0-9a-z]+)+}", self._get_archived_file
+        )
         application.router.add_get("/mirror/{key:.+}", self._get_altered_file)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
         await runner.setup()
         await web.TCPSite(runner, URL(url).host, URL(url).port).start()
         try:
-            yield
+            # `mirror archive` refuses two directories of one file system.
+            with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+                self.archive_directories[1:] = [Path(directory)]
+                yield
         finally:
             await runner.cleanup()
 
@@ -66,10 +72,12 @@ class ObserverServer:
         return web.json_response(None)
 
     async def _list_archived_hashes(self, _: web.Request) -> web.Response:
-        return web.json_response([path.name for path in self._archive_directory.glob("v1/blobs/*")])
+        paths = self.archive_directories[0].glob("v1/blobs/*")
+        return web.json_response([path.name for path in paths])
 
     async def _get_archived_file(self, request: web.Request) -> web.Response:
-        path = self._archive_directory / request.match_info["key"]
+        directory = self.archive_directories[int(request.match_info["index"])]
+        path = directory / request.match_info["key"]
         if self.is_archive_online and path.is_file():
             return web.Response(body=path.read_bytes())
         raise web.HTTPNotFound

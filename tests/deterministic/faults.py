@@ -232,7 +232,7 @@ class FaultInjector:
         world = self._world
         if isinstance(event, events.TurnClosed) and self._random.random() < 0.3:
             version_count = max(world.checker.lineage.head_version - self._random.randrange(3), 1)
-            archive = Archive("https://archive.invalid", version_count)
+            archive = Archive("https://archive.invalid", version_count, "https://second.invalid")
             self._operator.send_request(commands.ArchiveVersions(archive, 0))
 
     def _handle_moment(self, moment, machine):

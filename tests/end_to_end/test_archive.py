@@ -34,7 +34,7 @@ from mirelay.storage.blobs import get_blob_path
 from mirelay.validation import copies, score
 from tests.support.commands import run_mirelay_process
 from tests.support.networks import connect_network, run_replicas
-from tests.support.object_stores import serve_bucket, serve_directory
+from tests.support.object_stores import list_copies, serve_archive, serve_bucket, serve_directory
 from tests.support.waiting import wait_until
 
 
@@ -127,10 +127,10 @@ async def test_rebuild_starts_at_the_nearest_checkpoint_and_repairs_it(network, 
 
 @pytest.mark.parametrize("serve_store", [serve_directory, serve_bucket])
 async def test_one_store_is_mirror_and_archive(network, tmp_path, monkeypatch, serve_store):
-    async with serve_store(tmp_path / "store", monkeypatch) as (location, url):
-        store, output = ObjectStore(location), tmp_path / "model.safetensors"
+    async with serve_archive(tmp_path / "store", monkeypatch, serve_store) as stores:
+        (url, store), output = next(iter(stores.items())), tmp_path / "model.safetensors"
         for arguments in (
-            ("publish", location, "--invite", encode_invite(network.invite)),
+            ("publish", store.location, "--invite", encode_invite(network.invite)),
             ("set", f"{url}/", "--directory", network.cluster.layout.directory),
         ):
             code, _, error = await run_mirelay_process("mirror", *arguments)
@@ -142,8 +142,8 @@ async def test_one_store_is_mirror_and_archive(network, tmp_path, monkeypatch, s
 
         [blob] = network.versions[3].segments
         await store.upload_object(get_blob_key(blob.hash), bytes(blob.size_bytes))
-        summary = await archive_versions(network.operator, store, url, keep_count=1)
-        assert (summary.version_count, summary.uploaded_count) == (4, 3)
+        summary = await archive_versions(network.operator, stores, keep_count=1)
+        assert (summary.version_count, summary.uploaded_count) == (4, 3 + 6)
         assert not await store.contains(get_blob_key(network.rejected_blob.hash))
         await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
 
@@ -157,25 +157,28 @@ async def test_one_store_is_mirror_and_archive(network, tmp_path, monkeypatch, s
         assert export.weights_hash == network.versions[3].weights_hash
 
 
-async def test_unverified_archive_is_never_recorded(network, tmp_path, monkeypatch):
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
+@pytest.mark.parametrize("index", [0, 1])
+async def test_unverified_archive_is_never_recorded(network, tmp_path, monkeypatch, index):
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        url, store = list(stores.items())[index]
+        other_stores = stores | {url: ObjectStore(str(tmp_path / "other"))}
         with pytest.raises(ValueError, match="does not serve"):
-            await archive_versions(network.operator, ObjectStore(str(tmp_path / "other")), url, 1)
-        store = ObjectStore(location)
+            await archive_versions(network.operator, other_stores, 1)
         upload_object = store.upload_object
         store.upload_object = lambda key, source: upload_object(
             key, b"?" if "blobs" in key else source
         )
         with pytest.raises(ValueError, match="is corrupt"):
-            await archive_versions(network.operator, store, url, 1)
+            await archive_versions(network.operator, stores, 1)
     assert (await network.client.get_network()).archive is None
 
 
 @pytest.mark.parametrize("network", [3], indirect=True)
 async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_path, monkeypatch):
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
-        shutil.rmtree(tmp_path / "store" / "v1")
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
+        for path in list_copies(tmp_path / "store", "v1"):
+            shutil.rmtree(path)
         for replica_id in range(3):
             await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
         await network.replicas.replace_disk(2)
@@ -183,7 +186,7 @@ async def test_empty_replica_needs_no_archive_for_later_versions(network, tmp_pa
         responses = [await network.fetch_raw(index, "/v1/versions/5/weights") for index in (0, 2)]
         assert responses[0] == responses[1] and responses[0].status == 200
         error = (await network.send_raw(2, "GET", "/v1/versions/3/weights")).decode_error()
-        assert url in error.message
+        assert all(url in error.message for url in stores)
 
 
 def test_kept_ancestors_include_all_that_validators_read():
@@ -194,15 +197,15 @@ def test_kept_ancestors_include_all_that_validators_read():
 async def test_ancestors_of_the_head_are_kept_across_a_revert(network, tmp_path, monkeypatch):
     monkeypatch.setattr(archiving, "MIN_KEPT_ANCESTOR_COUNT", 1)
     await network.operator.revert_version(5, "Test")  # The lineage of version 6 is 4, 3, ...
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        summary = await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        summary = await archive_versions(network.operator, stores, keep_count=1)
     assert summary.version_count == 2
 
 
 async def archive_restored_version(network, directory, monkeypatch):
     """Version 6 restores version 2, which is archived. The archive is then lost."""
-    async with serve_directory(directory, monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(directory, monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
         await network.operator.revert_version(3, "Test")
         network.versions = await network.client.get_versions(0)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4, 6))
@@ -245,8 +248,8 @@ async def test_segments_stay_until_the_checkpoint_is_verified(network, tmp_path,
     with patch.object(
         checkpoint_manager.CheckpointManager, "_write_checkpoint", side_effect=OSError
     ):
-        async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-            await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+        async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+            await archive_versions(network.operator, stores, keep_count=1)
         method = ReplicaCore.list_reserved_hashes  # Each pass of the collector calls it once.
         with patch.object(ReplicaCore, method.__name__, autospec=True, side_effect=method) as spy:
             await wait_until(lambda: asyncio.sleep(0, result=spy.call_count >= 4))
@@ -284,8 +287,8 @@ async def test_archive_frees_a_full_disk_unless_it_lacks_the_base_checkpoint(
     ):
         if not is_base:
             (directory / f"{network.versions[4].weights_hash}.safetensors").unlink()
-        async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-            await archive_versions(network.operator, ObjectStore(location), url, keep_count=3)
+        async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+            await archive_versions(network.operator, stores, keep_count=3)
         await wait_until(lambda: asyncio.sleep(0, result=failures.count(2) >= 30))
         if is_base:
             await wait_for_files(network, 0, range(6), checkpoints=(2, 4))
@@ -319,7 +322,7 @@ async def test_archive_frees_a_follower_without_space_for_a_segment(
 
     monkeypatch.setattr(os, "replace", replace_on_full_disk)
     await network.pay_turn(network.holders[-1])
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=3)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=3)
     async with asyncio.timeout(15):
         await wait_until(lambda: asyncio.sleep(0, result=not archived_path.exists()))

@@ -13,7 +13,6 @@ from mirelay.consensus.log_files import build_database, install_database, read_l
 from mirelay.ledger.lineage import is_optional_checkpoint
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import create_backup, verify_backup
-from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Version
@@ -21,7 +20,7 @@ from mirelay.replica.blobs.archive_fallback import ArchiveFallback
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
 from tests.end_to_end.test_base_checkpoints import archive_and_lose_versions, wait_for_state
-from tests.support.object_stores import serve_directory
+from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S
 
 network = test_archive.network
@@ -39,11 +38,13 @@ async def test_revert_to_weights_that_no_replica_can_rebuild_is_refused(
 async def test_undone_revert_without_weights_blocks_no_backup_or_archive(
     network, tmp_path, monkeypatch
 ):
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        arguments = (network.operator, ObjectStore(location), url, 1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        arguments = (network.operator, stores, 1)
         await archive_versions(*arguments)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
-        (tmp_path / "store" / get_blob_key(network.versions[1].segments[0].hash)).unlink()
+        key = get_blob_key(network.versions[1].segments[0].hash)
+        for path in list_copies(tmp_path / "store", key):
+            path.unlink()
         await network.client.submit_request(network.operator.key, RevertVersion(2, "Unchecked"))
         await network.operator.revert_version(1, "Test")
         await wait_for_files(network, 0, (4, 5), checkpoints=(0, 4))
@@ -66,10 +67,11 @@ async def test_only_log_resumes_without_the_entry_that_archived_its_versions(
     last_index, replicas = (await network.synchronize()).ledger_index, network.replicas
     for actor in (network.validator, *network.holders):  # They would see the lost entries.
         await actor.stop_polling()
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
         for replica_id in range(3):
             await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
+        shutil.rmtree(tmp_path / "store" / "0" / "v1")
         if was_catching_up:
 
             async def ignore_applied_url(fallback):

@@ -5,7 +5,7 @@ import pytest
 from mirelay.operator import object_store
 from mirelay.operator.archiving import archive_versions
 from tests.end_to_end import test_archive
-from tests.support.object_stores import serve_directory
+from tests.support.object_stores import serve_archive
 
 network = test_archive.network
 
@@ -21,8 +21,8 @@ async def test_file_of_an_interrupted_run_is_synced_by_the_next(network, tmp_pat
         synced_paths.add(directory / key)
 
     monkeypatch.setattr(object_store, "_sync_object", sync_or_interrupt)
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        arguments = (network.operator, object_store.ObjectStore(location), url, 1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        arguments = (network.operator, stores, 1)
         with pytest.raises(InterruptedError):
             await archive_versions(*arguments)
         assert (await archive_versions(*arguments)).version_count == 4

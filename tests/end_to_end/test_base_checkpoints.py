@@ -9,7 +9,6 @@ import pytest
 from mirelay.client.mirrors import MirrorError
 from mirelay.operator.archiving import archive_versions
 from mirelay.operator.backup import BackupError, create_backup, restore_backup, verify_backup
-from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.api import RecoveryState
 from mirelay.protocol.commands import RevertVersion
 from mirelay.protocol.records import Archive
@@ -20,15 +19,15 @@ from mirelay.storage.snapshots import get_snapshot_path
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
 from tests.support.faults import flip_bit
-from tests.support.object_stores import serve_directory
+from tests.support.object_stores import serve_archive
 from tests.support.waiting import wait_until
 
 network = test_archive.network
 
 
 async def archive_and_lose_versions(network, directory, monkeypatch):
-    async with serve_directory(directory, monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(directory, monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
     for replica_id in range(len(network.replicas.configs)):
         await wait_for_files(network, replica_id, (4, 5), checkpoints=(4,))
 
@@ -53,8 +52,8 @@ async def test_backup_that_ends_with_an_archive_entry_rebuilds_the_head(
     network, tmp_path, monkeypatch
 ):
     expected = await network.fetch_raw(0, "/v1/versions/5/weights")
-    async with serve_directory(tmp_path / "store", monkeypatch) as (_, url):
-        await network.operator.record_archive(Archive(url, 4), 0)
+    async with serve_archive(tmp_path / "store", monkeypatch) as (url, second_url):
+        await network.operator.record_archive(Archive(url, 4, second_url), 0)
     await network.synchronize()
     await network.fetch_raw(0, "/v1/head")
     monkeypatch.setattr(ReplicaCore, "prepare_stop", lambda core, now_ms: None)  # No later entry.
@@ -194,9 +193,9 @@ async def test_backup_uses_the_new_base_if_the_last_entry_deleted_the_old_one(
     network, tmp_path, monkeypatch
 ):
     expected = await network.fetch_raw(0, "/v1/versions/5/weights")
-    async with serve_directory(tmp_path / "store", monkeypatch) as (_, url):
-        await network.operator.record_archive(Archive(url, 2), 0)
-        await network.operator.record_archive(Archive(url, 4), 0)
+    async with serve_archive(tmp_path / "store", monkeypatch) as (url, second_url):
+        await network.operator.record_archive(Archive(url, 2, second_url), 0)
+        await network.operator.record_archive(Archive(url, 4, second_url), 0)
     await wait_for_files(network, 0, range(2, 6), checkpoints=(4,))
     create_backup(network.replicas.configs[0], tmp_path / "backup")
     verify_backup(tmp_path / "backup")

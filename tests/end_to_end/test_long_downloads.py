@@ -82,7 +82,7 @@ async def test_outage_keeps_a_partly_downloaded_base_checkpoint(
             await append_from_url(session, url, path, half_bytes, **keywords)
             if is_prefix_corrupt:
                 flip_bit(path)
-        if len(failed_urls) < 7:  # Both peers and the archive fail twice after the interruption.
+        if len(failed_urls) < 9:  # Both peers and both stores fail twice after the interruption.
             failed_urls.append(url)
             raise mirrors.MirrorError(f"{url} failed: no route to host")
         offsets.append(path.stat().st_size if path.exists() else 0)

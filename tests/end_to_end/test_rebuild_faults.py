@@ -7,14 +7,13 @@ import pytest
 
 from mirelay.client.mirrors import get_weights_key
 from mirelay.operator.archiving import archive_versions
-from mirelay.operator.object_store import ObjectStore
 from mirelay.protocol.errors import ErrorCode
 from mirelay.replica.blobs import rebuilder, served_files
 from mirelay.storage.snapshots import SnapshotCache
 from tests.end_to_end import test_archive
 from tests.end_to_end.test_archive import wait_for_files
 from tests.support.faults import flip_bit
-from tests.support.object_stores import serve_directory
+from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 network = test_archive.network
@@ -40,8 +39,8 @@ async def test_slow_archive_delays_no_unarchived_version(network, tmp_path, monk
         await is_released.wait()
         await append_from_url(*arguments, **keywords)
 
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
         delete_snapshots(network)
         monkeypatch.setattr(rebuilder.mirrors, "append_from_url", append_when_released)
@@ -81,11 +80,12 @@ async def test_stored_weights_do_not_wait_for_a_replay(network, monkeypatch):
 
 async def test_one_corrupt_checkpoint_in_the_archive_is_skipped(network, tmp_path, monkeypatch):
     expected = await network.fetch_raw(0, "/v1/versions/3/weights")
-    async with serve_directory(tmp_path / "store", monkeypatch) as (location, url):
-        await archive_versions(network.operator, ObjectStore(location), url, keep_count=1)
+    async with serve_archive(tmp_path / "store", monkeypatch) as stores:
+        await archive_versions(network.operator, stores, keep_count=1)
         await wait_for_files(network, 0, (4, 5), checkpoints=(4,))
         delete_snapshots(network)
-        flip_bit(tmp_path / "store" / get_weights_key(network.versions[2]))
+        for path in list_copies(tmp_path / "store", get_weights_key(network.versions[2])):
+            flip_bit(path)
         assert (await get_weights(network, 3)).body == expected.body
 
 

@@ -1,5 +1,6 @@
 import random
 
+import msgspec
 import pytest
 
 from mirelay.ledger.lineage import CHECKPOINT_INTERVAL, get_base_version, is_checkpoint
@@ -10,6 +11,7 @@ from mirelay.protocol.records import Archive, Version
 from tests.ledger.driver import HOLDER, OPERATOR, get_events, get_refusal_code
 
 URL, OTHER_URL = "https://archive.invalid", "https://other.invalid"
+SECOND_URL = "https://second.invalid"
 
 
 @pytest.fixture
@@ -21,8 +23,11 @@ def send_archive(driver, monkeypatch):
         driver.advance_time(driver.state.parameters.window_ms + 1)
     driver.complete_turn()
 
-    def send_request(url, version_count, first_verified_version, key=OPERATOR):
-        request = commands.ArchiveVersions(Archive(url, version_count), first_verified_version)
+    def send_request(
+        url, version_count, first_verified_version, key=OPERATOR, second_url=SECOND_URL
+    ):
+        archive = Archive(url, version_count, second_url)
+        request = commands.ArchiveVersions(archive, first_verified_version)
         entry = driver.send(key, request)
         return None if get_events(entry, events.VersionsArchived) else get_refusal_code(entry)
 
@@ -41,7 +46,14 @@ def test_archive_never_has_an_unverified_version(driver, send_archive):
     assert send_archive(OTHER_URL, 4, 2) is ErrorCode.STATE_CONFLICT
     assert send_archive(URL, 4, 2) is None
     assert send_archive(OTHER_URL, 4, 0) is None
-    assert driver.state.archive == Archive(OTHER_URL, 4)
+    assert driver.state.archive == Archive(OTHER_URL, 4, SECOND_URL)
+    assert send_archive(OTHER_URL, 4, 4, second_url=URL) is ErrorCode.STATE_CONFLICT
+
+
+def test_released_archive_record_keeps_its_encoding():
+    data = b'{"url":"https://archive.invalid","version_count":128}'
+    archive = msgspec.json.decode(data, type=Archive)
+    assert (archive.urls, msgspec.json.encode(archive)) == ((URL,), data)
 
 
 def test_restores_do_not_extend_the_distance_to_a_checkpoint():

@@ -294,7 +294,9 @@ class LedgerMachine(RuleBasedStateMachine):
         for turn in driver.state.unaudited_turns:
             driver.report_audit(turn.turn_id)
         driver.advance_time(WINDOW_MS)
-        archive = Archive("https://archive.invalid", max(driver.state.head.version, 1))
+        archive = Archive(
+            "https://archive.invalid", max(driver.state.head.version, 1), "https://second.invalid"
+        )
         driver.send(OPERATOR, commands.SetMirrors((archive.url,)))
         driver.send(OPERATOR, commands.ArchiveVersions(archive, 0))
         self.check_promises()

@@ -191,7 +191,10 @@ def _create_long_history():
             if (version := driver.state.unevaluated_version) is not None:
                 driver.report_evaluation(version)
             driver.advance_time(WINDOW_MS)
-    driver.send(OPERATOR, ArchiveVersions(Archive("https://archive.invalid", 128), 0))
+    driver.send(
+        OPERATOR,
+        ArchiveVersions(Archive("https://archive.invalid", 128, "https://second.invalid"), 0),
+    )
     return driver.export_lines()
 
 

@@ -1,4 +1,4 @@
-"""Stores on loopback. Each function yields the store's location and its public URL."""
+"""Stores on loopback. A function for one store yields its location and its public URL."""
 
 import asyncio
 import hashlib
@@ -12,6 +12,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from mirelay.operator.object_store import ObjectStore
 from mirelay.simulation.cluster.local import reserve_replicas
 from tests.support.waiting import wait_until
 
@@ -26,7 +27,7 @@ _READ_STATEMENT = {
 
 @asynccontextmanager
 async def serve_directory(directory, monkeypatch):
-    directory.mkdir()
+    directory.mkdir(parents=True)
     app = web.Application()
     app.router.add_static("/", directory)
     async with TestServer(app, host="127.0.0.1") as server:
@@ -63,6 +64,22 @@ async def serve_bucket(directory, monkeypatch):
         finally:
             process.kill()
             await process.wait()
+
+
+@asynccontextmanager
+async def serve_archive(directory, monkeypatch, serve_first_store=serve_directory):
+    """Yield two stores by URL, in the subdirectories 0 and 1. They count as separate disks."""
+    monkeypatch.setattr(ObjectStore, "get_failure_domain", lambda store: store.location)
+    async with (
+        serve_first_store(directory / "0", monkeypatch) as first,
+        serve_directory(directory / "1", monkeypatch) as second,
+    ):
+        yield {url: ObjectStore(location) for location, url in (first, second)}
+
+
+def list_copies(directory, key):
+    """Return the paths of `key` in the two directories of `serve_archive`."""
+    return [directory / name / key for name in ("0", "1")]
 
 
 async def _send_signed_put(url, body):

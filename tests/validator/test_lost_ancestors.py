@@ -13,11 +13,10 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.ledger import lineage
 from mirelay.ledger.rules import archives
 from mirelay.operator import archiving
-from mirelay.operator.object_store import ObjectStore
 from mirelay.replica.blobs import checkpoint_manager, collector
 from mirelay.validator import connection, jobs
 from tests.contributor.network import BALANCE, run_network
-from tests.support.object_stores import serve_directory
+from tests.support.object_stores import list_copies, serve_archive
 from tests.support.waiting import wait_until
 from tests.validator import test_following
 from tests.validator.test_lost_undone_versions import lose_versions
@@ -61,7 +60,7 @@ async def run_archived_network(tmp_path, monkeypatch):
     monkeypatch.setattr(jobs, "find_export_harm", lambda *_: None)
     async with (
         run_network(tmp_path, has_validator=False) as network,
-        serve_directory(tmp_path / "store", monkeypatch) as (location, url),
+        serve_archive(tmp_path / "store", monkeypatch) as stores,
     ):
         account = await network.create_account(balance=20 * BALANCE)
         async with network.run_validator():
@@ -69,7 +68,7 @@ async def run_archived_network(tmp_path, monkeypatch):
             for turn_id in range(1, 10):
                 await network.wait_for_turn(turn_id)
         shutil.rmtree(network.validator_config.data_directory)
-        summary = await archiving.archive_versions(network.operator, ObjectStore(location), url, 1)
+        summary = await archiving.archive_versions(network.operator, stores, 1)
         assert summary.version_count == 8
         versions = await network.client.get_versions(0, 8)
         hashes = {blob.hash for record in versions for blob in record.segments}
@@ -93,7 +92,9 @@ async def check_next_turn_is_audited(network, account):
 async def test_chain_advances_if_a_segment_before_a_checkpoint_is_lost(tmp_path, monkeypatch):
     async with run_archived_network(tmp_path, monkeypatch) as (network, account):
         (record,) = await network.client.get_versions(3, 1)
-        (tmp_path / "store" / get_blob_key(record.segments[0].hash)).unlink()
+        key = get_blob_key(record.segments[0].hash)
+        for path in list_copies(tmp_path / "store", key):
+            path.unlink()
         await network.operator.revert_version(9, "Test")
         await check_next_turn_is_audited(network, account)
 
@@ -106,5 +107,6 @@ async def test_chain_advances_if_the_archive_is_lost_after_a_revert_into_it(tmp_
             lambda: asyncio.to_thread(list, (tmp_path / "network").glob(pattern)),
             lambda paths: any(path.parent.name == "checkpoints" for path in paths),
         )
-        shutil.rmtree(tmp_path / "store" / "v1")
+        for path in list_copies(tmp_path / "store", "v1"):
+            shutil.rmtree(path)
         await check_next_turn_is_audited(network, account)

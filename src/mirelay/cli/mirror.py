@@ -60,7 +60,7 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
 
     async def run_publisher() -> dict[str, int]:
         async with NetworkClient(decode_invite(invite)) as client:
-            publisher = Publisher(client, ObjectStore(store), is_verified=False)
+            publisher = Publisher(client, ObjectStore(store))
             if not is_following:
                 await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             version = await publisher.publish_head()
@@ -78,8 +78,10 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
 
 
 @mirror.command("archive")
-@click.argument("store")
-@click.option("--url", required=True, help="Where anyone can read STORE over HTTP.")
+@click.argument("locations", metavar="STORE STORE", nargs=-1)
+@click.option(
+    "--url", "urls", multiple=True, help="Where anyone can read each STORE over HTTP, in order."
+)
 @click.option(
     "--keep",
     "keep_count",
@@ -88,43 +90,53 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
     help="How many of the newest versions stay on the replicas, at least.",
 )
 @click.option(
-    "--check-all", "is_full_check", is_flag=True, help="Also verify what is already archived."
+    "--check-all", "is_full_check", is_flag=True, help="Hash every file of a large archive too."
 )
 @click.option(
     "--accept-data-loss",
     "is_loss_accepted",
     is_flag=True,
-    help="Continue although archived files are missing or corrupt.",
+    help="Continue although archived files are missing or corrupt in both stores.",
 )
 @directory_option
 @json_option
 def archive_old_versions(
-    store: str,
-    url: str,
+    locations: tuple[str, ...],
+    urls: tuple[str, ...],
     keep_count: int,
     is_full_check: bool,
     is_loss_accepted: bool,
     directory: Path,
     as_json: bool,
 ) -> None:
-    """Copy old versions to STORE and verify them. The replicas then delete their copies."""
+    """Copy old versions to two independent stores, and repair each from the other.
+
+    The replicas then delete their copies. If SECOND_AWS_* variables are set, they replace the
+    AWS_* variables for the second STORE.
+    """
+    urls = tuple(map(_parse_url, urls))
+    if (len(locations), len(urls), len(set(urls))) != (2, 2, 2):
+        raise click.UsageError(
+            "Expected STORE --url URL twice, with different URLs, because one store would have "
+            f"the only copy. Got {len(locations)} stores and {len(set(urls))} different URLs."
+        )
     _require_extra()
     from mirelay.operator.archiving import archive_versions
     from mirelay.operator.object_store import ObjectStore
 
-    operator, url = Operator.load(directory), _parse_url(url)
+    operator = Operator.load(directory)
+    stores = {urls[0]: ObjectStore(locations[0]), urls[1]: ObjectStore(locations[1], "SECOND_")}
     summary = run_command(
         archive_versions(
             operator,
-            ObjectStore(store),
-            url,
+            stores,
             keep_count,
             is_full_check=is_full_check,
             is_loss_accepted=is_loss_accepted,
         )
     )
     text = (
-        f"{summary.version_count} versions are archived at {url}; "
+        f"{summary.version_count} versions are archived at {' and '.join(urls)}; "
         f"{summary.uploaded_count} files were uploaded."
     )
     if summary.lost_keys:

@@ -247,18 +247,14 @@ class BaseClient:
             await self.get_network()
         return self._genesis
 
-    async def wait_for_file(self, path: str, *, has_retry_delay: bool = True) -> None:
+    async def wait_for_file(self, path: str) -> None:
         """Return once a replica serves `path`. One that must rebuild it first sends nothing.
 
         Raise `NetworkUnavailableError` as soon as every replica has failed or refused.
         It is a `FileRefusedError` if each of them has answered `storage_unavailable`.
-        Without `has_retry_delay`, the one retry after `storage_unavailable` is immediate.
         """
         replica_ids, failures, refusal_count = range(self.replica_count), [], 0
-        tasks = [
-            asyncio.create_task(self._poll_file(path, item, has_retry_delay))
-            for item in replica_ids
-        ]
+        tasks = [asyncio.create_task(self._poll_file(path, item)) for item in replica_ids]
         try:
             for task in asyncio.as_completed(tasks, timeout=_REBUILD_TIMEOUT_S):
                 try:
@@ -277,7 +273,7 @@ class BaseClient:
         error_type = FileRefusedError if refusal_count == len(tasks) else NetworkUnavailableError
         raise error_type(f"No replica serves {path} ({details})")
 
-    async def _poll_file(self, path: str, replica_id: int, has_retry_delay: bool = True) -> None:
+    async def _poll_file(self, path: str, replica_id: int) -> None:
         call = Call("GET", path, lambda _: None, headers={"Range": "bytes=0-0"}, is_immutable=True)
         has_read_error = False
         while True:
@@ -290,8 +286,6 @@ class BaseClient:
             except RequestError as error:
                 if error.code is ErrorCode.STORAGE_UNAVAILABLE and not has_read_error:
                     has_read_error = True  # The replica may have just deleted its checkpoint.
-                    if not has_retry_delay:
-                        continue
                 elif error.code not in (ErrorCode.RATE_LIMITED, ErrorCode.OVERLOADED):
                     raise
                 await asyncio.sleep(_BUSY_RETRY_DELAY_S)

@@ -130,7 +130,7 @@ class MirrorSet:
         self._retry_times: dict[str, float] = {}  # By URL.
 
     def update_urls(self, network: NetworkDescription) -> None:
-        urls = network.mirror_urls + ((network.archive.url,) if network.archive else ())
+        urls = network.mirror_urls + (network.archive.urls if network.archive else ())
         self._retry_times = {url: self._retry_times.get(url, 0.0) for url in urls}
 
     async def fetch_file(

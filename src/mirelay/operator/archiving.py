@@ -1,8 +1,11 @@
-"""Moves old versions to an archive: copy, read back, and only then record (journal/mirrors.md)."""
+"""Moves old versions to two stores: copy, read back, and only then record (journal/mirrors.md)."""
 
 import itertools
 import secrets
 import tempfile
+import time
+from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -12,8 +15,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.ledger import lineage
 from mirelay.ledger.rules.archives import get_archive_limit
 from mirelay.operator.administration import Operator
+from mirelay.operator.archive_copier import ArchiveCopier
 from mirelay.operator.object_store import ObjectStore
-from mirelay.operator.publishing import Publisher
+from mirelay.operator.publishing import iterate_versions
 from mirelay.protocol.api import NetworkStatus
 from mirelay.protocol.records import Archive
 
@@ -21,10 +25,13 @@ from mirelay.protocol.records import Archive
 MIN_KEPT_ANCESTOR_COUNT = 320
 _PROBE_TIMEOUT_S = 10.0
 _CLIENT_TIMEOUT_S = 600.0  # Checkpoints count against the replicas' quota for rebuilds.
+_MAX_FULL_CHECK_BYTES = 10**10  # Of a larger store, each run hashes only that day's share.
+_CHECK_PERIOD_DAYS = 30
+_DAY_S = 86_400
 
 
 class ArchiveSummary(msgspec.Struct, frozen=True):
-    url: str
+    urls: tuple[str, ...]
     version_count: int
     uploaded_count: int
     lost_keys: tuple[str, ...] = ()
@@ -32,8 +39,7 @@ class ArchiveSummary(msgspec.Struct, frozen=True):
 
 async def archive_versions(
     operator: Operator,
-    store: ObjectStore,
-    url: str,
+    stores: Mapping[str, ObjectStore],
     keep_count: int,
     *,
     is_full_check: bool = False,
@@ -41,10 +47,11 @@ async def archive_versions(
 ) -> ArchiveSummary:
     """Archive all but at least the newest `keep_count` versions. An interrupted call resumes.
 
-    The store must have every file that is already archived, unless `is_loss_accepted`. With
-    `is_full_check` or a new `url`, their hashes are checked too, and not only their sizes.
+    `stores` has two stores by their URLs. Each is repaired from the other, and together they
+    must have every archived file, unless `is_loss_accepted`.
     """
-    await _check_url(store, url)
+    url, second_url = stores
+    await _check_stores(stores)
     async with (
         operator.connect() as current,
         NetworkClient(
@@ -57,68 +64,45 @@ async def archive_versions(
         status, network = await client.get_status(), await client.get_network()
         previous = network.archive
         archived_count = previous.version_count if previous else 0
-        is_move = previous is not None and previous.url != url
-        publisher = Publisher(
-            client, store, is_verified=True, archive=previous, mirror_urls=network.mirror_urls
-        )
-        first_needed = await _find_first_needed_version(publisher, status, archived_count)
+        first_needed = await _find_first_needed_version(client, status, archived_count)
         max_version = min(max(status.version + 1 - keep_count, 0), first_needed)
-        limit = get_archive_limit(max_version, status.open_turns)
-        is_extension = previous is not None and not is_move and not is_full_check
-        first_version, stop = archived_count if is_extension else 0, max(limit, archived_count)
-        stored_sizes = await store.list_sizes("v1") if is_extension else {}
-        await _repair_archived_versions(client, publisher, archived_count, stored_sizes)
-        await publisher.retry_lost_files()
-        _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
+        stop = max(get_archive_limit(max_version, status.open_turns), archived_count)
+        is_extension = previous is not None and set(previous.urls) == set(stores)
+        first_version = archived_count if is_extension and not is_full_check else 0
+        stored_sizes = {store: await store.list_sizes("v1") for store in stores.values()}
+        is_small = sum(stored_sizes[stores[url]].values()) <= _MAX_FULL_CHECK_BYTES
+        period_days = _CHECK_PERIOD_DAYS if first_version and not is_small else 1
+        day_index = int(time.time()) // _DAY_S
+        copier = ArchiveCopier(client, stored_sizes, archived_count)
+        async for version in iterate_versions(client, 0, archived_count):
+            is_hashed = (version.version - day_index) % period_days == 0
+            await copier.copy_segments(version, is_hashed=is_hashed)
+            await copier.copy_checkpoint(version, is_hashed=is_hashed)
         # The archive also has the weights at `stop`, from which an empty replica starts.
-        async for version in publisher.iterate_versions(archived_count, stop + 1):
+        async for version in iterate_versions(client, archived_count, stop + 1):
             number = version.version
-            if lineage.is_checkpoint(version):
-                await publisher.publish_weights(version)
-                if mirrors.get_weights_key(version) in publisher.lost_keys:  # Of a revert.
-                    await publisher.retry_lost_files()
-                _check_lost_keys(publisher.lost_keys, store, is_loss_accepted)
-            is_boundary = number % lineage.CHECKPOINT_INTERVAL == 0
-            if is_boundary and number > archived_count:
-                await operator.record_archive(Archive(url, number), first_version)
+            await copier.copy_checkpoint(version)
+            if copier.lost_keys and not is_loss_accepted:
+                raise ValueError(
+                    f"{len(copier.lost_keys)} archived files are missing or corrupt in both "
+                    "stores. Nothing more was archived. Copy them to either store, or pass "
+                    "--accept-data-loss to continue without them:\n" + "\n".join(copier.lost_keys)
+                )
+            if number % lineage.CHECKPOINT_INTERVAL == 0 and number > archived_count:
+                await operator.record_archive(Archive(url, number, second_url), first_version)
             if number < stop:
-                await publisher.publish_segments(version)
+                await copier.copy_segments(version)
         if stop > first_version:
             # It may repeat the last request: a replica deletes only after one further entry.
-            await operator.record_archive(Archive(url, stop), first_version)
-    return ArchiveSummary(url, stop, publisher.uploaded_count, tuple(publisher.lost_keys))
-
-
-def _check_lost_keys(lost_keys: list[str], store: ObjectStore, is_loss_accepted: bool) -> None:
-    if lost_keys and not is_loss_accepted:
-        raise ValueError(
-            f"{len(lost_keys)} archived files are missing or corrupt in {store.location}, and "
-            "no replica or mirror supplies them. Nothing more was archived. Restore them, or "
-            "pass --accept-data-loss to continue without them:\n" + "\n".join(lost_keys)
-        )
-
-
-async def _repair_archived_versions(
-    client: NetworkClient, publisher: Publisher, archived_count: int, stored_sizes: dict[str, int]
-) -> None:
-    """Verify or replace each file for which `stored_sizes` lacks the expected size."""
-    weights_bytes = (await client.get_genesis()).weights.size_bytes
-    async for version in publisher.iterate_versions(0, archived_count):
-        key = mirrors.get_weights_key(version)
-        if lineage.is_checkpoint(version) and stored_sizes.get(key) != weights_bytes:
-            await publisher.publish_weights(version)
-        if any(
-            stored_sizes.get(mirrors.get_blob_key(blob.hash)) != blob.size_bytes
-            for blob in version.segments
-        ):
-            await publisher.publish_segments(version)
+            await operator.record_archive(Archive(url, stop, second_url), first_version)
+    return ArchiveSummary(tuple(stores), stop, copier.uploaded_count, tuple(copier.lost_keys))
 
 
 async def _find_first_needed_version(
-    publisher: Publisher, status: NetworkStatus, archived_count: int
+    client: NetworkClient, status: NetworkStatus, archived_count: int
 ) -> int:
     """Return the oldest version that validators read for the open turns and the next one."""
-    versions = publisher.iterate_versions(archived_count, status.version + 1)
+    versions = iterate_versions(client, archived_count, status.version + 1)
     records = {record.version: record async for record in versions}
     try:
         return min(
@@ -132,20 +116,36 @@ async def _find_first_needed_version(
         return archived_count
 
 
-async def _check_url(store: ObjectStore, url: str) -> None:
-    """A cache in front of the replicas has every version too, but only until they drop it."""
-    token = secrets.token_hex(16)
-    key = f"v1/probes/{token}"
-    await store.upload_object(key, token.encode())
-    try:
-        with tempfile.NamedTemporaryFile() as file:
-            async with mirrors.create_mirror_session() as session:
-                await mirrors.append_from_url(
-                    session, f"{url}/{key}", Path(file.name), len(token), timeout_s=_PROBE_TIMEOUT_S
-                )
-            if file.read() != token.encode():
-                raise mirrors.MirrorError(f"{key} has other content")
-    except mirrors.MirrorError as error:
-        raise ValueError(f"{url} does not serve {store.location} to anyone: {error}") from error
-    finally:
-        await store.delete_object(key)
+async def _check_stores(stores: Mapping[str, ObjectStore]) -> None:
+    """Require that a new object of each store appears at its URL, and not at the other.
+
+    A cache in front of the replicas has every version too, but only until they drop it.
+    """
+    for (url, store), (other_url, other) in itertools.permutations(stores.items()):
+        message = f"{store.location} and {other.location} are not independent stores"
+        if (domain := store.get_failure_domain()) == other.get_failure_domain():
+            raise ValueError(
+                f"{message}: both are in {domain}. Use another disk or another bucket name."
+            )
+        token = secrets.token_hex(16)
+        key = f"v1/probes/{token}"
+        await store.upload_object(key, token.encode())
+        try:
+            await _read_probe(f"{url}/{key}", token)
+            with suppress(mirrors.MirrorMissError):
+                await _read_probe(f"{other_url}/{key}", token)
+                raise ValueError(f"{message}: {other_url} also serves {store.location}.")
+        except mirrors.MirrorError as error:
+            raise ValueError(f"A URL does not serve its store to anyone: {error}") from error
+        finally:
+            await store.delete_object(key)
+
+
+async def _read_probe(url: str, token: str) -> None:
+    with tempfile.NamedTemporaryFile() as file:
+        async with mirrors.create_mirror_session() as session:
+            await mirrors.append_from_url(
+                session, url, Path(file.name), len(token), timeout_s=_PROBE_TIMEOUT_S
+            )
+        if file.read() != token.encode():
+            raise mirrors.MirrorMissError(f"{url} has other content")

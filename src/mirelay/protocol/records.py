@@ -157,11 +157,16 @@ class Revert(Message, frozen=True):
     explanation: str
 
 
-class Archive(Message, frozen=True):
-    """A mirror that has the only copy of the versions below `version_count`."""
+class Archive(Message, frozen=True, omit_defaults=True):
+    """Two independent mirrors that have the only copies of the versions below `version_count`."""
 
     url: MirrorUrl
     version_count: Positive
+    second_url: MirrorUrl | None = None  # None only in entries of rules versions 2 and 3.
+
+    @property
+    def urls(self) -> tuple[str, ...]:
+        return (self.url, self.second_url) if self.second_url else (self.url,)
 
 
 class Challenge(Message, frozen=True):

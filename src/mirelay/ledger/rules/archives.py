@@ -26,11 +26,11 @@ def archive_versions(state: LedgerState, request: commands.ArchiveVersions) -> l
             f"version_count={version_count} must be a multiple of {CHECKPOINT_INTERVAL} "
             f"from {min_count} to {max_count}.",
         )
-    verified_count = min_count if previous and previous.url == archive.url else 0
+    verified_count = min_count if previous and set(previous.urls) == set(archive.urls) else 0
     if request.first_verified_version > verified_count:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             f"first_verified_version={request.first_verified_version} leaves version "
-            f"{verified_count} unverified at {archive.url}.",
+            f"{verified_count} unverified at {' or '.join(archive.urls)}.",
         )
     return [events.VersionsArchived(archive)]

@@ -191,7 +191,7 @@ class BlobFetcher:
                 release_index = error.body.ledger_index
                 if error.code is ErrorCode.STORAGE_UNAVAILABLE and release_index is not None:
                     if self._archive:
-                        await self._archive.learn_url(url, release_index)
+                        await self._archive.learn_urls(url, release_index)
                     self._core.record_peer_release(peer_id, blob, release_index, get_monotonic_ms())
                     self._runtime.schedule_advance()
                 if not self._core.is_blob_needed(blob):

@@ -18,6 +18,7 @@ from mirelay.ledger.lineage import get_base_version, is_checkpoint
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.records import Archive, Version
 from mirelay.protocol.types import BlobReference
+from mirelay.replica.blobs.archive_selector import ArchiveSelector
 from mirelay.replica.blobs.replay import ReplayProcess, TurnFiles, replay_turns, verify_snapshot
 from mirelay.storage.blobs import BlobCorruptError, BlobStore, BlobUnavailableError
 from mirelay.storage.files import TEMPORARY_SUFFIX, recreate_directory
@@ -63,6 +64,7 @@ class VersionRebuilder:
         self._snapshots = snapshots
         self._process = process
         self._lock = asyncio.Lock()  # One replay at a time, so that none evicts another's base.
+        self._archive_selector = ArchiveSelector()
         self._verification_lock = asyncio.Lock()  # Stored weights never wait for a replay.
         # Interrupted downloads of checkpoints that this replica keeps, by version number.
         self._partial_paths: dict[int, Path] = {}
@@ -208,10 +210,12 @@ class VersionRebuilder:
             downloads.paths[blob_hash] = await stack.enter_async_context(download)
         if checkpoint := required.checkpoint:
             async with mirrors.create_mirror_session() as session:
-                url = cast(Archive, state.archive).url
-                download = self._download_weights(state, checkpoint, session, url)
+                download_weights = partial(self._download_weights, state, checkpoint, session)
                 try:
-                    path = await stack.enter_async_context(download)
+                    path = await self._archive_selector.fetch_file(
+                        cast(Archive, state.archive).urls,
+                        lambda url: stack.enter_async_context(download_weights(url)),
+                    )
                     downloads.paths[checkpoint.weights_hash] = path
                 except mirrors.MirrorMissError:
                     # Only one is skipped, so that no request replays the whole archive.
@@ -287,16 +291,21 @@ class VersionRebuilder:
         key = mirrors.get_blob_key(blob_hash)
         if state.archive is None:
             raise mirrors.MirrorMissError(f"This replica knows no archive that has {key}.")
-        url = f"{state.archive.url}/{key}"
         max_bytes = max(parameters.max_upload_bytes for parameters in state.parameter_history)
         path = self._create_download_path()
-        try:
+
+        async def download_blob(base_url: str) -> None:
+            url = f"{base_url}/{key}"
+            await _delete_file(path)  # The other store may have sent wrong bytes.
             async with mirrors.create_mirror_session() as session:
                 await _complete_file(session, url, path, max_bytes, _DOWNLOAD_TIMEOUT_S)
             try:
                 await asyncio.to_thread(read_verified_blob, blob_hash, path)
             except ValueError as error:
                 raise mirrors.MirrorError(f"{url} is corrupt: {error}") from error
+
+        try:
+            await self._archive_selector.fetch_file(state.archive.urls, download_blob)
             yield path
         finally:
             await _delete_file(path)
