@@ -13,8 +13,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.photos.decoding import SkipReason
 from mirelay.tasks.registry import load_task
 from mirelay.tasks.text.dataset import load_unfiltered_text
-from mirelay.tasks.text.files import scan_text_files
-from mirelay.tasks.text.secrets import has_secret
+from mirelay.tasks.text.files import has_encoded_secret, scan_text_files
 from mirelay.validator.secret_data import load_secret_data
 
 
@@ -114,23 +113,23 @@ def test_secret_directory_keeps_the_hash_of_the_earlier_patterns(tmp_path):
 def test_wrapped_key_is_recognized(name, separator):
     for width in (8, 20, 40, 64):
         text = separator.join(textwrap.wrap(KEYS[name], width))
-        assert has_secret(text.encode()), text
-        assert has_secret(text.encode("utf-16")), text
+        assert has_encoded_secret(text.encode()), text
+        assert has_encoded_secret(text.encode("utf-16")), text
 
 
 @pytest.mark.parametrize("indicator", ["|", "|-", ">", ">-"])
 def test_key_in_a_yaml_block_is_recognized(indicator):
-    assert has_secret(f"private_key: {indicator}\n{' ' * 20}{BODY}\n".encode())
+    assert has_encoded_secret(f"private_key: {indicator}\n{' ' * 20}{BODY}\n".encode())
 
 
 def test_wrapped_key_is_recognized_across_chunks():
     key = f"PrivateKey = {BODY[:20]}\n{BODY[20:]}".encode()
-    assert has_secret(b"." * ((1 << 20) - 30) + key)
+    assert has_encoded_secret(b"." * ((1 << 20) - 30) + key)
 
 
 @pytest.mark.parametrize("text", ORDINARY_TEXTS)
 def test_wrapped_prose_and_public_keys_are_usable(text):
-    assert not has_secret(textwrap.fill(text, 40).encode())
+    assert not has_encoded_secret(textwrap.fill(text, 40).encode())
 
 
 def test_secret_directory_keeps_the_hash_that_includes_a_wrapped_key(tmp_path):

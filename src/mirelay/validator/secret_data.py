@@ -25,7 +25,7 @@ def repack_secret_data(
     task: Task, source: Path, pack_path: Path, expected_hash: str
 ) -> Dataset | None:
     """An earlier release selected other files of a directory, which may have `expected_hash`."""
-    for name in ("pack_format3_dataset", "pack_format2_dataset", "pack_format1_dataset"):
+    for name in (f"pack_format{number}_dataset" for number in (4, 3, 2, 1)):
         if source.is_dir() and (write_pack := getattr(task, name, None)):
             with suppress(ValueError):  # That selection is empty or invalid.
                 with convert_write_error(pack_path):

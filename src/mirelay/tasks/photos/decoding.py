@@ -99,7 +99,7 @@ class SkipReason(enum.StrEnum):
     SIMILAR = "almost identical to another photo, such as a resized or re-encoded copy"
     NOT_A_PHOTO = "not a JPEG, PNG, WebP, HEIC, AVIF, TIFF, BMP or GIF photo"
     NOT_TEXT = "not a .txt, .md or .rst file"
-    SECRET = "contains a private key, a key backup or a voucher"
+    SECRET = "may contain a password, API token, private key, recovery phrase or voucher"
 
 
 def detect_format(content: bytes) -> str | None:

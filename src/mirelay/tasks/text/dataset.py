@@ -12,8 +12,14 @@ from numpy.typing import NDArray
 
 from mirelay.tasks.packs import read_pack_tensors
 from mirelay.tasks.task import Batch, ExampleIds, Indices, TaskError
-from mirelay.tasks.text.files import MAX_TEXT_BYTES, TEXT_SUFFIXES, SecretFilter, scan_text_files
-from mirelay.tasks.text.secrets import has_format2_secret, has_format3_secret, has_secret
+from mirelay.tasks.text.files import (
+    MAX_TEXT_BYTES,
+    TEXT_SUFFIXES,
+    SecretFilter,
+    has_encoded_secret,
+    scan_text_files,
+)
+from mirelay.tasks.text.key_patterns import has_format2_secret, has_format3_secret, has_private_key
 
 Sequences: TypeAlias = NDArray[np.uint8]  # Shape (examples, sequence_length).
 
@@ -79,8 +85,13 @@ def load_format3_text(directory: Path, sequence_length: int) -> TextDataset:
     return _read_directory(directory, sequence_length, has_format3_secret)
 
 
+def load_format4_text(directory: Path, sequence_length: int) -> TextDataset:
+    """Like `load_unfiltered_text`, for the versions that recognized no passwords or tokens."""
+    return _read_directory(directory, sequence_length, has_private_key)
+
+
 def _read_directory(
-    directory: Path, sequence_length: int, secret_filter: SecretFilter = has_secret
+    directory: Path, sequence_length: int, secret_filter: SecretFilter = has_encoded_secret
 ) -> TextDataset:
     """Each top-level file or subdirectory is one source."""
     scan = scan_text_files(directory, secret_filter)

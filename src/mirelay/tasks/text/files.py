@@ -15,7 +15,11 @@ MAX_TEXT_BYTES = 256 << 20
 SecretFilter: TypeAlias = Callable[[bytes], bool] | None  # None selects the files of format 1.
 
 
-def scan_text_files(directory: Path, secret_filter: SecretFilter = has_secret) -> Scan:
+def has_encoded_secret(content: bytes) -> bool:
+    return has_secret(content.decode(errors="replace"))
+
+
+def scan_text_files(directory: Path, secret_filter: SecretFilter = has_encoded_secret) -> Scan:
     files, skipped_paths = scan_directory(directory, (), uses_earlier_rules=secret_filter is None)
     scan = Scan([], skipped_paths)
     for file in files:

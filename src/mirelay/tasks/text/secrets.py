@@ -1,94 +1,84 @@
-"""Recognizes private keys, key backups and vouchers in the bytes of a text file."""
+"""Recognizes credentials in text, without using the network (journal/bug-U2-secrets-in-text.md)."""
 
-import base64
+import functools
 import re
+import unicodedata
 
-# As in `key restore`, only letters and digits count, so wrapping, quoting and case hide nothing.
-_SEPARATORS = bytes(value for value in range(256) if not bytes([value]).isalnum())
-# A ledger may commit to the hash of the files that these select, so they must not change.
-_FORMAT2_MARKERS = (
-    rb"BEGINMIRELAYKEY",
-    rb"MIRELAYVOUCHER\dEYJ",
-    rb"SEED[0-9A-F]{64}",
-    rb"BEGIN(RSA|DSA|EC|PGP|OPENSSH|ENCRYPTED)?PRIVATEKEY",
+import platformdirs
+from kingfisher_sdk import Rules, Scanner
+from mnemonic import Mnemonic
+
+from mirelay.tasks.text.key_patterns import has_private_key
+
+_CHUNK_LENGTH, _OVERLAP_LENGTH = 1 << 20, 1 << 14  # They bound the memory of the word list.
+_PHRASE_WORD_COUNT = 12
+_MIN_DISTINCT_WORD_COUNT = 10
+
+# Kingfisher has rules for providers' token formats, but none for a value that only has a label.
+_PASSWORD_LABEL = (
+    r"(?:pass(?:wor[dt]|wd|phrase|code)|pwd|pw(?<![a-z]pw)|kennwort|mot de passe|contraseña|senha"
+    r"|wachtwoord|lösenord|hasło|şifre|пароль|密码|密碼|パスワード|비밀번호)"
+    r"(?: (?:for|to|of)(?: [^\s:]{1,30}){1,3})?"
 )
-
-
-def _encode_marker(marker: bytes, offset: int) -> bytes:
-    """Return the base64 characters that depend only on `marker`, if it starts at `offset`."""
-    start, end = (4 * offset + 2) // 3, 4 * (offset + len(marker)) // 3
-    return _normalize_text(base64.b64encode(bytes(offset) + marker)[start:end])
-
-
-def _normalize_text(content: bytes) -> bytes:
-    return content.translate(None, _SEPARATORS).upper()
-
-
-_MARKERS = (
-    *_FORMAT2_MARKERS,
-    rb"BEGIN(SSH2(ENCRYPTED)?PRIVATEKEY|PGPSECRETKEYBLOCK|OPENVPNSTATICKEYV1)",
-    rb"PUTTYUSERKEYFILE\d(SSH|ECDSA|SK)",
-    rb"AGESECRETKEY(PQ)?1[02-9AC-HJ-NP-Z]{58}",
-    *(_encode_marker(b" PRIVATE KEY", offset) for offset in range(3)),  # As in a kubeconfig.
+_ASSIGNMENT = r"""["'`* \t]{0,8}(?::|=>?)["'`* \t]{0,16}"""
+_VERB = r""" (?:is|was|ist|lautet|est|es|é):? ["'`*]{0,4}"""
+# Brackets, a leading `$` or `/`, and `.` before a letter indicate code, a placeholder or a path.
+_VALUE = r"""(?![$%/=:])(?:[^\s"'`,;.()<>\[\]{}]|\.(?![a-z_])){6,128}+(?![(<\[{])"""
+_LABELLED_CREDENTIAL = re.compile(
+    rf"{_PASSWORD_LABEL}(?:"
+    rf"(?:{_ASSIGNMENT}|{_VERB})(?=\S{{0,64}}[\d!@#$%&]){_VALUE}"
+    # A generated password can contain any symbol.
+    r"|\**:[*\s]{1,16}(?=\S{0,64}\d)(?!\$\{|\{\{)\S{8,128}[ \t\r]*$"
+    # Without a digit or a symbol, the value must end its line and not be a type or a placeholder.
+    rf"|\**:[* \t]{{1,16}}(?!\w{{0,16}}pass|str|bool|secret|optional|required)\w{{6,64}}[ \t\r]*$"
+    r"|s? {0,40}\|.{0,200}\n[ |:]{0,8}---)"  # The header of a Markdown table.
+    rf"|(?:api[ _-]?key|access[ _-]?key|secret[ _-]?key|secret|token)(?:{_ASSIGNMENT}|{_VERB})"
+    r"(?=(?:[a-z_+/-]{0,64}\d){2})[a-z\d][a-z\d_+/-]{19}",
+    re.MULTILINE,
 )
-# These need case and punctuation to differ from prose. A literal prefix keeps a search fast.
-_EXACT_PATTERNS = (
-    rb"--BEGIN [A-Za-z0-9 -]{0,40}(PRIVATE|SECRET) KEY",
-    rb"RW(RTY0I|QAAEI|RCSwAA)[\w+/]{40}",  # minisign and signify.
-    # Without armor: OpenSSH, RSA in PKCS #1 and #8, EC in SEC 1 and PKCS #8, and Curve25519.
-    rb"b3BlbnNzaC1rZXktdjEA",
-    rb"M(II[\w+/]{3}IBA(AK[BC]|DANBgkqhkiG9w0BAQ)|H[cQ]CAQEEI|I[GH][\w+/]AgE(BB|AMB[AM]GByqGSM49)"
-    rb"|C4CAQAwBQYDK2V)[\w+/]{20}",
-)
-_ASSIGNMENT = rb"""[\\"'`* \t]{0,8}[:=][\\"'`*\s]{0,16}"""
-# A labeled value of 32 or 64 bytes, as WireGuard has.
-_LABELED_KEY = rb"[_ -]?key" + _ASSIGNMENT + rb"([\w+/-]{43}=|[\w+/-]{86}==|(0x)?[0-9a-f]{64})"
-_KEY_LABELS = (rb"pr(iv|ivate|eshared)", rb"secret")
-_JWK_PRIVATE_MEMBER = rb"[dk](?<!\w.)" + _ASSIGNMENT + rb"[\w-]{22}"
-_JOINED_PATTERNS = (
-    rb"--BEGIN[A-Za-z0-9 -]{0,41}(PRIVATE|SECRET) ?KEY",  # A line break replaces a space.
-    # EC of any length, so also without the public key: in PKCS #8, and in SEC 1.
-    rb"M([A-H][\w+/]CAQAw[A-Z][AQgw]YHKoZIzj0CAQ|[C-H][\w+/]CAQEE[IM])[\w+/]{20}",
-)
-_BLANKS = re.compile(rb"  +")  # They align the values of a configuration file.
-# Line breaks in JSON, a comment mark that is also base64, and the start of a YAML block.
-_LINE_SEPARATORS = (b"\\r", b"\\n", b"// ", b"|-", b">-\n", b">-\r")
-_LINE_MARGIN = b" \"'`\\>|#*;"
-_CHUNK_BYTES, _OVERLAP_BYTES = 1 << 20, 1 << 14  # A list of all lines would need too much memory.
+_WORD = re.compile(r"[^\W\d_]+")
 
 
-def has_format2_secret(content: bytes) -> bool:
-    return _has_match(_FORMAT2_MARKERS, _normalize_text(content))
-
-
-def has_format3_secret(content: bytes) -> bool:
-    """It misses wrapped values. A ledger may commit to its selection, so it must not change."""
-    content = content.replace(b"\0", b"")  # ASCII characters in UTF-16 or UTF-32.
-    if _has_match(_MARKERS, _normalize_text(content)) or _has_match(_EXACT_PATTERNS, content):
+def has_secret(text: str) -> bool:
+    """Return whether `text` has a password, API token, private key, recovery phrase or voucher."""
+    content = text.encode(errors="replace").replace(b"\0", b"")  # ASCII in UTF-16 or UTF-32.
+    if any(finding.visible for finding in _load_scanner().scan(content)):
         return True
-    patterns = tuple(label + _LABELED_KEY for label in _KEY_LABELS)
-    if re.search(rb"kty" + _ASSIGNMENT, content):
-        patterns += (_JWK_PRIVATE_MEMBER,)
-    return _has_match(patterns, content.lower())
+    for start in range(0, len(text), _CHUNK_LENGTH):
+        chunk = text[start : start + _CHUNK_LENGTH + _OVERLAP_LENGTH]
+        chunk = _normalize_text(chunk.replace("\0", ""))
+        if _LABELLED_CREDENTIAL.search(chunk) or _has_recovery_phrase(chunk):
+            return True
+    return has_private_key(content)
 
 
-def has_secret(content: bytes) -> bool:
-    if has_format3_secret(content):
-        return True
-    for start in range(0, len(content), _CHUNK_BYTES):
-        text = _join_lines(content[start : start + _CHUNK_BYTES + _OVERLAP_BYTES])
-        if has_format3_secret(text) or _has_match(_JOINED_PATTERNS, text):
+def _has_recovery_phrase(text: str) -> bool:
+    """The checksum is ignored, because a phrase with one wrong word still reveals the wallet."""
+    words, (all_words, word_sets) = _WORD.findall(text), _load_recovery_words()
+    is_listed = bytes(map(all_words.__contains__, words))
+    start = -1
+    while (start := is_listed.find(b"\1" * _PHRASE_WORD_COUNT, start + 1)) >= 0:
+        phrase = set(words[start : start + _PHRASE_WORD_COUNT])
+        if len(phrase) >= _MIN_DISTINCT_WORD_COUNT and any(phrase <= item for item in word_sets):
             return True
     return False
 
 
-def _join_lines(content: bytes) -> bytes:
-    """Remove line breaks, with the indentation, quotation and comment marks around them."""
-    content = _BLANKS.sub(b" ", content.replace(b"\0", b"").replace(b"\t", b" "))
-    for separator in _LINE_SEPARATORS:
-        content = content.replace(separator, b"\n")
-    return b"".join(line.strip(_LINE_MARGIN) for line in content.splitlines())
+def _normalize_text(text: str) -> str:
+    return unicodedata.normalize("NFKC", text).lower()
 
 
-def _has_match(patterns: tuple[bytes, ...], text: bytes) -> bool:
-    return any(re.search(pattern, text) for pattern in patterns)
+@functools.cache
+def _load_recovery_words() -> tuple[set[str], list[set[str]]]:
+    """Return all BIP 39 words, and those of each language."""
+    word_sets = [
+        set(map(_normalize_text, Mnemonic(language).wordlist))
+        for language in Mnemonic.list_languages()
+    ]
+    return set[str]().union(*word_sets), word_sets
+
+
+@functools.cache
+def _load_scanner() -> Scanner:
+    """`Scanner` is offline. Kingfisher's `Validator` would send each finding to its provider."""
+    return Scanner(Rules(cache_dir=platformdirs.user_cache_path("mirelay") / "secret-rules"))

@@ -16,6 +16,7 @@ from mirelay.tasks.text.dataset import (
     TextDataset,
     load_format2_text,
     load_format3_text,
+    load_format4_text,
     load_text,
     load_unfiltered_text,
 )
@@ -111,6 +112,9 @@ class NextByteTask:
 
     def pack_format3_dataset(self, source: Path, destination: Path) -> None:
         load_format3_text(source, self._options.sequence_length).write_pack(destination)
+
+    def pack_format4_dataset(self, source: Path, destination: Path) -> None:
+        load_format4_text(source, self._options.sequence_length).write_pack(destination)
 
     def compute_losses(self, model: nn.Module, batch: Batch, generator: Generator) -> Tensor:
         return _compute_cross_entropy(model(batch["sequences"]), batch["sequences"])
