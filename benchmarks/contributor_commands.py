@@ -77,6 +77,7 @@ def list_commands(operator: Operator) -> list[tuple[str, int]]:
 def time_command(line: str, run_count: int, directory: Path) -> None:
     """Print the medians. A failed `check` is a result too, so its exit code is only printed."""
     environment = {**os.environ, "MIRELAY_DIRECTORY": str(directory / "state")}
+    environment["MIRELAY_PASSPHRASE"] = "benchmark passphrase"
     durations_s, cpu_times_s = [], []
     for _ in range(run_count):
         start_time = time.monotonic()

@@ -1,4 +1,12 @@
+import base64
+import os
+import pty
+import subprocess
+import sys
+import termios
 import textwrap
+import time
+import unicodedata
 
 import pytest
 
@@ -12,6 +20,12 @@ from tests.support.commands import get_error_message, run_mirelay, run_mirelay_j
 INVITE = Invite("a" * 64, "authority", ("https://127.0.0.1:1",))
 KEY = SigningKey(bytes(range(32)))
 TEXT = encode_backup(KEY, INVITE)
+PASSPHRASE = "four random words, Zoë"
+
+
+@pytest.fixture(autouse=True)
+def set_passphrase(monkeypatch):
+    monkeypatch.setenv("MIRELAY_PASSPHRASE", PASSPHRASE)
 
 
 @pytest.fixture
@@ -99,3 +113,53 @@ def test_damaged_or_missing_key_is_replaced_only_by_a_restore(state, backup_path
     run_mirelay_json("key", "restore", backup_path, "--directory", state.path)
     kept_contents = [path.read_bytes() for path in state.path.glob("key.damaged-*")]
     assert (state.load_key().seed, kept_contents) == (seed, [] if content is None else [content])
+
+
+def test_backup_is_encrypted_with_the_passphrase(state, backup_path, tmp_path, monkeypatch):
+    body = "".join(backup_path.read_text().split("-----")[2].split())
+    content, seed = base64.b32decode(body + "=" * (-len(body) % 8)), state.load_key().seed
+    assert seed not in content and seed.hex().encode() not in content
+
+    arguments = ("key", "restore", backup_path, "--directory", tmp_path / "restored")
+    monkeypatch.delenv("MIRELAY_PASSPHRASE")
+    assert "MIRELAY_PASSPHRASE" in get_error_message(*arguments)
+    monkeypatch.setenv("MIRELAY_PASSPHRASE", "another passphrase")
+    assert "passphrase is wrong" in get_error_message(*arguments)
+    monkeypatch.setenv("MIRELAY_PASSPHRASE", unicodedata.normalize("NFD", PASSPHRASE) + "\r\n")
+    assert run_mirelay_json(*arguments)["account_id"] == state.load_key().public_key
+
+
+def test_backup_without_a_terminal_is_unencrypted_only_on_request(state, tmp_path, monkeypatch):
+    arguments = ("key", "backup", "-o", path := tmp_path / "backup.txt", "--directory", state.path)
+    monkeypatch.setenv("MIRELAY_PASSPHRASE", "short")
+    assert "at least 10" in get_error_message(*arguments)
+    monkeypatch.delenv("MIRELAY_PASSPHRASE")
+    assert ("MIRELAY_PASSPHRASE" in get_error_message(*arguments), path.exists()) == (True, False)
+    assert run_mirelay(*arguments, "--unencrypted").exit_code == 0
+    run_mirelay_json("key", "restore", path, "--directory", tmp_path / "restored")
+
+
+def test_terminal_is_asked_for_the_passphrase_twice(state, tmp_path, monkeypatch):
+    monkeypatch.delenv("MIRELAY_PASSPHRASE")
+    primary, secondary = pty.openpty()
+    command = (sys.executable, "-m", "mirelay", "key", "backup", "--directory", state.path)
+    with (
+        os.fdopen(primary, "r+b", buffering=0) as terminal,
+        subprocess.Popen(
+            command,
+            stdin=secondary,
+            stderr=secondary,
+            stdout=subprocess.PIPE,
+            start_new_session=True,
+        ) as process,
+    ):
+        os.close(secondary)
+        output = b""
+        for prompt in (b"Passphrase", b"confirmation"):
+            while prompt not in output:
+                output += terminal.read(1000)
+            while termios.tcgetattr(terminal)[3] & termios.ECHO:  # Earlier input is discarded.
+                time.sleep(0.01)
+            terminal.write(f"{PASSPHRASE}\n".encode())
+        text = process.stdout.read()
+    assert decode_backup(text, lambda: PASSPHRASE)[0].seed == state.load_key().seed

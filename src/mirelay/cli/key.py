@@ -1,6 +1,7 @@
 """`mirelay key`: back up an account, and restore it on another machine."""
 
 import os
+import sys
 from pathlib import Path
 from typing import BinaryIO
 
@@ -11,6 +12,19 @@ from mirelay.cli.common import json_option, print_result
 from mirelay.contributor.key_backup import MAX_BACKUP_BYTES, decode_backup, encode_backup
 from mirelay.contributor.state import StateDirectory
 from mirelay.storage.files import write_file_atomically
+
+_PASSPHRASE_VARIABLE = "MIRELAY_PASSPHRASE"
+
+
+def _read_passphrase(*, is_new: bool = False) -> str:
+    if passphrase := os.environ.get(_PASSPHRASE_VARIABLE):
+        return passphrase
+    if not sys.stdin.isatty():
+        raise click.ClickException(
+            "The key backup needs a passphrase, and standard input is not a terminal. Set "
+            f"{_PASSPHRASE_VARIABLE}{', or add --unencrypted' * is_new}."
+        )
+    return str(click.prompt("Passphrase", hide_input=True, confirmation_prompt=is_new, err=True))
 
 
 @click.group()
@@ -25,20 +39,28 @@ def key() -> None:
     type=click.Path(dir_okay=False, path_type=Path),
     help="A new file to write, which only you can read. Default: print the text.",
 )
+@click.option(
+    "--unencrypted", "is_unencrypted", is_flag=True, help="Whoever reads the text has the key."
+)
 @directory_option
-def back_up_key(output: Path | None, directory: StateDirectory) -> None:
-    """Write the key and the invite as text. It is not encrypted, so keep it secret."""
-    invite = directory.load_current_invite()
-    text = encode_backup(directory.load_key(), invite)
+def back_up_key(output: Path | None, is_unencrypted: bool, directory: StateDirectory) -> None:
+    """Write the key and the invite as text, encrypted with a passphrase that you choose.
+
+    Without a terminal, set MIRELAY_PASSPHRASE. Nobody can recover a forgotten passphrase.
+    """
+    invite, signing_key = directory.load_current_invite(), directory.load_key()
+    if output and os.path.lexists(output):
+        raise click.ClickException(f"{output} exists, and may hold another key. Use a new name.")
+    if output and not output.parent.is_dir():
+        raise click.ClickException(f"The directory {output.parent} does not exist.")
+    passphrase = None if is_unencrypted else _read_passphrase(is_new=True)
+    text = encode_backup(signing_key, invite, passphrase)
     if output is None:
         click.echo(text, nl=False)
         return
-    if os.path.lexists(output):
-        raise click.ClickException(f"{output} exists, and may hold another key. Use a new name.")
-    if not output.parent.is_dir():
-        raise click.ClickException(f"The directory {output.parent} does not exist.")
     write_file_atomically(output, text.encode(), mode=0o600)
-    click.echo(f"Wrote {output}. Keep it secret, and keep a copy off this machine.")
+    advice = "Keep it secret" if is_unencrypted else "Do not lose the passphrase"
+    click.echo(f"Wrote {output}. {advice}, and keep a copy off this machine.")
 
 
 @key.command("restore")
@@ -46,8 +68,11 @@ def back_up_key(output: Path | None, directory: StateDirectory) -> None:
 @directory_option
 @json_option
 def restore_key(file: BinaryIO, directory: StateDirectory, as_json: bool) -> None:
-    """Restore the account in FILE. With - as FILE, paste the text and press Ctrl-D."""
-    signing_key, invite = decode_backup(file.read(MAX_BACKUP_BYTES + 1))
+    """Restore the account in FILE. With - as FILE, paste the text and press Ctrl-D.
+
+    Without a terminal, an encrypted backup needs MIRELAY_PASSPHRASE.
+    """
+    signing_key, invite = decode_backup(file.read(MAX_BACKUP_BYTES + 1), _read_passphrase)
     damaged_path = directory.restore_key(signing_key, invite)
     lines = [f"Restored account {signing_key.public_key}."]
     if damaged_path is not None:
