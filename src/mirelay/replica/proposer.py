@@ -26,6 +26,7 @@ from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.entry_reader import EntryReader
 from mirelay.replica.log_entries import decode_operation
+from mirelay.replica.refused_requests import RefusedRequests
 from mirelay.replica.rules_support import RulesSupport
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.scheduler import Scheduler
@@ -92,6 +93,7 @@ class Proposer:
         self._start_ms = state.time_ms
         self.scheduler = Scheduler(state, self._clock, random)
         self._queue: dict[str, SignedMessage] = {}
+        self._refused_requests = RefusedRequests(state, node.last_index)
         self._challenge_deadlines_ms: dict[str, int] = {}  # Of timely requests in the queue, by id.
         self._fork: Ledger | None = None
         self._proposed_entries: deque[_ProposedEntry] = deque()  # Those that are not yet applied.
@@ -287,7 +289,9 @@ class Proposer:
         )
 
     def _check_request(self, message: SignedMessage) -> None:
-        for event in decide_command(self._state, message):
+        with self._refused_requests.guard_check(message):
+            decided_events = decide_command(self._state, message)
+        for event in decided_events:
             if isinstance(event, events.RulesActivated):
                 request = cast(ActivateRules, REQUEST_DECODER.decode(message.payload))
                 exempt_members = request.exempt_members or ()
