@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from mirelay.contributor.account import join_network, withdraw_credits
+from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.commands import WithdrawCredits
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SigningKey
@@ -76,3 +78,13 @@ async def test_unreported_rollback_repeats_no_payment(start_network, tmp_path, p
     assert json.loads(output)["payments"][0]["payment_id"] in content.decode()
 
     assert await pay_next_batch(second_directory, paid_directory) == 6
+
+
+async def test_only_the_operator_reads_a_payout_reference(start_network, tmp_path, paid_directory):
+    network, account = await start_network(1), StateDirectory(tmp_path / "account")
+    await join_network(account, network.invite, network.operator.issue_voucher(50))
+    for amount in (20, 30):
+        await withdraw_credits(account, amount, "=mina@example.org")
+    assert not any(b"example.org" in entry.body for entry in await network.audit_ledger())
+    assert await pay_next_batch(network.operator.directory, paid_directory) == 50
+    assert b",50,'=mina@example.org," in (paid_directory / "payouts-1.csv").read_bytes()

@@ -11,7 +11,7 @@ from mirelay.operator.payout_files import PayoutError, load_payments
 from mirelay.operator.payouts import WithdrawalTotals, compute_batch
 from mirelay.protocol import commands, events
 from mirelay.protocol.records import PayoutBatch
-from tests.ledger.driver import CONTRIBUTORS, LedgerDriver, compute_hash, forge_entry
+from tests.ledger.driver import CONTRIBUTORS, OPERATOR, LedgerDriver, compute_hash, forge_entry
 from tests.support.payouts import PaymentSystem, sum_by_account
 
 FIRST, SECOND, THIRD = CONTRIBUTORS
@@ -37,7 +37,8 @@ class PayoutDriver(LedgerDriver):
         self.send(key, commands.WithdrawCredits(amount, reference))
 
     def export_batch(self, number=None):
-        totals, network_id, system = WithdrawalTotals(), self.state.network_id, self.payment_system
+        totals, network_id = WithdrawalTotals(OPERATOR), self.state.network_id
+        system = self.payment_system
         for entry in self.entries:
             totals.add_entry(entry)
         paid_payments = load_payments(network_id, [system.directory])

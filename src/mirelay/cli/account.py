@@ -98,7 +98,7 @@ def _check_payout_reference(context: click.Context, parameter: click.Parameter, 
     "--payout-reference",
     required=True,
     callback=_check_payout_reference,
-    help="Identifies you to the operator's payment system. It is public and permanent.",
+    help="Identifies you to the operator's payment system. Only the operator can read it.",
 )
 @click.option(
     "--leave-queue",

@@ -17,6 +17,7 @@ from mirelay.protocol.commands import LeaveQueue, WithdrawCredits
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
 from mirelay.protocol.overview import Overview
+from mirelay.protocol.payout_references import require_valid_reference, seal_reference
 from mirelay.protocol.receipts import Statement, TurnReceipt
 from mirelay.protocol.records import Evaluation, Withdrawal
 from mirelay.protocol.stalls import Stall
@@ -44,6 +45,8 @@ class AccountStatus(Message, frozen=True):
 class _PendingWithdrawal(StateFile, frozen=True):
     request: WithdrawCredits
     requested_amount: int | None  # None for all withdrawable credits.
+    # The plaintext. None up to 0.3.0, whose `request` has it.
+    payout_reference: str | None = None
 
 
 async def join_network(
@@ -137,12 +140,16 @@ async def withdraw_credits(
     Until `report_result` has returned, repeating the call does not withdraw twice.
     """
     # An invalid request must neither cancel a ticket nor be stored.
+    require_valid_reference(payout_reference)
     msgspec.convert(
         msgspec.to_builtins(WithdrawCredits(amount or 1, payout_reference)), WithdrawCredits
     )
 
     def is_match(item: _PendingWithdrawal) -> bool:
-        return (item.requested_amount, item.request.payout_reference) == (amount, payout_reference)
+        reference = item.payout_reference
+        if reference is None:
+            reference = item.request.payout_reference
+        return (item.requested_amount, reference) == (amount, payout_reference)
 
     async with directory.create_client() as client:
         key = directory.load_key()
@@ -164,8 +171,10 @@ async def withdraw_credits(
                     )
                 await leave_queue(directory)
             resolved_amount = amount or await _fetch_withdrawable_amount(directory)
-            request = WithdrawCredits(resolved_amount, payout_reference)
-        with pending.retain_content(_PendingWithdrawal(request, amount)):
+            operator_key = (await client.get_genesis()).operator_key
+            sealed_reference = seal_reference(operator_key, key.public_key, payout_reference)
+            request = WithdrawCredits(resolved_amount, sealed_reference)
+        with pending.retain_content(_PendingWithdrawal(request, amount, payout_reference)):
             index = (await client.submit_request(key, request)).ledger_index
             withdrawal = Withdrawal(key.public_key, request.amount, payout_reference, index)
             report_result(withdrawal, pending.content is not None)

@@ -17,6 +17,8 @@ from mirelay.operator.administration import Operator
 from mirelay.operator.payout_files import Payment, PayoutError, load_payments, take_credits
 from mirelay.protocol import events
 from mirelay.protocol.entries import GENESIS_INDEX, LedgerEntry
+from mirelay.protocol.payout_references import ReferenceReader
+from mirelay.protocol.signing import SigningKey
 
 
 class PayoutExport(msgspec.Struct, frozen=True):
@@ -28,7 +30,8 @@ class PayoutExport(msgspec.Struct, frozen=True):
 class WithdrawalTotals:
     """The withdrawals of one history of the ledger. Each dictionary is ordered oldest first."""
 
-    def __init__(self) -> None:
+    def __init__(self, operator_key: SigningKey) -> None:
+        self._reader = ReferenceReader(operator_key)
         # These two are keyed by account id, and then by payout reference or by voucher serial.
         self.by_reference: dict[str, Counter[str]] = defaultdict(Counter)
         self.by_voucher: dict[str, Counter[str]] = defaultdict(Counter)
@@ -46,7 +49,8 @@ class WithdrawalTotals:
                     if funding.destination == account_id:
                         self.redeemer_ids[serial] = account_id
                         self._unused_vouchers[account_id][serial] = funding.amount
-                case events.CreditsWithdrawn(account_id, amount, reference), _:
+                case events.CreditsWithdrawn(account_id, amount, text), _:
+                    reference = self._reader.open_reference(account_id, text)
                     self.withdrawals.append((account_id, amount))
                     self.by_reference[account_id][reference] += amount
                     vouchers = take_credits(self._unused_vouchers[account_id], amount)
@@ -62,7 +66,7 @@ async def export_payouts(
     """Return batch `number`. `paid_paths` must have every row that the payment system has paid."""
     network_id = operator.invite.network_id
     paid_payments = load_payments(network_id, paid_paths)
-    totals, index = WithdrawalTotals(), GENESIS_INDEX
+    totals, index = WithdrawalTotals(operator.key), GENESIS_INDEX
     async with operator.connect() as client:
         last_index = (await client.get_head()).ledger_index
         while index <= last_index:
