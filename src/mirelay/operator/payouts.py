@@ -65,6 +65,12 @@ async def export_payouts(
 ) -> PayoutExport:
     """Return batch `number`. `paid_paths` must have every row that the payment system has paid."""
     network_id = operator.invite.network_id
+    if (copy_path := operator.directory / "payouts" / f"payouts-{number}.csv").exists():
+        # A restore can have removed that batch from the ledger, and its rows have other ids.
+        raise PayoutError(
+            f"An earlier release exported batch {number}, as {copy_path}. Pay it if it is unpaid, "
+            "and pass it as --paid-file for the next number."
+        )
     paid_payments = load_payments(network_id, paid_paths)
     totals, index = WithdrawalTotals(operator.key), GENESIS_INDEX
     async with operator.connect() as client:
