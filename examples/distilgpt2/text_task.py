@@ -7,7 +7,9 @@ from pathlib import Path
 
 import numpy as np
 import torch
-from transformers import AutoTokenizer, GPT2Config, GPT2LMHeadModel
+from huggingface_hub import hf_hub_download
+from tokenizers import Tokenizer
+from transformers import GPT2Config, GPT2LMHeadModel
 
 from mirelay.tasks.task import TaskError, TrainingRecipe
 from mirelay.tasks.text.files import scan_text_files
@@ -25,7 +27,11 @@ class TextTask:
     def __init__(self, sequence_length, batch_size, learning_rate):
         self._sequence_length = sequence_length
         # Only the vocabulary is downloaded. The weights come from the network.
-        self._tokenizer = AutoTokenizer.from_pretrained(MODEL_NAME, revision=MODEL_REVISION)
+        try:
+            path = hf_hub_download(MODEL_NAME, "tokenizer.json", revision=MODEL_REVISION)
+        except OSError as error:
+            raise TaskError(f"cannot download the tokenizer of {MODEL_NAME}: {error}") from error
+        self._tokenizer = Tokenizer.from_file(path)
         create_optimizer = functools.partial(torch.optim.AdamW, lr=learning_rate, fused=True)
         self.recipe = TrainingRecipe(create_optimizer, batch_size)
 
@@ -60,7 +66,7 @@ class TextTask:
             text = path.read_text(encoding="utf-8-sig")
         except (OSError, UnicodeDecodeError) as error:
             raise TaskError(f"cannot read {path} as UTF-8 text: {error}") from error
-        tokens = np.array(self._tokenizer.encode(text, verbose=False), np.int64)
+        tokens = np.array(self._tokenizer.encode(text).ids, np.int64)
         length = self._sequence_length
         return tokens[: len(tokens) // length * length].reshape(-1, length)
 

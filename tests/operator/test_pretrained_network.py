@@ -74,6 +74,10 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
                     *("--model-directory", tmp_path / version),
                 )
 
+    (tmp_path / "directory").mkdir()
+    assert (tmp_path / "1").stat().st_mode == (tmp_path / "directory").stat().st_mode
+    modes = {path.stat().st_mode for path in (tmp_path / "1").iterdir()}
+    assert modes == {(tmp_path / "weights").stat().st_mode}
     images, labels = create_examples(3, 64)
     losses, batch_counts = [], []
     for version in "01":

@@ -32,15 +32,16 @@ def import_options(directory, **options):
     """Return the task's options as other machines receive them."""
     options = {"class_names": CLASS_NAMES, **options}
     checkpoint = directory.with_name("checkpoint")
-    return json.loads(json.dumps(import_model(directory, "tiny", options, checkpoint, seed=0)))
+    (photo_directory := directory.with_name("photos") / "red").mkdir(parents=True, exist_ok=True)
+    create_image(0).save(photo_directory / "photo.png")
+    options = import_model(directory, "tiny", options, checkpoint, 0, photo_directory.parent)
+    return json.loads(json.dumps(options))
 
 
 def load_inputs(directory, **options):
     runner = ModelRunner(load_task("photo-classes", import_options(directory, **options)))
-    (photo_directory := directory.with_name("photos") / "red").mkdir(parents=True)
-    create_image(0).save(photo_directory / "photo.png")
     weights = load_checkpoint(runner, directory.with_name("checkpoint"), seed=1)
-    return runner, weights, runner.task.load_dataset(photo_directory.parent)
+    return runner, weights, runner.task.load_dataset(directory.with_name("photos"))
 
 
 def compute_task_logits(runner, weights, dataset):
@@ -71,7 +72,7 @@ def test_export_has_the_outputs_of_the_trained_model(tmp_path, library, architec
         session.run_step()
         weights = session.take_snapshot()
     save_weights(weights, tmp_path / "weights")
-    export_model(runner.task, tmp_path / "weights", tmp_path / "export")
+    export_model(runner.task, tmp_path / "weights", tmp_path / "export", tmp_path / "export")
 
     expected = compute_task_logits(runner, weights, dataset)
     assert not expected.allclose(compute_task_logits(runner, initial, dataset), atol=0.01)
@@ -81,6 +82,9 @@ def test_export_has_the_outputs_of_the_trained_model(tmp_path, library, architec
     if lora_rank:
         base, _, _ = load_model(tmp_path / "export/base", library)
         model = import_library("peft").PeftModel.from_pretrained(base, tmp_path / "export/adapter")
+        torch.testing.assert_close(compute_library_logits(model, transform, dataset), expected)
+    if lora_rank and library == "transformers":
+        model = import_library("peft").AutoPeftModel.from_pretrained(tmp_path / "export/adapter")
         torch.testing.assert_close(compute_library_logits(model, transform, dataset), expected)
 
 
@@ -98,7 +102,7 @@ def test_export_omits_adapters_that_validators_never_evaluate(
     runner, weights, dataset = load_inputs(directory, lora_rank=2)
     weights.parameters[:] += np.random.default_rng(0).normal(0, 0.3, len(weights.parameters))
     save_weights(weights, tmp_path / "weights")
-    export_model(runner.task, tmp_path / "weights", tmp_path / "export")
+    export_model(runner.task, tmp_path / "weights", tmp_path / "export", tmp_path / "export")
     expected = compute_task_logits(runner, weights, dataset)
     model, transform, _ = load_model(tmp_path / "export", library)
     base, _, _ = load_model(tmp_path / "export/base", library)

@@ -1,5 +1,6 @@
 """`mirelay model`: export the weights."""
 
+import os
 from pathlib import Path
 
 import click
@@ -106,7 +107,9 @@ def export_weights(
         backbone_task = conversion.load_backbone_task(run_command(fetch_task()))
         with stage_directory(model_directory) as staging_directory:
             result = run_command(download_model())
-            conversion.export_model(backbone_task, output, staging_directory)
+            conversion.export_model(backbone_task, output, staging_directory, model_directory)
+            _apply_umask(*staging_directory.rglob("*"))
+        _apply_umask(model_directory)
     versions = ", ".join(map(str, result.averaged_versions))
     source = f"version {result.version}"
     if len(result.averaged_versions) > 1:
@@ -121,3 +124,10 @@ def export_weights(
     print_result(result, as_json, text)
     if view_error:
         raise click.ClickException(view_error)
+
+
+def _apply_umask(*paths: Path) -> None:
+    """The weights are public, but a staging directory and the files of safetensors are private."""
+    os.umask(umask := os.umask(0o077))
+    for path in paths:
+        path.chmod((0o777 if path.is_dir() else 0o666) & ~umask)

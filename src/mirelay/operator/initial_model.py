@@ -254,7 +254,14 @@ def load_model(specification: NetworkSpecification) -> tuple["ModelRunner", Weig
     from mirelay.tasks.runner import ModelRunner
 
     runner = ModelRunner(task)
-    return runner, load_checkpoint(runner, checkpoint, specification.seed) if checkpoint else None
+    if checkpoint is None:
+        return runner, None
+    return runner, load_checkpoint(
+        runner,
+        checkpoint,
+        specification.seed,
+        lambda: _load_dataset(task, specification, "training_data"),
+    )
 
 
 def load_specified_task(specification: NetworkSpecification) -> Task:

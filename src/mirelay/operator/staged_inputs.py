@@ -36,21 +36,19 @@ def _import_pretrained_model(
     name, directory = (specification.pretrained_model or "").strip(), specification.checkpoint
     if not (name or (directory and directory.is_dir())):
         return specification
-    if specification.task != "photo-classes":
-        raise ConfigError(
-            "pretrained_model, or a directory as checkpoint, requires task='photo-classes', but "
-            f"task is {specification.task!r}."
-        )
     # Imported here, because it loads torch.
     from mirelay.tasks.photos.backbones.conversion import download_model, import_model
 
     directory = directory or download_model(name)
+    if specification.task != "photo-classes":
+        return replace(specification, pretrained_model=None, checkpoint=directory)
     options = import_model(
         directory,
         name or directory.name,
         specification.task_options,
         checkpoint,
         specification.seed,
+        specification.training_data,
     )
     return replace(
         specification, pretrained_model=None, checkpoint=checkpoint, task_options=options

@@ -1,37 +1,99 @@
-"""Loads pretrained weights from a safetensors file. Importing this module imports torch."""
+"""Loads pretrained weights into the model of a task. Importing this module imports torch."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
-import safetensors.torch
-from safetensors import SafetensorError
+from safetensors import SafetensorError, safe_open
 from torch import Tensor
 
+from mirelay.tasks.pretrained.custom_models import (
+    LibraryCheckpoint,
+    find_library_module,
+    find_model_directory,
+)
+from mirelay.tasks.pretrained.verification import check_class_order
+from mirelay.tasks.random_state import GlobalRandomState
 from mirelay.tasks.runner import ModelRunner
-from mirelay.tasks.task import CheckpointAdaptingTask, ReplaceableHeadTask, TaskError
+from mirelay.tasks.task import (
+    CheckpointAdaptingTask,
+    ClassifierTask,
+    Dataset,
+    ReplaceableHeadTask,
+    TaskError,
+)
 from mirelay.weights.manifest import TensorSpec
 from mirelay.weights.model_weights import Weights
+
+MATCHED_CLASSES_KEY = "mirelay_matched_classes"
+"""In a checkpoint's metadata: its output layer is new, or was matched to `class_names` by name."""
 
 _MAX_LISTED_PROBLEM_COUNT = 5
 
 _logger = logging.getLogger(__name__)
 
 
-def load_checkpoint(runner: ModelRunner, path: Path, seed: int) -> Weights:
+def load_checkpoint(
+    runner: ModelRunner, path: Path, seed: int, load_dataset: Callable[[], Dataset] | None = None
+) -> Weights:
     """Require exactly the model's tensors, in any precision. A tied tensor needs only one name.
 
-    If the head of a `ReplaceableHeadTask` does not match, it is initialized from `seed`.
+    If the head of a `ReplaceableHeadTask` does not match, it is initialized from `seed`. With
+    `load_dataset`, the result is also checked on examples.
     """
+    tensors, metadata = ({}, {}) if path.is_dir() else _read_file(path)
+    if library_checkpoint := _load_library_checkpoint(runner, path, tensors, seed):
+        tensors = library_checkpoint.convert_tensors()
+    weights, has_new_head = _create_weights(runner, path, tensors, seed)
+    if load_dataset is None:
+        return weights
+    if library_checkpoint:
+        library_checkpoint.check_losses(runner.task, weights, load_dataset())
+    is_order_known = has_new_head or MATCHED_CLASSES_KEY in metadata
+    if isinstance(runner.task, ClassifierTask) and not is_order_known:
+        check_class_order(runner, runner.task, weights, load_dataset())
+    return weights
+
+
+def _read_file(path: Path) -> tuple[dict[str, Tensor], dict[str, str]]:
     try:
-        tensors = safetensors.torch.load_file(path)
+        with safe_open(path, "pt") as file:
+            tensors, metadata = file.get_tensors(), file.metadata() or {}
     except (OSError, SafetensorError) as error:
         raise TaskError(f"cannot read checkpoint {path} as a safetensors file: {error}") from error
     # torch can neither compare 8-bit floats nor test them for NaN.
-    tensors = {
+    return {
         name: item.float() if item.is_floating_point() and item.itemsize == 1 else item
         for name, item in tensors.items()
-    }
+    }, metadata
+
+
+def _load_library_checkpoint(
+    runner: ModelRunner, path: Path, tensors: Mapping[str, Tensor], seed: int
+) -> LibraryCheckpoint | None:
+    """Return None for a plain `state_dict()` of the task's model."""
+    directory, specs = find_model_directory(path), runner.manifest.tensors
+    if directory is None and not _list_problems(specs, tensors):
+        return None
+    with GlobalRandomState(seed).activate():
+        name, module = find_library_module(runner.task.create_model()) or ("", None)
+    if path.is_dir() and (module is None or directory is None):
+        raise TaskError(
+            f"checkpoint {path} is a directory, which requires a config.json in it, and a task "
+            "with a transformers model; otherwise, name a safetensors file"
+        )
+    has_wrapper_names = name and any(
+        spec.name.startswith(f"{name}.") and spec.name in tensors for spec in specs
+    )
+    if module is None or has_wrapper_names or any(".lora_" in key for key in tensors):
+        return None
+    return LibraryCheckpoint(name, module, path, tensors)
+
+
+def _create_weights(
+    runner: ModelRunner, path: Path, tensors: dict[str, Tensor], seed: int
+) -> tuple[Weights, bool]:
+    """Also return whether the head is new."""
     if isinstance(task := runner.task, CheckpointAdaptingTask):
         tensors = {name: task.adapt_checkpoint_tensor(name, item) for name, item in tensors.items()}
     specs = list(runner.manifest.tensors)
@@ -47,7 +109,7 @@ def load_checkpoint(runner: ModelRunner, path: Path, seed: int) -> Weights:
             f"Mismatched tensors: {len(problems)}, including: "
             + "; ".join(problems[:_MAX_LISTED_PROBLEM_COUNT])
         )
-    if len(specs) < len(runner.manifest.tensors):
+    if has_new_head := len(specs) < len(runner.manifest.tensors):
         _logger.warning("The head in %s does not match the task, so it is reinitialized.", path)
     weights = runner.create_initial_weights(seed)
     views = weights.get_tensors()
@@ -55,7 +117,7 @@ def load_checkpoint(runner: ModelRunner, path: Path, seed: int) -> Weights:
         tensor = tensors[_list_present_names(spec, tensors)[0]]
         # NumPy has no bfloat16.
         views[spec.name][...] = (tensor.double() if tensor.is_floating_point() else tensor).numpy()
-    return weights
+    return weights, has_new_head
 
 
 def _list_present_names(spec: TensorSpec, tensors: Mapping[str, Tensor]) -> list[str]:

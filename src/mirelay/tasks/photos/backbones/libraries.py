@@ -1,7 +1,9 @@
 """One interface to timm and transformers. Each is imported on first use."""
 
+import copy
+import inspect
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
@@ -11,7 +13,9 @@ from PIL import Image
 from torch import Tensor, nn
 
 from mirelay.tasks.photos.backbones.extras import import_extra
+from mirelay.tasks.photos.backbones.heads import match_heads
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
+from mirelay.tasks.pretrained.custom_models import list_missing_names
 from mirelay.tasks.task import TaskError
 
 
@@ -21,6 +25,10 @@ class PretrainedModel(NamedTuple):
     image_size: int
     mean: list[float]
     std: list[float]
+    is_order_known: bool
+    """False if the output layer was kept by index, because the checkpoint names no classes."""
+    compute_original_logits: Callable[[list[Image.Image]], Tensor]
+    """Runs the library's own model and processor, with the output layers of `model`."""
 
 
 class Library(Protocol):
@@ -42,18 +50,34 @@ class _Timm:
         arguments = timm.models.resolve_model_input_args(
             f"local-dir:{directory}", {"img_size": options.image_size}
         )
-        model = timm.create_model(
-            **arguments, pretrained=True, num_classes=len(options.class_names)
+        # With another `num_classes`, timm would ignore every missing tensor.
+        original = timm.create_model(**arguments, pretrained=True).eval()
+        model = timm.create_model(**arguments | {"num_classes": len(options.class_names)})
+        defaults, model_args = original.pretrained_cfg, timm.models.get_model_args(model)
+        names = defaults["classifier"]
+        heads, is_order_known = match_heads(
+            model,
+            [names] if isinstance(names, str) else names,
+            original.state_dict(),
+            defaults.get("label_names"),
+            options,
         )
-        defaults, model_args = model.pretrained_cfg, timm.models.get_model_args(model)
-        if defaults.get("num_classes") != len(options.class_names):
-            _clear_additional_heads(model, defaults.get("classifier"), options)
+        model.load_state_dict(original.state_dict() | heads)
+        for name in {name.rpartition(".")[0] for name in heads}:
+            original.set_submodule(name, copy.deepcopy(model.get_submodule(name)))
+        size = options.image_size or defaults["input_size"][-1]
+        geometry = {"input_size": (3, size, size), "crop_pct": 1.0}
+        transform = timm.data.create_transform(
+            **timm.data.resolve_model_data_config(original) | geometry
+        )
         return PretrainedModel(
             model,
             {"architecture": defaults["architecture"], "model_args": model_args},
-            options.image_size or defaults["input_size"][-1],
+            size,
             defaults["mean"],
             defaults["std"],
+            is_order_known,
+            lambda images: original(torch.stack([transform(image) for image in images])),
         )
 
     def create_model(self, config: Mapping[str, Any], options: PhotoClassOptions) -> nn.Module:
@@ -87,18 +111,6 @@ class _Timm:
         )
 
 
-def _clear_additional_heads(
-    model: nn.Module, names: str | Sequence[str] | None, options: PhotoClassOptions
-) -> None:
-    """A distilled model averages two new heads. Only the last one is always trained."""
-    if not options.lora_rank and options.trainable_modules == ("*",):
-        return
-    additional_names = () if names is None or isinstance(names, str) else names[:-1]
-    for name, parameter in model.named_parameters():
-        if name.rpartition(".")[0] in additional_names:
-            nn.init.zeros_(parameter)
-
-
 class _Transformers:
     def load_model(self, directory: Path, options: PhotoClassOptions) -> PretrainedModel:
         transformers = import_extra("transformers")
@@ -106,41 +118,61 @@ class _Transformers:
         processor = transformers.AutoImageProcessor.from_pretrained(
             directory, trust_remote_code=False
         )
-        images = [Image.new("RGB", (256, 256), color) for color in ("black", "white")]
+        images = [Image.new("RGB", (256, 256), color) for color in ("black", "white", "red")]
         pixels = processor(images, return_tensors="pt")["pixel_values"]
-        black, white = pixels.flatten(2).median(dim=2).values
+        black, white, red = pixels.flatten(2).median(dim=2).values
         image_size = options.image_size or pixels.shape[-1]
         original, report = transformers.AutoModelForImageClassification.from_pretrained(
             directory,
-            id2label=dict(enumerate(options.class_names)),
             output_loading_info=True,
             ignore_mismatched_sizes=True,
             dtype=torch.float32,
             use_safetensors=True,
             trust_remote_code=False,
         )
-        new_names = {*report["missing_keys"], *(key[0] for key in report["mismatched_keys"])}
-        for name in sorted(new_names):
-            if name.startswith(f"{original.base_model_prefix}."):
-                raise ValueError(f"the tensor {name} is missing or has another shape")
-        head_names = [
-            name
-            for name, module in original.named_modules()
-            if isinstance(module, nn.Linear) and module.out_features == len(options.class_names)
-        ]
-        new_head_names = [name for name in head_names[:-1] if f"{name}.weight" in new_names]
-        _clear_additional_heads(original, new_head_names + head_names[-1:], options)
+        head_names, missing_names = _find_head_names(original), list_missing_names(report)
+        _check_missing_tensors(original, missing_names, head_names)
         fields = json.loads(original.config.to_json_string(use_diff=False))
         config = _select_architecture(fields, image_size)
         config["architectures"] = [type(original).__name__]
         model = self.create_model(config, replace(options, image_size=image_size))
         tensors = original.state_dict()
+        labels = [name for _, name in sorted(original.config.id2label.items())]
+        heads, is_order_known = match_heads(
+            model,
+            head_names,
+            {name: tensor for name, tensor in tensors.items() if name not in missing_names},
+            None if labels[:1] == ["LABEL_0"] else labels,
+            options,
+        )
+        tensors |= heads
         for name, tensor in model.state_dict().items():
             if tensors[name].shape != tensor.shape:
                 tensors[name] = _resample_positions(original, name, tensor, image_size)
+        if image_size != pixels.shape[-1]:
+            _enable_position_interpolation(original)
+        if red[0] == black[0]:  # The model expects BGR. Reorder its first filters instead.
+            name = next(name for name, item in tensors.items() if item.shape[1:-2] == (3,))
+            tensors[name], black, white = tensors[name].flip(1), black.flip(0), white.flip(0)
         model.load_state_dict(tensors)
+        for name in head_names:
+            original.set_submodule(name, copy.deepcopy(model.get_submodule(name)))
+
+        def compute_original_logits(images: list[Image.Image]) -> Tensor:
+            inputs = processor(images, do_resize=False, do_center_crop=False, return_tensors="pt")
+            logits: Tensor = original(inputs["pixel_values"]).logits
+            return logits
+
         std = 1 / (white - black)
-        return PretrainedModel(model, config, image_size, (-black * std).tolist(), std.tolist())
+        return PretrainedModel(
+            model,
+            config,
+            image_size,
+            (-black * std).tolist(),
+            std.tolist(),
+            is_order_known,
+            compute_original_logits,
+        )
 
     def create_model(self, config: Mapping[str, Any], options: PhotoClassOptions) -> nn.Module:
         transformers = import_extra("transformers")
@@ -170,6 +202,43 @@ class _Transformers:
             image_mean=backbone.mean,
             image_std=backbone.std,
         ).save_pretrained(directory)
+
+
+def _find_head_names(model: Any) -> list[str]:
+    """Return the layers whose shape depends on the number of classes."""
+
+    def list_shapes(class_count: int) -> dict[str, torch.Size]:
+        config = copy.deepcopy(model.config)
+        config.num_labels = class_count
+        with torch.device("meta"):
+            return {name: item.shape for name, item in type(model)(config).named_parameters()}
+
+    first, second = list_shapes(2), list_shapes(3)
+    names = (name.rpartition(".")[0] for name in first if first[name] != second[name])
+    return list(dict.fromkeys(names))
+
+
+def _check_missing_tensors(model: nn.Module, names: set[str], head_names: list[str]) -> None:
+    """A base model lacks only the classifiers, and the normalization layer that precedes them."""
+    classifier_names = {name.partition(".")[0] for name in head_names}
+    for name in sorted(names):
+        child_name = name.partition(".")[0]
+        child = getattr(model, child_name)
+        if child_name not in classifier_names and not isinstance(
+            child, nn.LayerNorm | nn.GroupNorm | nn.BatchNorm2d
+        ):
+            raise ValueError(f"the tensor {name} is missing or has another shape")
+
+
+def _enable_position_interpolation(model: nn.Module) -> None:
+    """Some classifiers, such as CLIP's, do not pass that argument on to their backbone."""
+    for module in model.modules():
+        if "interpolate_pos_encoding" in inspect.signature(module.forward).parameters:
+            module.register_forward_pre_hook(
+                lambda _, args, kwargs: (args, kwargs | {"interpolate_pos_encoding": True}),
+                with_kwargs=True,
+            )
+            return
 
 
 def _select_architecture(config: Mapping[str, Any], image_size: int | None) -> dict[str, Any]:

@@ -1,7 +1,5 @@
 """`photo-classes` with a timm or transformers model."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any
 
 import torch
@@ -13,7 +11,8 @@ from mirelay.tasks.photos.backbones.libraries import LIBRARIES
 from mirelay.tasks.photos.backbones.tuning import configure_tuning
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
 from mirelay.tasks.photos.tasks import PhotoClassTask
-from mirelay.tasks.task import Batch, TaskError
+from mirelay.tasks.pretrained.errors import report_library_errors
+from mirelay.tasks.task import Batch
 
 # The short trials of the search can underestimate it sevenfold (journal/pretrained-models.md).
 _LORA_LEARNING_RATE = 1e-3
@@ -58,14 +57,3 @@ class BackboneTask(PhotoClassTask):
 def hash_tensor_shapes(model: nn.Module) -> str:
     shapes = sorted((name, list(tensor.shape)) for name, tensor in model.state_dict().items())
     return blake3(repr(shapes).encode()).hexdigest(8)
-
-
-@contextmanager
-def report_library_errors(action: str) -> Iterator[None]:
-    """The libraries report an invalid configuration with almost any type of exception."""
-    try:
-        yield
-    except (TaskError, MemoryError):
-        raise
-    except Exception as error:
-        raise TaskError(f"{action}: {type(error).__name__}: {error}") from error

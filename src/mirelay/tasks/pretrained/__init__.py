@@ -1,0 +1,1 @@
+"""What all tasks with a pretrained model share (journal/pretrained-models.md)."""
