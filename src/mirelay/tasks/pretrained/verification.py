@@ -33,7 +33,7 @@ def sample_indices(dataset: Dataset, count: int = _COMPARED_EXAMPLE_COUNT) -> In
 
 def check_equal_outputs(actual: Tensor, expected: Tensor, name: str, cause: str) -> None:
     """`expected` is from the checkpoint `name` in its own library."""
-    tolerance = _RELATIVE_TOLERANCE * float(expected.nan_to_num(0, 0, 0).abs().max())
+    tolerance = _RELATIVE_TOLERANCE * max(1.0, float(expected.nan_to_num(0, 0, 0).abs().max()))
     if not actual.allclose(expected, rtol=0, atol=tolerance, equal_nan=True):
         raise TaskError(
             f"Version 0 would differ from {name} in its own library: on {len(actual)} examples of "

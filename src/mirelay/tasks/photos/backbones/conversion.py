@@ -101,7 +101,7 @@ def _compare_with_original(
     with report_library_errors(f"Cannot evaluate {name} in its own library"):
         images = [Image.fromarray(pixels) for pixels in batch["images"].numpy()]
         expected = pretrained.compute_original_logits(images)
-    cause = "Its configuration or its image processor has a setting that Mirelay does not support."
+    cause = "Omit image_size. Otherwise, a setting of the model or its processor is unsupported."
     check_equal_outputs(task.compute_logits(model, batch), expected, name, cause)
 
 
