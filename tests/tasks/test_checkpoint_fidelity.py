@@ -88,7 +88,11 @@ def test_backbone_that_does_not_load_is_refused(tmp_path, model_type):
 def test_model_for_bgr_input_keeps_its_outputs(tmp_path):
     transformers = import_library("transformers")
     config = transformers.MobileViTConfig(
-        image_size=32, hidden_sizes=[8] * 3, neck_hidden_sizes=[8] * 7, output_stride=8
+        image_size=32,
+        hidden_sizes=[8] * 3,
+        neck_hidden_sizes=[8] * 7,
+        output_stride=8,
+        initializer_range=0.2,
     )
     processor = transformers.MobileViTImageProcessorPil(size=32, crop_size=32)
     directory = save_classifier(tmp_path / "model", config, processor)

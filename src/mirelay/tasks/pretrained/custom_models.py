@@ -78,7 +78,7 @@ class LibraryCheckpoint:
     @torch.no_grad()
     def check_losses(self, task: Task, weights: Weights, dataset: Dataset) -> None:
         """Require equal losses from the task's architecture and from the checkpoint's."""
-        labels = [name for _, name in sorted(self._original.config.id2label.items())]
+        labels = list_class_names(self._original.config)
         names = list(task.class_names) if isinstance(task, ClassifierTask) else labels
         if names != labels and sorted(names) == sorted(labels):
             raise TaskError(f"The task has class_names={names}, but {self._path} has {labels}.")
@@ -99,6 +99,12 @@ class LibraryCheckpoint:
         cause = "`create_model` must use the settings of the checkpoint's config.json."
         with report_library_errors(f"Cannot evaluate {self._path} in its own library"):
             check_equal_outputs(actual, compute_losses(), str(self._path), cause)
+
+
+def list_class_names(config: Any) -> list[str]:
+    """Return no names for the placeholders of transformers."""
+    names = [name for _, name in sorted((config.id2label or {}).items())]
+    return [] if names[:1] == ["LABEL_0"] else names
 
 
 def list_missing_names(loading_report: Mapping[str, Any]) -> set[str]:

@@ -15,7 +15,7 @@ from torch import Tensor, nn
 from mirelay.tasks.photos.backbones.extras import import_extra
 from mirelay.tasks.photos.backbones.heads import match_heads
 from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
-from mirelay.tasks.pretrained.custom_models import list_missing_names
+from mirelay.tasks.pretrained.custom_models import list_class_names, list_missing_names
 from mirelay.tasks.task import TaskError
 
 
@@ -134,15 +134,16 @@ class _Transformers:
         _check_missing_tensors(original, missing_names, head_names)
         fields = json.loads(original.config.to_json_string(use_diff=False))
         config = _select_architecture(fields, image_size)
+        if "num_labels" in config:  # PVT ignores the length of `id2label`.
+            config["num_labels"] = len(options.class_names)
         config["architectures"] = [type(original).__name__]
         model = self.create_model(config, replace(options, image_size=image_size))
         tensors = original.state_dict()
-        labels = [name for _, name in sorted(original.config.id2label.items())]
         heads, is_order_known = match_heads(
             model,
             head_names,
             {name: tensor for name, tensor in tensors.items() if name not in missing_names},
-            None if labels[:1] == ["LABEL_0"] else labels,
+            list_class_names(original.config),
             options,
         )
         tensors |= heads
