@@ -96,7 +96,8 @@ These were rejected on paper, by the case shown. What was built:
 payments and resubmitted files, the total paid equals the sum of the vouchers. Of 62 generated variants of a file, 30 gave the
 same payments, 31 were refused with their cause, and one had no rows. Exponents are now refused, because a spreadsheet rounds when it writes one.
 
-**Costs.** Every export reads the whole ledger, since no route lists redemptions. Every export needs the paid files.
+**Costs.** Every export needs the paid files, and reads the whole ledger, since no route lists redemptions. In one run without the download,
+10,000 entries with 5,000 encrypted withdrawals took 0.8 s.
 
 **Limits.** A restore returns paid rewards to the pool, which pays them again for other turns. Refusing that would leave honest work
 unpaid, so the operator bears it, and the command reports the amount. The same holds for a challenger's share of a deposit that came from a voucher that was
