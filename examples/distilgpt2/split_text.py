@@ -5,8 +5,7 @@ import random
 import sys
 from pathlib import Path
 
-from text_task import MODEL_NAME, MODEL_REVISION
-from transformers import AutoTokenizer
+from text_task import load_tokenizer
 
 from mirelay.tasks.text.files import scan_text_files
 
@@ -26,10 +25,7 @@ paths = [directory / os.fsdecode(file.path) for file in scan_text_files(director
 texts = [path.read_text(encoding="utf-8-sig") for path in paths if path.suffix == ".txt"]
 paragraphs = {item for text in texts for item in text.split("\n\n") if len(item) > 200}
 remaining = random.Random(0).sample(sorted(paragraphs), len(paragraphs))
-tokenizer, used_sequences = (
-    AutoTokenizer.from_pretrained(MODEL_NAME, revision=MODEL_REVISION),
-    set(),
-)
+tokenizer, used_sequences = load_tokenizer(), set()
 for name, character_count in CHARACTER_COUNTS.items():
     text = ""
     while len(text) < character_count:
@@ -37,7 +33,7 @@ for name, character_count in CHARACTER_COUNTS.items():
             sys.exit(f"{sys.argv[1]} has too little text for {name}.")
         line = " ".join(remaining.pop().split()) + "\n"
         # `network init` refuses datasets that share a sequence, and boilerplate recurs.
-        tokens = tuple(tokenizer.encode(line, verbose=False))
+        tokens = tuple(tokenizer.encode(line).ids)
         starts = range(len(tokens) - SEQUENCE_LENGTH + 1)
         sequences = {tokens[start : start + SEQUENCE_LENGTH] for start in starts}
         if used_sequences.isdisjoint(sequences):

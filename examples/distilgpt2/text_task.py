@@ -23,15 +23,19 @@ def create_task(sequence_length=32, batch_size=8, learning_rate=5e-5):
     return TextTask(sequence_length, batch_size, learning_rate)
 
 
+def load_tokenizer():
+    """Only the vocabulary is downloaded. The weights come from the network."""
+    try:
+        path = hf_hub_download(MODEL_NAME, "tokenizer.json", revision=MODEL_REVISION)
+    except OSError as error:
+        raise TaskError(f"cannot download the tokenizer of {MODEL_NAME}: {error}") from error
+    return Tokenizer.from_file(path)
+
+
 class TextTask:
     def __init__(self, sequence_length, batch_size, learning_rate):
         self._sequence_length = sequence_length
-        # Only the vocabulary is downloaded. The weights come from the network.
-        try:
-            path = hf_hub_download(MODEL_NAME, "tokenizer.json", revision=MODEL_REVISION)
-        except OSError as error:
-            raise TaskError(f"cannot download the tokenizer of {MODEL_NAME}: {error}") from error
-        self._tokenizer = Tokenizer.from_file(path)
+        self._tokenizer = load_tokenizer()
         create_optimizer = functools.partial(torch.optim.AdamW, lr=learning_rate, fused=True)
         self.recipe = TrainingRecipe(create_optimizer, batch_size)
 
