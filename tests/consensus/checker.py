@@ -54,6 +54,10 @@ class Checker:
         for entry in write.entries:
             self._writers[entry].add(replica_id)
 
+    def record_rollback(self, process):
+        """The restored process's commits are compared with the history again, from entry 1."""
+        self._checked_indexes.pop(process.boot_nonce, None)
+
     def record_delivery(self, message):
         if isinstance(message, Request):
             times = self._request_times[message.boot_nonce, message.term]

@@ -1,5 +1,6 @@
 """A deterministic cluster: production nodes on a simulated clock, network and disk."""
 
+import copy
 import heapq
 import itertools
 import random
@@ -8,6 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from mirelay.consensus.errors import RollbackError
 from mirelay.consensus.log import LogLoss, WriteId, create_genesis_write
 from mirelay.consensus.messages import AppendRequest, TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
@@ -17,6 +19,7 @@ from tests.consensus.checker import Checker, GuardedLogStore, ViolationError, re
 GENESIS_WRITE = create_genesis_write(b"genesis")
 BLOB_PREFIX = b"blob"
 MAX_EVENT_COUNT = 500_000
+RESTORE_DURATION_MS = 3000  # The shortest one that docs/consensus.md covers.
 
 
 def needs_blob(entry):
@@ -30,6 +33,7 @@ class Machine:
     store: GuardedLogStore = field(default_factory=GuardedLogStore)
     blobs: set[bytes] = field(default_factory=set)
     counter: WriteId | None = None
+    clock: tuple[int, int] | None = None  # Its id and offset, which last as long as `counter`.
     write_delay_ms: int = 1
     fetch_delay_ms: int = 1
     log_loss: LogLoss | None = None
@@ -45,13 +49,16 @@ class Process:
         self.boot_nonce = cluster.random.getrandbits(64)
         self.limit = None
         self.resume_ms = 0
-        self._clock_offset_ms = cluster.random.randrange(100_000)
+        clock_offset_ms = cluster.random.randrange(100_000)
         self._fetching = set()
         self._transfer_deadline_ms = 0
         hard_state = machine.store.load_hard_state()
         is_trusted = is_state_current(hard_state, machine.counter)
         if not is_trusted:
             machine.counter = None
+        if not is_trusted or machine.clock is None:
+            machine.clock = (self.boot_nonce, clock_offset_ms)
+        clock_id, self._clock_offset_ms = machine.clock
         cluster.statistics["trusted_starts" if is_trusted else "recovering_starts"] += 1
         self._config = RaftConfig(replica_id, len(cluster.machines), **cluster.config)
         self.node = cluster.node_type(
@@ -63,6 +70,7 @@ class Process:
             random=cluster.random,
             now_ms=self.now_ms,
             log_loss=machine.log_loss,
+            clock_id=clock_id,
             is_restored=is_restored,
             get_wall_time_ms=lambda: cluster.get_wall_time_ms(),
         )
@@ -80,7 +88,18 @@ class Process:
             return None
         if cluster.now_ms < self.resume_ms:
             return self._schedule_step(self.resume_ms - cluster.now_ms, action, *arguments)
-        result = action(*arguments)
+        try:
+            result = action(*arguments)
+        except RollbackError as error:
+            if self.replica_id not in cluster.rolled_back_ids:
+                raise ViolationError("false_rollback", str(error)) from error
+            cluster.rolled_back_ids.remove(self.replica_id)
+            cluster.damaged_ids.add(self.replica_id)
+            cluster.statistics["detected_rollbacks"] += 1
+            cluster.stop_replica(self.replica_id, is_reboot=True)
+            if write := node.create_rollback_write():
+                self.machine.store.write(write)
+            return cluster.start_replica(self.replica_id)
         if write := node.take_write():
             self.machine.store.outstanding_write = write
             delay_ms = self.machine.write_delay_ms
@@ -113,6 +132,28 @@ class Process:
             self.cluster.checker.check_transfer(message, previous_term, self.node)
         if entries and self.limit is not None:
             self.update_limit()
+
+    def take_snapshot(self):
+        """Return a function that resumes this process with its present memory, clock and disk."""
+        cluster, snapshot_ms = self.cluster, self.now_ms
+        process = copy.deepcopy(self, {id(cluster): cluster, id(cluster.random): cluster.random})
+        if leader := process.node._leader:  # `deepcopy` shares a function's cache.
+            leader._compute_digest = process.node._state.log.compute_digest
+
+        def restore_snapshot():
+            cluster.stop_replica(self.replica_id)
+            cluster.run_for(RESTORE_DURATION_MS)
+            machine = cluster.machines[self.replica_id] = process.machine
+            cluster.processes[self.replica_id] = process
+            cluster.rolled_back_ids.add(self.replica_id)
+            cluster.checker.record_rollback(process)
+            process._clock_offset_ms, process._fetching = snapshot_ms - cluster.now_ms, set()
+            machine.clock = (machine.clock[0], process._clock_offset_ms)
+            process._schedule_step(0, process._handle_tick)
+            if machine.store.outstanding_write:
+                process._schedule_step(0, process._finish_write)
+
+        return restore_snapshot
 
     def transfer_leadership(self, successor_id):
         self._transfer_deadline_ms = self.now_ms + 3 * self._config.election_timeout_ms
@@ -169,6 +210,7 @@ class Cluster:
         self.replica_ids = range(replica_count)
         # Replicas that have lost disk state and have not been ACTIVE since.
         self.damaged_ids = set()
+        self.rolled_back_ids = set()  # Restored with their memory, and unaware of it.
         # Replicas that get no ticks, so that a directed test controls who times out.
         self.timerless_ids = set()
         self.blocked_links = set()
@@ -244,6 +286,12 @@ class Cluster:
         self.blocked_links = set(itertools.permutations(self.replica_ids, 2))
         for group in groups:
             self.blocked_links -= set(itertools.permutations(group, 2))
+
+    def exchange_clocks(self):
+        """Do what the health reports of real replicas do."""
+        for source, target in itertools.permutations(self.get_running_processes(), 2):
+            clocks = source.node.peer_clocks.create_clocks(target.replica_id, source.now_ms)
+            target.node.peer_clocks.check_clocks(source.replica_id, clocks, target.now_ms)
 
     def heal_network(self):
         self.blocked_links = set()

@@ -10,6 +10,7 @@ from tests.consensus.simulator import run_seed
         ("slow_disk", "commits_during_faults"),
         ("blocked_port", "commits_during_faults"),
         ("moved_replica", "returns"),
+        ("memory_snapshot", "detected_rollbacks"),
     ],
 )
 def test_schedule_is_safe_and_makes_progress(schedule, statistic):

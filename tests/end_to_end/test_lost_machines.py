@@ -1,12 +1,16 @@
-"""Empty replicas with the keys of lost machines never lose an entry without a declaration."""
+"""Replicas that return without their state lose no entry unless the operator declares it."""
 
 import shutil
+import sys
 
 import pytest
 
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.consensus.log_files import read_log
+from mirelay.consensus.messages import Rejoin
 from mirelay.operator.health import fetch_network_health
+from mirelay.protocol.network import Role
 from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
 
 
@@ -55,3 +59,25 @@ async def test_empty_majority_waits_until_the_loss_is_accepted(start_network):
     await network.cluster.wait_until_serving()
     async with NetworkClient(network.invite) as client:
         assert (await client.get_status()).cold_start_index > 0
+
+
+async def test_replica_recovers_after_its_clock_went_back(start_network):
+    """As in a restored virtual machine, the write counter still matches the disk."""
+    network = await start_network(3)
+    await network.validator.stop_polling()
+    await network.synchronize()
+    follower_id = (await network.cluster.wait_until_serving() + 1) % 3
+    kill_replicas(network, [follower_id])
+    index = (await network.operator.fund_pool(7)).ledger_index
+    program = (
+        "import runpy, time\n"
+        "time.monotonic_ns = lambda read=time.monotonic_ns: read() - 10**10\n"
+        "runpy.run_module('mirelay', run_name='__main__')"
+    )
+    config_path = network.cluster.layout.get_config_path(Role.REPLICA, follower_id)
+    command = [sys.executable, "-c", program, "replica", str(config_path)]
+    network.cluster.start_command(Role.REPLICA, follower_id, command)
+    await network.cluster.wait_until_serving()
+    with read_log(network.get_data_directory(follower_id).log_path) as (_, entries):
+        payloads = [entry.payload for entry in entries if entry.index > index]
+    assert [item.replica_id for item in payloads if isinstance(item, Rejoin)] == [follower_id]

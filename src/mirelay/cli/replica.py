@@ -8,7 +8,12 @@ import click
 
 from mirelay.cli.common import run_command
 from mirelay.cli.service_logging import log_format_option, use_log_format
-from mirelay.consensus.errors import LogCorruptionError, LogFormatError, LogWriteError
+from mirelay.consensus.errors import (
+    LogCorruptionError,
+    LogFormatError,
+    LogWriteError,
+    RollbackError,
+)
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
@@ -42,6 +47,8 @@ def replica(config: Path, is_loss_accepted: bool, log_format: str) -> None:
             return
         except UnusableSnapshotError as error:
             _logger.warning("Starting again without the %s", error)
-            is_loss_accepted = False  # It applies to one start.
+        except RollbackError as error:
+            _logger.warning("Recovering from the other replicas, because %s", error)
         except (LedgerInvariantError, LogCorruptionError, LogFormatError, LogWriteError) as error:
             raise click.ClickException(str(error)) from error
+        is_loss_accepted = False  # It applies to one start.

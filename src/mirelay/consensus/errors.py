@@ -17,6 +17,13 @@ class HistoryConflictError(InvariantError):
     """The leader's log and this one continue a common prefix differently, as after a restore."""
 
 
+class RollbackError(RuntimeError):
+    """The process's memory may be old.
+
+    The host must clear its write counter, store `create_rollback_write`, and start a new node.
+    """
+
+
 class LogCorruptionError(RuntimeError):
     """The log cannot be read or fails verification. The host must stop."""
 

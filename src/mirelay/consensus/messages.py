@@ -11,7 +11,7 @@ WIRE_FORMAT_VERSION = 1
 MAX_PAYLOAD_BYTES = 1 << 20
 MAX_BATCH_BYTES = MAX_PAYLOAD_BYTES
 MAX_BATCH_ENTRIES = 1024
-# An entry adds at most 40 bytes to its payload, and the other fields need fewer than 256.
+# An entry adds at most 40 bytes to its payload, and the other fields need fewer than 512.
 MAX_MESSAGE_BYTES = MAX_BATCH_BYTES + 64 * MAX_BATCH_ENTRIES
 # In the `Rejoin` of a leader that is already ACTIVE, which activates no process.
 NO_PROCESS_NONCE = 0
@@ -58,6 +58,18 @@ class DiskClaim(msgspec.Struct, frozen=True, array_like=True):
     commit_term: Unsigned
 
 
+class ClockReading(msgspec.Struct, frozen=True, array_like=True):
+    clock_id: Unsigned
+    time_ms: int
+
+
+class Clocks(msgspec.Struct, frozen=True, array_like=True):
+    """The sender's monotonic clock, and a lower bound of the target's."""
+
+    source: ClockReading
+    target: ClockReading | None
+
+
 class Header(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Fields of every message. `term` and `boot_nonce` are the sender's."""
 
@@ -90,6 +102,7 @@ class VoteRequest(Request, frozen=True):
     last_index: Unsigned
     last_term: Unsigned
     refuted_nonce: Unsigned | None = None  # The target's boot nonce, if its `DiskClaim` is false.
+    clocks: Clocks | None = None
 
 
 class VoteReply(Reply, frozen=True):
@@ -101,6 +114,7 @@ class VoteReply(Reply, frozen=True):
     reserved: bool = False  # Unused. Fields are encoded by position.
     is_log_empty: bool = False
     is_loss_declared: bool = False  # The operator has restored this log, or accepted its loss.
+    clocks: Clocks | None = None
 
 
 class AppendRequest(Request, frozen=True):
@@ -113,6 +127,7 @@ class AppendRequest(Request, frozen=True):
     # Of entry `previous_index`. Two histories of a restored ledger can share an index and a term.
     previous_digest: bytes | None = None
     is_expedited: bool = False  # A heartbeat that the transport lets overtake queued batches.
+    clocks: Clocks | None = None
 
     def __post_init__(self) -> None:
         minimum_term = self.previous_term
@@ -152,10 +167,13 @@ class AppendReply(Reply, frozen=True):
     ordered_sent_ms: int | None = None  # Of the newest request that was not expedited.
     # The sender's log was restored, erased or damaged at some time. Consensus does not read it.
     is_log_replaced: bool = False
+    clocks: Clocks | None = None
 
 
 class TermNotice(Header, frozen=True):
     """Tells a leader that its term is outdated."""
+
+    clocks: Clocks | None = None
 
 
 class TransferRequest(Header, frozen=True):
@@ -163,6 +181,7 @@ class TransferRequest(Header, frozen=True):
 
     last_index: Unsigned
     min_term_ms: Unsigned = 0  # For `replica.handover`. Consensus does not read it.
+    clocks: Clocks | None = None
 
 
 class HealthReport(Header, frozen=True):
@@ -175,6 +194,7 @@ class HealthReport(Header, frozen=True):
     round_trip_ms: Unsigned | None  # To the nearest majority, if there is one.
     write_latency_ms: Unsigned
     validator_count: Unsigned  # A follower hears only from validators that look for the leader.
+    clocks: Clocks | None = None
 
 
 RaftMessage = VoteRequest | VoteReply | AppendRequest | AppendReply | TermNotice | TransferRequest

@@ -39,6 +39,7 @@ from mirelay.consensus.messages import (
     VoteReply,
     VoteRequest,
 )
+from mirelay.consensus.peer_clocks import PeerClocks
 from mirelay.consensus.state import NodeState
 from mirelay.protocol.network import REPLICA_COUNTS
 
@@ -73,7 +74,7 @@ class RaftNode:
     RECOVERING until its own `Rejoin` entry is committed. A trusted node also becomes RECOVERING if
     the replica turns out to have run on another disk. If most logs are empty or damaged, an
     election needs a log that `is_restored` from a backup, or whose `log_loss` is accepted.
-    `now_ms` is a monotonic clock, and `get_wall_time_ms` returns the Unix time.
+    `now_ms` is the monotonic clock `clock_id`, and `get_wall_time_ms` returns the Unix time.
     """
 
     def __init__(
@@ -86,6 +87,7 @@ class RaftNode:
         is_disk_trusted: bool,
         random: random.Random,
         now_ms: int,
+        clock_id: int | None = None,
         is_restored: bool = False,
         log_loss: LogLoss | None = None,
         get_wall_time_ms: Callable[[], int] = lambda: 0,
@@ -96,6 +98,7 @@ class RaftNode:
         self.is_activation_deferred = False
         # While the host sets it, this node votes and follows, but does not campaign.
         self.is_campaign_disabled = False
+        self.peer_clocks = PeerClocks(boot_nonce if clock_id is None else clock_id)
         self._config = config
         self._get_wall_time_ms = get_wall_time_ms
         self._random = random
@@ -250,6 +253,7 @@ class RaftNode:
         state = self._state
         self._check_message(message)
         state.now_ms = max(state.now_ms, now_ms)
+        self.peer_clocks.check_clocks(message.source, message.clocks, state.now_ms)
         state.record_nonce(message.source, message.boot_nonce)
         if message.term > state.term:
             if self._leader or self._election:
@@ -372,6 +376,19 @@ class RaftNode:
         self._state.log.complete_write()
         self._apply_transitions()
 
+    def create_rollback_write(self) -> LogWrite | None:
+        """Return the last write after a `RollbackError`, which removes own uncommitted proposals.
+
+        Other entries with their index and term may be committed. If the clock has only stopped,
+        no commit has counted these copies, because this node has followed no later leader.
+        """
+        state, log = self._state, self._state.log
+        if state.voted_for != Vote(state.replica_id, state.boot_nonce) or log.last_term < self.term:
+            return None
+        index = max(state.commit_index, log.find_last_index(log.last_index, self.term - 1))
+        index = min(index, log.durable_index)
+        return LogWrite(self._durable_state, tuple(log.get_entries(index, index + 1)))
+
     @property
     def _is_vote_durable(self) -> bool:
         durable, state = self._durable_state, self._state
@@ -379,6 +396,8 @@ class RaftNode:
 
     def _complete_message(self, message: RaftMessage) -> RaftMessage:
         """Add the fields that no role knows."""
+        clocks = self.peer_clocks.create_clocks(message.target, self._state.now_ms)
+        message = replace(message, clocks=clocks)
         if isinstance(message, VoteRequest):
             refuted_nonce = self._claim_verifier.get_refuted_nonce(message.target)
             return replace(message, refuted_nonce=refuted_nonce)
@@ -421,6 +440,11 @@ class RaftNode:
         self._leader_id = request.source
         # A replica that forgot its vote in this term must not cast another one.
         state.voted_for = Vote(request.source, request.boot_nonce)
+        if request.entries and not self.peer_clocks.is_confirmed(request.clocks, state.now_ms):
+            # A restored leader reuses indexes for other entries. The reply informs it.
+            request = replace(
+                request, entries=(), previous_index=0, previous_term=0, previous_digest=None
+            )
         if self._known_nonces is not None:
             entries = (entry for entry in request.entries if entry.index > state.commit_index)
             if list_rejoin_nonces(state.replica_id, entries) - self._known_nonces:

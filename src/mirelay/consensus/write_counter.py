@@ -8,10 +8,11 @@ Obligations of the host:
 1. At start, pass `is_disk_trusted = counter.is_disk_current(hard_state)` to the node.
 2. While the node is ACTIVE, call `record_state(node.durable_hard_state)` before sending any message
    or client response. A call that repeats the previous state costs nothing. Stop if it raises.
-3. Otherwise call `clear()` before starting a write.
+3. Otherwise call `clear()` before starting a write. Call it after a `RollbackError` too.
 """
 
 import os
+import secrets
 import stat
 import sys
 from pathlib import Path
@@ -24,6 +25,7 @@ from mirelay.storage.files import write_file_atomically
 
 COUNTER_FORMAT_VERSION = 1
 _TERM_SUFFIX = ".term"  # A file of its own, because the released counter has two fields.
+_CLOCK_SUFFIX = ".clock"
 _SHARED_MEMORY_DIRECTORY = Path("/dev/shm")
 
 
@@ -95,7 +97,17 @@ class WriteCounter:
         self._recorded_state = None
         if self._path is not None:
             self._path.unlink(missing_ok=True)
-            Path(f"{self._path}{_TERM_SUFFIX}").unlink(missing_ok=True)
+            for suffix in (_TERM_SUFFIX, _CLOCK_SUFFIX):
+                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+
+    def obtain_clock_id(self) -> int:
+        """Return a random id of this machine's monotonic clock, which lasts until `clear`."""
+        if self._path is None:
+            return secrets.randbits(64)
+        if not (path := Path(f"{self._path}{_CLOCK_SUFFIX}")).exists():
+            path.parent.mkdir(mode=0o700, exist_ok=True)
+            write_file_atomically(path, secrets.token_bytes(8), mode=0o600)
+        return int.from_bytes(path.read_bytes()[:8])
 
     def _read_write_id(self) -> WriteId | None:
         if self._path is None:

@@ -46,6 +46,8 @@ class HealthMonitor:
         self._validator_contacts_ms[validator_index] = now_ms
 
     def record_report(self, report: HealthReport, now_ms: int) -> None:
+        # Followers exchange no other message.
+        self._node.peer_clocks.check_clocks(report.source, report.clocks, now_ms)
         peer = self._peers.get(report.source)
         if peer is None or peer.report.boot_nonce != report.boot_nonce:
             peer = self._peers[report.source] = _Peer(report, now_ms, deque(maxlen=_SAMPLE_COUNT))
@@ -101,4 +103,5 @@ class HealthMonitor:
             round_trip_ms=None if node.is_campaign_disabled else self.compute_round_trip_ms(now_ms),
             write_latency_ms=self.compute_write_latency_ms(now_ms),
             validator_count=self.count_validators(now_ms),
+            clocks=self._node.peer_clocks.create_clocks(peer_id, now_ms),
         )

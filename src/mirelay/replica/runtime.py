@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from mirelay.consensus.errors import HistoryConflictError, LogCorruptionError
+from mirelay.consensus.errors import HistoryConflictError, LogCorruptionError, RollbackError
 from mirelay.consensus.messages import Message
 from mirelay.consensus.transport import PeerTransport
 from mirelay.consensus.write_counter import WriteCounter
@@ -76,6 +76,11 @@ class ReplicaRuntime:
             await self._advance_forever()
         except HistoryConflictError as error:
             await self._report_history_conflict(error)
+        except RollbackError:
+            self._counter.clear()
+            if write := self.core.node.create_rollback_write():
+                self._log.write(write)
+            raise
         finally:
             # Requests that are still queued must not read state that is stale or being closed.
             self.core.is_serving = False

@@ -70,7 +70,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
     `is_loss_accepted` resumes a ledger whose committed entries no replica or backup has. It is off
     by default because it loses them (journal/backup.md).
 
-    After `UnusableSnapshotError`, call it again: the snapshot has been deleted.
+    After `UnusableSnapshotError` or `RollbackError`, call it again.
     """
     directory = DataDirectory(config.data_directory)
     ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
@@ -95,6 +95,7 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             state_snapshots,
             blobs,
             check_disk(log, counter),
+            clock_id=counter.obtain_clock_id(),
             is_restored=is_restored,
             is_log_replaced=record_log_replacement(directory, log),
         )
@@ -180,6 +181,7 @@ def _create_core(
     snapshots: StateSnapshots,
     blobs: BlobStore,
     is_disk_trusted: bool,
+    clock_id: int | None = None,
     is_restored: bool = False,
     is_log_replaced: bool = False,
 ) -> ReplicaCore:
@@ -192,6 +194,7 @@ def _create_core(
         is_disk_trusted=is_disk_trusted,
         random=generator,
         now_ms=get_monotonic_ms(),
+        clock_id=clock_id,
         is_restored=is_restored,
         log_loss=read_log_loss(snapshots.log.path),
         get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
