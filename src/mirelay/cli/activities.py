@@ -9,10 +9,10 @@ from mirelay.cli.progress import Activity, Bar, DownloadTracker, create_transfer
 from mirelay.client.overviews import fetch_best_overview
 from mirelay.contributor.check.readiness import ReadinessCheck
 from mirelay.contributor.host import Contributor
-from mirelay.protocol.api import PresenceReply, QueueState
+from mirelay.protocol.api import PresenceReply, QueueState, SlotState
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.overview import Overview
-from mirelay.protocol.records import Turn, TurnRole, TurnState
+from mirelay.protocol.records import Turn, TurnState
 from mirelay.protocol.stalls import NO_VALIDATOR, Stall, StallScope
 from mirelay.scheduling.waiting import estimate_wait
 
@@ -21,9 +21,10 @@ _MIN_OVERVIEW_INTERVAL_S = 5.0
 _MAX_OVERVIEW_INTERVAL_S = 30.0
 _OVERVIEW_TIMEOUT_S = 30.0
 _SILENCE_MS = 10_000  # Beyond the poll interval, and longer than an election.
-_ROLE_DESCRIPTIONS = {
-    TurnRole.HOLDER: "yours is the next version, and its deposit is locked.",
-    TurnRole.SUCCESSOR: "training while the turns ahead finish. Its deposit is locked.",
+_SLOT_DESCRIPTIONS = {
+    SlotState.NONE: "ready, and waiting for its slot.",
+    SlotState.PREPARE: "preparing the result, in case the turn ahead fails.",
+    SlotState.SUBMIT: "yours can be the next version.",
 }
 
 
@@ -106,8 +107,6 @@ class ContributorActivity:
             return Activity(
                 "On battery: no turn until you plug in. Your ticket keeps its position."
             )
-        if contributor.is_reload_too_slow and reply.state is QueueState.CALLED:
-            return Activity("Files in DATA keep changing: waiting at no cost until they stop.")
         if contributor.is_too_slow:
             return Activity("Too slow for a turn: waiting at no cost. Run `mirelay check`.")
         if reply.state is QueueState.CALLED:
@@ -126,7 +125,11 @@ class ContributorActivity:
             return Activity(f"Turn {turn.turn_id}: submitted. {state}")
         if (byte_counts := self._contributor.upload_progress) is not None:
             bars += (create_transfer_bar("Upload", *byte_counts),)
-        return Activity(f"Turn {turn.turn_id}: {_ROLE_DESCRIPTIONS[turn.role]}", bars=bars)
+        machine = self._contributor.core.turn_machine
+        state = (
+            _SLOT_DESCRIPTIONS[machine.slot] if machine and machine.progress == 1 else "training."
+        )
+        return Activity(f"Turn {turn.turn_id}: {state} Its deposit is locked.", bars=bars)
 
     def _describe_position(self, reply: PresenceReply) -> str:
         text = f"Position {(reply.position or 0) + 1:,}."

@@ -52,7 +52,7 @@ def challenge(
         async with directory.create_client() as client:
             pending = PendingRequest(directory, "challenge", PendingChallenge, is_match)
             turn = await client.get_turn(turn_id)
-            revision = turn.parameters_revision if turn.rules_version >= 3 else None
+            revision = turn.parameters_revision
             bond = max_bond or (await client.get_parameters(revision)).challenge_bond
             request = OpenChallenge(turn_id, bond, evidence)
             content = pending.content or PendingChallenge(request, max_bond)

@@ -59,7 +59,7 @@ def _describe_pay(pay: PaySummary) -> str:
         return "No turn is settled yet. Most test networks paid about a fifth of that on average."
     return (
         f"Of this network's last {pay.settled_count} turns, {pay.paid_count} were paid, with a "
-        f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}; {pay.fee_count} cost a fee, "
+        f"mean reward of {pay.rewards / max(pay.paid_count, 1):,.1f}, "
         f"and {pay.forfeit_count} lost the deposit."
     )
 
@@ -73,8 +73,8 @@ def _list_payment_terms(parameters: Parameters, pay: PaySummary) -> list[str]:
         f"{_describe_pay(pay)} The reward depends on what yours adds to the model, "
         "relative to recent turns. A small or narrow dataset earns less, and can earn 0.",
         "A turn that you stop, that goes offline, that fails its self-check or that is refused "
-        f"costs at least {parameters.withdrawal_fee}. Once yours is the next version, the fee "
-        f"grows with the time that others wait for it, up to {parameters.expiry_fee}.",
+        "costs nothing. After two of those in a row, the deposit returns later, and others "
+        "get their turns first.",
     ]
 
 

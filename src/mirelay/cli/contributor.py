@@ -36,7 +36,7 @@ def check(
 
 @click.command()
 @click.option("--once", is_flag=True, help="Stop after the verdict of one turn.")
-# Off by default, because a laptop that sleeps or shuts down during a turn pays the expiry fee. It
+# Off by default, because a laptop that sleeps or shuts down during a turn loses its work. It
 # suits a machine whose battery outlasts a turn (journal/contributor-experience.md).
 @click.option("--allow-battery", is_flag=True, help="Also take turns on battery power.")
 @click.option(

@@ -51,11 +51,8 @@ def _format_amounts(receipt: TurnReceipt) -> str:
         return (
             f"reward {receipt.reward}, refunded {receipt.refunded}, forfeited {receipt.forfeited}"
         )
-    if receipt.status == TurnState.REFUSED:
-        return (
-            f"no reward; the deposit of {receipt.deposit} less a fee, "
-            "unless the second test forfeits it"
-        )
+    if receipt.status in (TurnState.REFUSED, TurnState.DEFERRED):
+        return f"no reward, and the whole deposit of {receipt.deposit}"
     reward = (
         "a reward that the audit sets" if receipt.reward is None else f"reward {receipt.reward}"
     )
@@ -63,8 +60,6 @@ def _format_amounts(receipt: TurnReceipt) -> str:
 
 
 def _format_release(receipt: TurnReceipt, time_ms: int | None) -> str:
-    if receipt.status == TurnState.REFUSED:
-        return "after the second test, also while you are offline"
     if receipt.release_ms is None:
         return "one challenge window after acceptance"
     release = f"ledger time {receipt.release_ms / 1000:.1f} s"
@@ -116,7 +111,7 @@ def format_statement(statement: Statement) -> str:
         (" ", statement.vouchers, "Vouchers"),
         ("+", statement.rewards, "Rewards"),
         ("+", statement.challenge_awards, "Challenge awards"),
-        ("-", statement.forfeited_deposits, "Lost deposits and fees"),
+        ("-", statement.forfeited_deposits, "Lost deposits"),
         ("-", statement.forfeited_bonds, "Lost challenge bonds"),
         ("-", statement.withdrawn, "Withdrawn"),
         ("-", statement.locked, "Locked in open turns and challenges"),

@@ -42,16 +42,15 @@ from mirelay.contributor.terms import (
     require_open_network,
     require_turn_terms,
 )
-from mirelay.contributor.work import WorkOptions
+from mirelay.contributor.work import InsufficientDataError, WorkOptions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import TaskSpecification
 from mirelay.protocol.records import Turn, TurnState
 from mirelay.tasks.heap import use_single_arena
 
-# Unsuitable data or hardware fails every turn, so an unattended run stops before it drains the
-# account.
+# Unsuitable data or hardware fails every turn, so an unattended run stops.
 MAX_CONSECUTIVE_LOSS_COUNT = 3
-MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes the inconclusive ones, which are free.
+MAX_CONSECUTIVE_REFUSAL_COUNT = 12  # It includes the inconclusive ones.
 _CONFIRMATION_TIMEOUT_S = 1.5
 
 
@@ -169,6 +168,10 @@ class Session:
                         contributor.run(turn_count, max_deposit),
                     )
                     await run_with_orderly_stop(work, contributor.prepare_stop)
+            except InsufficientDataError as error:
+                if not print_receipt.has_accepted_turn:
+                    raise
+                click.echo(f"Finished: {error}", err=True)
             except RequestError as error:
                 if error.code in (ErrorCode.CLIENT_OUTDATED, ErrorCode.DEPOSIT_NOT_AGREED):
                     await require_turn_terms(client, self._account_id, max_deposit)
@@ -216,6 +219,7 @@ class ReceiptPrinter:
     """Prints each receipt, and ends the run after consecutive turns that lost credits."""
 
     def __init__(self, as_json: bool, print_text: Callable[[str], None] = click.echo) -> None:
+        self.has_accepted_turn = False
         self._as_json = as_json
         self._print_text = print_text
         self._losses: dict[int, bool] = {}  # By turn id. A voided turn has no entry.
@@ -227,8 +231,8 @@ class ReceiptPrinter:
             if self._as_json
             else format_turn(turn, turn.accepted_ms)
         )
+        self.has_accepted_turn |= turn.version is not None
         is_refused = turn.refusal is not None
-        # A refusal's fee is known only after its confirmation.
         if (is_refused and not turn.is_inconclusive) or (
             turn.settlement and turn.settlement.forfeited
         ):

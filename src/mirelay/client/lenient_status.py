@@ -9,7 +9,7 @@ class _Parameters(msgspec.Struct):
 
 class _Turn(msgspec.Struct):
     account_id: str
-    version: int | None  # None until the turn is accepted.
+    state: str
 
 
 class LenientStatus(msgspec.Struct):

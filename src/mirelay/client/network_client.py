@@ -207,21 +207,6 @@ class NetworkClient(BaseClient):
     async def get_turn(self, turn_id: int) -> Turn:
         return await self._read(f"/v1/turns/{turn_id}", Turn)
 
-    async def get_turn_after_refund(self, turn_id: int) -> Turn:
-        """If the turn paid a fee for time, first submit the refunds of cut-off replicas."""
-        turn, refunds = await self.get_turn(turn_id), self._transport.signed_refunds
-        for seen_time_ms, message in list(refunds.items()):
-            if turn.submission or not (turn.settlement and turn.settlement.forfeited):
-                break
-            if seen_time_ms > turn.settlement.time_ms:  # It and the others are of later turns.
-                break
-            # The ledger refuses one of another turn, and one that its replica has claimed.
-            with contextlib.suppress(RequestError):
-                await self.submit_signed(message)
-            refunds.pop(seen_time_ms, None)  # After a timeout, the next call submits it again.
-            turn = await self.get_turn(turn_id)
-        return turn
-
     async def get_receipt(self, request_id: str) -> Receipt:
         return await self._read(f"/v1/requests/{request_id}", Receipt, is_immutable=True)
 

@@ -53,10 +53,6 @@ class RetryPolicy:
         return self._reply.priority_token if self._reply else None
 
     @property
-    def clock_token(self) -> str | None:
-        return self._reply.clock_token if self._reply else None
-
-    @property
     def is_hedging_allowed(self) -> bool:
         is_overloaded = time.monotonic() < self._overload_end_time
         return self.is_turn_traffic or not (is_overloaded or self.is_contributor)

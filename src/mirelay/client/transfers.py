@@ -186,6 +186,7 @@ async def upload_segment(
     client: NetworkClient,
     key: SigningKey,
     turn_id: int,
+    parent_version: int,
     segment: bytes,
     *,
     on_progress: Callable[[int], None] = lambda received_bytes: None,
@@ -193,7 +194,7 @@ async def upload_segment(
     """Store `segment` on the leader, from whatever offset the current leader reports."""
     # Not in a thread, because a poll would meanwhile take the idle connection to the leader.
     reference = describe_blob(segment)
-    declaration = UploadDeclaration(turn_id, reference)
+    declaration = UploadDeclaration(turn_id, parent_version, reference)
     message = key.sign(client.network_id, Purpose.UPLOAD, declaration)
     uplink, offset = client.link.uplink, 0
     while offset < len(segment):

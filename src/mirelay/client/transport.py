@@ -22,22 +22,17 @@ from mirelay.client.history_tracker import HistoryTracker
 from mirelay.client.proxies import find_proxy
 from mirelay.client.retry_policy import RetryPolicy
 from mirelay.protocol.api import (
-    CLOCK_HEADER,
     INDEX_HEADER,
     MIN_INDEX_HEADER,
     PRIORITY_HEADER,
-    REFUND_HEADER,
     REPLACEMENTS_HEADER,
 )
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, Checkpoint
-from mirelay.protocol.commands import RefundFee
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
-from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import Hash, Positive, T
 
 # Upload progress is not observable, so a request body extends the timeout at this rate.
 _MIN_UPLOAD_BYTES_PER_S = 64 * 1024
-_MAX_REFUND_COUNT = 16
 _ERROR_DECODER = msgspec.json.Decoder(ErrorBody)
 
 
@@ -70,7 +65,6 @@ class Transport:
         self._on_replacement_count = on_replacement_count
         self.connections = connections
         self.policy = policy
-        self.signed_refunds: dict[int, SignedMessage] = {}  # By `seen_time_ms`, oldest first.
         # Of each exchange in flight: when it started, or last received data.
         self._activity_times: dict[asyncio.Timeout, float] = {}
 
@@ -164,11 +158,8 @@ class Transport:
         on_progress: Callable[[int], None],
     ) -> Response:
         headers = {**call.headers, MIN_INDEX_HEADER: str(attempt.min_index)}
-        is_poll = call.path == "/v1/presence"  # A cut-off replica refunds only with the token.
-        if (token := self.policy.priority_token) and (is_poll or not call.needs_leader):
+        if (token := self.policy.priority_token) and not call.needs_leader:
             headers[PRIORITY_HEADER] = token
-        if is_poll and (clock_token := self.policy.clock_token):
-            headers[CLOCK_HEADER] = clock_token
         data = call.data
         if attempt.request is not None:
             data = msgspec.json.encode(attempt.request)
@@ -214,21 +205,11 @@ class Transport:
         certificate = cast(CertifiedResponse, response).peer_certificate
         return Response(attempt.replica_id, response.headers, bytes(body), certificate)
 
-    def _store_refund(self, text: str) -> None:
-        """A cut-off replica has signed it (journal/bug-F273-late-minority-partition.md)."""
-        message = msgspec.json.decode(text, type=SignedMessage)
-        seen_time_ms = msgspec.json.decode(message.payload, type=RefundFee).seen_time_ms
-        self.signed_refunds.setdefault(seen_time_ms, message)
-        if len(self.signed_refunds) > _MAX_REFUND_COUNT:
-            del self.signed_refunds[next(iter(self.signed_refunds))]
-
     def _decode_response(
         self, call: Call[T], attempt: Attempt, response: Response
     ) -> T | ErrorBody:
         if attempt.status not in (200, 206):
             attempt.error = _ERROR_DECODER.decode(response.body)
-            if REFUND_HEADER in response.headers:
-                self._store_refund(response.headers[REFUND_HEADER])
             self._check_index(call, attempt)
             return attempt.error
         result = call.decode(response)

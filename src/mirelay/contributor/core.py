@@ -2,7 +2,7 @@
 
 A host reports the outcome of each effect, calls `plan_effects`, and makes exactly the returned
 effects run. `now_ms` is any monotonic clock. Only the ledger decides which turn the account holds,
-and `turn_id` fences every request, so no restart or second process can cause a second charge.
+and `turn_id` fences every request, so no restart or second process can lock a second deposit.
 """
 
 import logging
@@ -13,7 +13,7 @@ from mirelay.contributor import effects
 from mirelay.contributor.effects import Effect
 from mirelay.contributor.running_effects import RunningEffects
 from mirelay.contributor.turn_machine import Phase, StopMode, TurnMachine
-from mirelay.protocol.api import Presence, PresenceReply, QueueState
+from mirelay.protocol.api import Presence, PresenceReply, QueueState, SlotState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import CLIENT_VERSION
 from mirelay.protocol.records import Outcome, Turn, TurnState
@@ -28,15 +28,15 @@ class _Announcement(NamedTuple):
     """The facts whose change the leader must learn at once, and not at the next heartbeat."""
 
     ready_hash: str | None
-    has_result: bool
+    is_trained: bool
     is_available: bool
     is_stopping: bool
-    is_time_stale: bool  # The holder needs the ledger time of an immediate reply.
 
 
 class ContributorCore:
     def __init__(self) -> None:
         self.remaining_turn_count: int | None = None  # It stops after this many verdicts.
+        self.max_deposit: int | None = None
         self.reply: PresenceReply | None = None
         self.turn_machine: TurnMachine | None = None
         self.is_available = True
@@ -59,7 +59,7 @@ class ContributorCore:
         self._is_assignment_possible = False  # A practice turn could then overlap a real one.
         self._unreported_ids: list[int] = []  # Of turns that have their verdict.
         self._known_turn_ids: set[int] | None = None  # None if any may be another process's.
-        self._window_ends_ms: dict[int, int] = {}  # Of accepted turns, by turn id.
+        self._release_times_ms: dict[int, int] = {}  # Of open turns, by turn id.
         self._idle_reply: PresenceReply | None = None  # It has caused a `RequestTicket`.
 
     @property
@@ -107,17 +107,19 @@ class ContributorCore:
         return Presence(
             device_id,
             sequence,
-            weights_hash=self._get_ready_hash(),
+            weights_hash=self._get_ready_hash()
+            if machine is None
+            else machine.result_parent_hash or self._held_hash,
             turn_id=None if turn is None else turn.turn_id,
             progress=float(turn is not None) if machine is None else machine.progress,
             seen_revision=self._seen_revision,
             client_version=CLIENT_VERSION,
             is_available=self.accepts_calls or turn is not None,
-            seen_time_ms=0 if self.reply is None else self.reply.time_ms,
+            max_deposit=self.max_deposit,
         )
 
     def request_stop(self, mode: StopMode) -> None:
-        """Decline further turns, and end the current one, which costs less than its expiry."""
+        """Decline further turns, and end the current one."""
         self.stop_mode = mode
         if mode is StopMode.IMMEDIATE:
             self._running.cancel_effects(Effect)
@@ -154,6 +156,9 @@ class ContributorCore:
                 self._is_prepared = True
             case effects.ObtainVersion():
                 self._held_version, self._held_hash = effect.version, result
+                machine = self.turn_machine
+                if machine and machine.progress == 1 and machine.slot is SlotState.NONE:
+                    self._restart_poll(now_ms)  # Only a member with recent weights gets a slot.
             case effects.ReportVerdict():
                 self._record_verdict(result)
             case effects.ReportSettlement():
@@ -166,7 +171,7 @@ class ContributorCore:
         if not self._running.finish_effect(effect):
             return
         if isinstance(effect, effects.TurnEffect) and self.turn_machine is not None:
-            self.turn_machine.handle_refusal(error)
+            self.turn_machine.handle_refusal(now_ms, error)
         elif error.code in (ErrorCode.ACCOUNT_IN_USE, ErrorCode.STALE_SEQUENCE):
             self._handle_second_device(now_ms, error)
         else:
@@ -185,9 +190,10 @@ class ContributorCore:
                 # An effect whose error has caused the stop would fail before the withdrawal.
                 if self.stop_mode is not StopMode.IMMEDIATE or machine.needs_only_a_request:
                     time_ms = self.estimate_time_ms(now_ms)
-                    machine.plan_effects(now_ms, time_ms, reply, usable_version)
-            if self.stop_mode is None:
+                    machine.plan_effects(now_ms, time_ms, usable_version)
+            if self.stop_mode is None or (machine and self.stop_mode is StopMode.ORDERLY):
                 self._plan_download(reply)
+            if self.stop_mode is None:
                 self._plan_bookkeeping(reply)
         self._plan_poll(now_ms)  # Last, so that an upload or a download gets the idle connection.
         return self._running.list_effects()
@@ -196,14 +202,9 @@ class ContributorCore:
         previous, turn = self.turn, reply.turn
         if self._is_called and reply.state is QueueState.WAITING:
             self._is_prepared = False  # The next call measures the link again.
-            if self._announcement.ready_hash is not None:
-                _logger.warning(
-                    "The call has ended without a turn, at no cost. If this repeats, run "
-                    "`mirelay check`: the machine or its link may be too slow."
-                )
         if self.reply and self.reply.terms_revision != reply.terms_revision and turn is None:
             self._running.cancel_effects(effects.PrepareTraining)
-            self._is_prepared = False  # The device may not meet the new deadline.
+            self._is_prepared = False  # The device may not meet the new terms.
         self.reply, self._reply_ms, self._seen_revision = reply, now_ms, reply.revision
         self._stale_count, self._is_account_in_use = 0, False
         self._is_stop_announced = self._announcement.is_stopping
@@ -222,7 +223,7 @@ class ContributorCore:
             self.turn_machine = None
         if turn is not None and is_training:
             self.turn_machine = self.turn_machine or TurnMachine(turn, self._running)
-            self.turn_machine.record_reply(turn)
+            self.turn_machine.record_reply(now_ms, reply)
 
     def _handle_second_device(self, now_ms: float, error: RequestError) -> None:
         self._poll_ms = now_ms + _REFUSAL_RETRY_MS
@@ -243,8 +244,8 @@ class ContributorCore:
 
     def _record_verdict(self, turn: Turn) -> None:
         self._unreported_ids.remove(turn.turn_id)
-        if turn.settlement is None:  # Accepted, or refused and not yet confirmed.
-            self._window_ends_ms[turn.turn_id] = turn.window_end_ms or 0
+        if turn.settlement is None:  # Accepted or deferred.
+            self._release_times_ms[turn.turn_id] = turn.release_ms or 0
         if self.remaining_turn_count is not None:
             self.remaining_turn_count -= 1
             if self.remaining_turn_count == 0:
@@ -252,9 +253,9 @@ class ContributorCore:
 
     def _record_settlement(self, now_ms: float, turn: Turn) -> None:
         if turn.settlement is None:  # Read it again after the next reply.
-            self._window_ends_ms[turn.turn_id] = int(self.estimate_time_ms(now_ms)) + 1
+            self._release_times_ms[turn.turn_id] = int(self.estimate_time_ms(now_ms)) + 1
             return
-        del self._window_ends_ms[turn.turn_id]
+        del self._release_times_ms[turn.turn_id]
         if turn.settlement.outcome is not Outcome.PAID and self.turn is None:
             self._invalidate_usage()
 
@@ -284,8 +285,8 @@ class ContributorCore:
             or (machine is not None and machine.phase is Phase.TRAINING)
         ):
             start_effect(effects.PrepareTraining())
-        for turn_id, window_end_ms in self._window_ends_ms.items():
-            if reply.time_ms >= window_end_ms:
+        for turn_id, release_ms in self._release_times_ms.items():
+            if reply.time_ms >= release_ms:
                 start_effect(effects.ReportSettlement(turn_id))
 
     def _plan_poll(self, now_ms: float) -> None:
@@ -311,8 +312,7 @@ class ContributorCore:
     def _get_announcement(self) -> _Announcement:
         return _Announcement(
             ready_hash=self._get_ready_hash(),
-            has_result=self.turn_machine is not None and self.turn_machine.progress == 1,
+            is_trained=self.turn_machine is not None and self.turn_machine.progress == 1,
             is_available=self.is_available,
             is_stopping=self.stop_mode is not None,
-            is_time_stale=self.turn_machine is not None and self.turn_machine.is_time_stale,
         )

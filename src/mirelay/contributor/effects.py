@@ -54,7 +54,7 @@ class ReportSettlement(Effect):
 class TurnEffect(Effect):
     """It is cancelled when the turn leaves the state `training`."""
 
-    turn: Turn
+    turn: Turn  # Its parent is the head.
 
 
 class LoadResult(TurnEffect):
@@ -74,7 +74,7 @@ class RebaseSession(TurnEffect):
 
 
 class EncodeResult(TurnEffect):
-    """End the session. Result: the `EncodedTurn`, or a `SelfCheckError`."""
+    """The session continues. Result: the `EncodedTurn`, or a `SelfCheckError`."""
 
     byte_share: float  # Of the network's bits per parameter.
 

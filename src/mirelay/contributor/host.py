@@ -11,8 +11,6 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from msgspec.structs import replace
-
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
@@ -22,12 +20,7 @@ from mirelay.contributor.check.link_probe import measure_uplink
 from mirelay.contributor.check.resources import require_resources, require_segment_space
 from mirelay.contributor.core import ContributorCore
 from mirelay.contributor.effect_runner import EffectRunner
-from mirelay.contributor.pacing import (
-    TurnBudget,
-    bound_unmeasured_uplink,
-    can_meet_deadline,
-    estimate_latency_ms,
-)
+from mirelay.contributor.pacing import TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, load_encoded_turn, save_encoded_turn
 from mirelay.contributor.tickets import agree_to_deposit, can_cover_deposit, join_queue
@@ -37,7 +30,6 @@ from mirelay.contributor.worker import Worker
 from mirelay.protocol.api import Presence, PresenceReply, QueueState
 from mirelay.protocol.commands import SubmitTurn, WithdrawalCause, WithdrawTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Parameters
 from mirelay.protocol.records import Turn
 from mirelay.weights.model_weights import Weights
 
@@ -51,10 +43,9 @@ _REFUND_CHECK_INTERVAL_S = 2.0
 # The leader holds a poll for up to one interval, and a lease lasts four from the previous poll.
 _RECONNECT_MARGIN_SHARE = 0.25  # Of that interval.
 _MIN_RECONNECT_MARGIN_MS = 250  # Otherwise one handshake delays a poll enough to cause the next.
-# A reply that a slow link delays looks like a held poll, and can contain the promotion.
-_MAX_HOLD_SHARE = 0.25  # Of the slack.
+# A reply that a slow link delays looks like a held poll, and can announce a slot.
+_MAX_HOLD_SHARE = 0.25  # Of the slot.
 _MIN_HOLD_S = 1.0
-_MAX_ONLINE_MS = 120_000  # The leader's limit on a silent device's presence, whatever `lease_ms`.
 _STOP_SIGNAL_DELAY_S = 0.5  # A signal to the process group can end a task's child process first.
 
 _logger = logging.getLogger(__name__)
@@ -62,18 +53,6 @@ _logger = logging.getLogger(__name__)
 
 class NoPendingTurnError(Exception):
     """With `expects_pending_turn`, the first poll found no turn that this device could resume."""
-
-
-def _announce_takeover_delay(parameters: Parameters) -> float:
-    """Return the seconds for which the last accepted poll of a called device can start a turn."""
-    delay_ms = parameters.heartbeat_interval_ms + min(parameters.lease_ms, _MAX_ONLINE_MS)
-    _logger.warning(
-        "Agreeing to the deposit of %d credits in %.0f s, once no device with a lower "
-        "--max-deposit can be online. The ticket keeps its position.",
-        parameters.deposit,
-        delay_ms / 1000,
-    )
-    return delay_ms / 1000
 
 
 class Contributor(Worker):
@@ -96,14 +75,13 @@ class Contributor(Worker):
         self.key = device.directory.load_key()
         self.core = ContributorCore()
         self.upload_progress: tuple[int, int] | None = None  # Stored and total bytes.
-        self.is_too_slow = False  # For the deadline, by its latest measurements.
-        self.is_reload_too_slow = False
+        self.is_too_slow = False  # For `turn_timeout_ms`, by its latest measurements.
         self.expects_pending_turn = False
-        self._slack_ms = 0
         self._runner = EffectRunner(self.core, self._execute_effect)
         self._on_receipt = on_receipt
         self._max_deposit = 0
         self._is_first_update = True
+        self._trained_version: int | None = None  # The base of the last successful step.
         self._has_failed_step = False
         self._max_hold_s = math.inf
 
@@ -120,7 +98,7 @@ class Contributor(Worker):
         self._max_deposit = await agree_to_deposit(
             self.client, self.key, max_deposit, can_raise_limit=False
         )
-        self.core.remaining_turn_count = turn_count
+        self.core.remaining_turn_count, self.core.max_deposit = turn_count, self._max_deposit
         await self._fetch_unseen_turn_ids()
         try:
             turns = self._runner.run_until(lambda: self.core.remaining_turn_count == 0)
@@ -138,7 +116,7 @@ class Contributor(Worker):
         if core.has_undelivered_result:
             _logger.warning(
                 "Stopping once the result of the turn is delivered. "
-                "Press Ctrl-C again to stop now, which can cost a fee."
+                "Press Ctrl-C again to stop now, which discards it at no cost."
             )
         while core.has_undelivered_result and core.reply is not None:
             if self.estimate_time_ms() - core.reply.time_ms > _STOP_REPLY_TIMEOUT_MS:
@@ -155,33 +133,16 @@ class Contributor(Worker):
         self._runner.request_planning()
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
-        """No deposit is locked until the new data proves sufficient, and a reload fits a turn."""
+        """No deposit is locked until the new data proves sufficient."""
         super().set_dataset_outdated(is_outdated)
-        was_too_slow, budget = self.is_reload_too_slow, self._estimate_budget()
-        self.is_reload_too_slow = self.expected_reload_ms > 0 and not can_meet_deadline(
-            budget, self._slack_ms
-        )
-        if self.is_reload_too_slow and not was_too_slow:
-            _logger.warning(
-                "Files in DATA keep changing, and a turn has no time for the %.1f s of two "
-                "reloads. It takes no turn, at no cost, until they stop. Move such files out of "
-                "DATA.",
-                self.expected_reload_ms / 1000,
-            )
-        self.core.is_loading_data = is_outdated or self.is_reload_too_slow
+        self.core.is_loading_data = is_outdated
         self._runner.request_planning()
 
     def estimate_time_ms(self) -> float:
         return self.core.estimate_time_ms(1000 * time.monotonic())
 
     def create_presence(self) -> Presence:
-        presence = self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
-        if presence.weights_hash is None:
-            return presence
-        return replace(presence, latency_ms=self._estimate_latency_ms())
-
-    async def exceeds_max_latency(self) -> bool:
-        return self._estimate_latency_ms() > (await self.client.get_parameters()).max_latency_ms
+        return self.core.create_presence(self.device.device_id, self.device.allocate_sequence())
 
     async def send_poll(self) -> PresenceReply:
         if self.core.turn is None and self.core.needs_heartbeats:  # This poll can lock a deposit.
@@ -206,17 +167,20 @@ class Contributor(Worker):
         terms, head = await fetch_terms(self.client, turn), self.follower.head
         _logger.info("Turn %d starts on weights %s.", turn.turn_id, head.weights_hash)
         budget = await self.run_computation(lambda: self.trainer.start_session(head, terms))
-        return bound_unmeasured_uplink(self._add_measurements(budget))
+        return self._add_measurements(budget)
 
     async def run_step(self) -> None:
         """A stop signal can also end a task's child processes. The earlier steps then suffice."""
-        if self._has_failed_step:  # The core plans steps until the leader knows of the stop.
+        is_optional = self._trained_version == (version := self.trainer.base.version)
+        if self._has_failed_step and is_optional:  # Steps continue until the stop is announced.
             await asyncio.sleep(_STOP_CHECK_INTERVAL_S)
             return
         try:
             await self.run_computation(self.trainer.run_step)
+            self._trained_version = version
         except Exception as error:
-            if not self.core.has_undelivered_result:
+            machine = self.core.turn_machine
+            if not (is_optional and machine and machine.pacer and machine.pacer.has_enough_steps):
                 raise
             if self.core.stop_mode is None:
                 await asyncio.sleep(_STOP_SIGNAL_DELAY_S)
@@ -226,14 +190,14 @@ class Contributor(Worker):
             self._has_failed_step = True
 
     async def rebase_session(self) -> None:
-        head = self.follower.head
+        head, self.upload_progress = self.follower.head, None
         await self.run_computation(lambda: self.trainer.rebase_session(head))
 
-    async def finish_session(self) -> Weights:
-        return await self.run_computation(self.trainer.finish_session)
+    async def get_trained_weights(self) -> Weights:
+        return await self.run_computation(self.trainer.get_trained_weights)
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        trained = await self.finish_session()
+        trained = await self.get_trained_weights()
         return await self.run_computation(
             lambda: self.trainer.encode_result(turn.turn_id, trained, byte_share)
         )
@@ -241,17 +205,28 @@ class Contributor(Worker):
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         return await self.run_computation(lambda: self.trainer.check_result(result))
 
-    async def upload_result(self, result: EncodedTurn) -> None:
+    async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
         def record_progress(stored_bytes: int) -> None:
             self.upload_progress = stored_bytes, len(segment)
 
         for segment in result.segments:
             await upload_segment(
-                self.client, self.key, result.turn_id, segment, on_progress=record_progress
+                self.client,
+                self.key,
+                turn.turn_id,
+                turn.parent_version,
+                segment,
+                on_progress=record_progress,
             )
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
-        request = SubmitTurn(turn.turn_id, result.references, result.weights_hash)
+        request = SubmitTurn(
+            turn.turn_id,
+            turn.parent_version,
+            turn.parent_hash,
+            result.references,
+            result.weights_hash,
+        )
         await self.client.submit_request(self.key, request)
 
     async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
@@ -273,7 +248,7 @@ class Contributor(Worker):
             effects.RebaseSession: self.rebase_session,
             effects.EncodeResult: lambda: self.encode_result(effect.turn, effect.byte_share),
             effects.CheckResult: lambda: self._check_and_save(effect.turn, effect.result),
-            effects.UploadResult: lambda: self.upload_result(effect.result),
+            effects.UploadResult: lambda: self.upload_result(effect.turn, effect.result),
             effects.SubmitResult: lambda: self.submit_result(effect.turn, effect.result),
             effects.Withdraw: lambda: self._explain_and_withdraw(effect),
         }
@@ -282,7 +257,6 @@ class Contributor(Worker):
     async def _poll_until_refunded(self) -> PresenceReply:
         """A raised deposit can need the credits that an earlier turn still locks."""
         must_find_turn = self.expects_pending_turn and self.core.reply is None
-        takeover_time = math.inf  # When a device with a lower limit can no longer be online.
         while True:
             try:
                 reply = await self.send_poll()
@@ -297,13 +271,9 @@ class Contributor(Worker):
                     parameters = await self.client.get_parameters()
                     if parameters.deposit > self._max_deposit:
                         raise
-                    if takeover_time == math.inf:
-                        takeover_time = time.monotonic() + _announce_takeover_delay(parameters)
-                    if time.monotonic() >= takeover_time:
-                        await agree_to_deposit(self.client, self.key, self._max_deposit)
-                        takeover_time = math.inf
-                        continue
-                elif not (is_uncovered and await can_cover_deposit(self.client, self.key)):
+                    await agree_to_deposit(self.client, self.key, self._max_deposit)
+                    continue
+                if not (is_uncovered and await can_cover_deposit(self.client, self.key)):
                     raise
             await asyncio.sleep(_REFUND_CHECK_INTERVAL_S)
 
@@ -348,18 +318,15 @@ class Contributor(Worker):
             await self._fetch_unseen_turn_ids()
         # The ticket of a void, or of another machine, has the limit that the ledger last recorded.
         await agree_to_deposit(self.client, self.key, self._max_deposit)
-        if self.core.turn is None:  # Ending an assigned turn costs a fee, and it may still succeed.
+        if self.core.turn is None:  # An assigned turn may still succeed.
             await require_resources(self.client, self.device.directory)
-        # The machine may only have been busy during the last measurement.
-        is_budget_suspect = self.has_trainer and await self.exceeds_max_latency()
         await self.load_trainer()
         has_new_terms = self.has_trainer and await fetch_terms(self.client) != self.practice_terms
-        # An assigned turn can no longer be declined at no cost.
-        if self.core.turn is None and (is_budget_suspect or has_new_terms):
+        if self.core.turn is None and has_new_terms:
             await self.measure_practice_budget()
         if self.core.turn is None or not self.client.link.uplink.is_measured:
             await self._measure_uplink(self.client.leader_id or 0)
-        await self._wait_until_deadline_fits()
+        await self._wait_until_turn_fits()
 
     async def _measure_uplink(self, replica_id: int) -> None:
         """A probe that fails, stalls or is refused is repeated on the next replica.
@@ -381,39 +348,28 @@ class Contributor(Worker):
         if snapshot is not None:
             client.link.uplink.restore_samples(snapshot)
 
-    async def _wait_until_deadline_fits(self) -> None:
+    async def _wait_until_turn_fits(self) -> None:
         """The first repetition is immediate, because the first measurement includes imports."""
         for attempt_index in itertools.count():
             parameters = await self.client.get_parameters()
-            self._slack_ms = parameters.slack_ms
-            self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slack_ms / 1000, _MIN_HOLD_S)
-            budget = self._add_measurements(self.practice_budget)
-            if self.core.turn is not None or can_meet_deadline(budget, parameters.slack_ms):
+            self._max_hold_s = max(_MAX_HOLD_SHARE * parameters.slot_ms / 1000, _MIN_HOLD_S)
+            budget = self.practice_budget
+            if self.core.turn is not None or budget.startup_ms <= parameters.turn_timeout_ms:
                 self.is_too_slow = False
                 return
             if attempt_index == 1:
                 _logger.warning(
-                    "This machine, the disk of DATA or the uplink is too slow for the deadline of "
-                    "a turn. Of %.1f s, it needs %.1f s to scan DATA, run the %d steps that the "
-                    "task requires and encode them, and %.1f s for the smallest upload. It takes "
-                    "no turn, at no cost, until a later measurement fits. Run `mirelay check`.",
-                    (budget.interval_ms + parameters.slack_ms) / 1000,
-                    (budget.startup_ms + budget.encode_ms) / 1000,
+                    "This machine or the disk of DATA is too slow for a turn. Of %.1f s, it needs "
+                    "%.1f s to scan DATA and run the %d steps that the task requires. It keeps its "
+                    "ticket until a later measurement fits. Run `mirelay check`.",
+                    parameters.turn_timeout_ms / 1000,
+                    budget.startup_ms / 1000,
                     budget.required_step_count,
-                    budget.min_upload_ms / 1000,
                 )
             if attempt_index:
                 self.is_too_slow = True
                 await asyncio.sleep(parameters.turn_duration_ms / 1000)
             await self.measure_practice_budget()
-            await self._measure_uplink(attempt_index % self.client.replica_count)
-
-    def _estimate_latency_ms(self) -> int:
-        return estimate_latency_ms(self._estimate_budget())
-
-    def _estimate_budget(self) -> TurnBudget:
-        budget = self._add_measurements(self.practice_budget)
-        return dataclasses.replace(budget, startup_ms=budget.startup_ms + self.expected_reload_ms)
 
     def _add_measurements(self, budget: TurnBudget) -> TurnBudget:
         link = self.client.link
@@ -421,7 +377,6 @@ class Contributor(Worker):
             budget,
             step_ms=self.practice_budget.step_ms,
             encode_ms=self.practice_budget.encode_ms,
-            downlink_bytes_per_s=link.downlink.bytes_per_s,
             uplink_bytes_per_s=link.uplink.bytes_per_s,
         )
 
@@ -461,7 +416,7 @@ class Contributor(Worker):
         self.upload_progress = None
         # The ledger gives a voided turn its next ticket, so `_request_ticket` does not find it.
         for reported_id in (*await self._fetch_unseen_turn_ids(turn_id), turn_id):
-            self._on_receipt(turn := await self.client.get_turn_after_refund(reported_id))
+            self._on_receipt(turn := await self.client.get_turn(reported_id))
         return turn
 
     async def _report_settlement(self, turn_id: int) -> Turn:

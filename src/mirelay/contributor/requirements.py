@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.synchronizer import MAX_DISK_SNAPSHOT_COUNT, MIN_DISK_SNAPSHOT_COUNT
 from mirelay.client.transfers import fetch_manifest
-from mirelay.contributor.pacing import LATE_TRAINING_SHARE, count_min_turn_bytes
+from mirelay.contributor.pacing import MAX_UPLOAD_SHARE, count_min_turn_bytes
 from mirelay.contributor.spilling import count_spilled_bytes
 from mirelay.protocol.network import Genesis, Parameters
 from mirelay.weights.manifest import Manifest
@@ -65,8 +65,8 @@ class LinkRequirements:
         self.turn_bytes = get_turn_byte_budget(manifest, parameters.bits_per_parameter)
         # Below this rate, the chain grows faster than the contributor downloads it.
         self.min_download_bytes_per_s = 1000 * self.turn_bytes / parameters.interval_ms
-        # The smallest turn must fit the slack that is reserved after training.
-        reserved_ms = (1 - LATE_TRAINING_SHARE) * parameters.slack_ms
+        # The smallest turn must fit its slot.
+        reserved_ms = MAX_UPLOAD_SHARE * parameters.slot_ms
         min_turn_bytes = count_min_turn_bytes(self.turn_bytes, get_minimum_segment_size(manifest))
         self.min_upload_bytes_per_s = 1000 * min_turn_bytes / reserved_ms
 

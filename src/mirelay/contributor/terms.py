@@ -2,6 +2,7 @@
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.protocol.network import CLIENT_VERSION
+from mirelay.protocol.records import TurnState
 
 
 class TermsError(ValueError):
@@ -45,7 +46,8 @@ async def require_current_client(client: NetworkClient) -> None:
 
 async def has_pending_turn(client: NetworkClient, account_id: str) -> bool:
     open_turns = (await client.get_lenient_status()).open_turns
-    return any(turn.account_id == account_id and turn.version is None for turn in open_turns)
+    states = {state for state in TurnState if state.is_pending}
+    return any(turn.account_id == account_id and turn.state in states for turn in open_turns)
 
 
 async def require_turn_terms(

@@ -95,6 +95,7 @@ class Trainer:
         self._task = task
         self._data_path = data_path
         self._bits_per_parameter = 0.0
+        self._byte_share = 1.0  # Of the newest result.
         self.data_stamps = frozenset()
         self.load_dataset(self.read_data_stamps(), ignores_new_files)
 
@@ -189,7 +190,7 @@ class Trainer:
             raise InsufficientDataError(
                 f"{self._data_path} has {len(self.indices)} unused examples of "
                 f"{len(self._order.indices)}, and a turn needs {min_count}. A turn on "
-                "used examples risks the deposit, so continue with new data."
+                "used examples earns nothing, so continue with new data."
             )
 
     def _postpone_examples(self, *id_arrays: ExampleIds) -> int:
@@ -219,7 +220,7 @@ class Trainer:
         start_time = time.monotonic()
         self.run_step()
         step_end_time = time.monotonic()
-        self.encode_result(0, self.finish_session(), byte_share=1.0)
+        self.encode_result(0, self.get_trained_weights(), byte_share=1.0)
         scan_s = _STARTUP_SCAN_COUNT * (session_start_time - scan_start_time)
         steps_s = (
             REQUIRED_STEP_MARGIN * (budget.required_step_count - 1) * (step_end_time - start_time)
@@ -255,9 +256,9 @@ class Trainer:
             seed=int(self._random_generator.integers(1 << 62)),
         )
         return TurnBudget(
-            pipeline_depth=terms.parameters.pipeline_depth,
-            interval_ms=terms.parameters.interval_ms,
-            min_slack_ms=min(terms.parameters.lease_ms, terms.parameters.slack_ms),
+            duration_ms=terms.parameters.turn_duration_ms,
+            timeout_ms=terms.parameters.turn_timeout_ms,
+            slot_ms=terms.parameters.slot_ms,
             max_step_count=step_count,
             required_step_count=required_step_count,
             byte_count=get_turn_byte_budget(self.runner.manifest, self._bits_per_parameter),
@@ -270,21 +271,22 @@ class Trainer:
     def rebase_session(self, head: HeldVersion) -> None:
         """Skipping versions gives the same weights as rebasing on each, with no step between."""
         old, self.base = self.base, head
+        vars(self).pop("_child", None)
         trim_heap(head.weights)
         alpha = self.recipe.rebase_alpha ** (head.version - old.version)
         self.session.rebase(old.weights, head.weights, alpha)
 
-    def finish_session(self) -> Weights:
-        with self.session:
-            return self.session.get_live_weights()
+    def get_trained_weights(self) -> Weights:
+        """The result is valid until the next step or rebase."""
+        return self.session.get_live_weights()
 
     def encode_result(self, turn_id: int, trained: Weights, byte_share: float) -> EncodedTurn:
-        self._bits_per_parameter *= byte_share
+        self._byte_share = byte_share
         result, self._child = create_encoded_turn(
             turn_id,
             self.base,
             trained,
-            self._bits_per_parameter,
+            byte_share * self._bits_per_parameter,
             self._order.pack_ids(self.indices[: self.session.used_example_count]),
         )
         return result
@@ -298,7 +300,7 @@ class Trainer:
             _logger.warning(
                 "The result is scaled by %.2f to pass the check %s.", shrunk[1], finding.reason_code
             )
-            result = self.encode_result(result.turn_id, shrunk[0], byte_share=1.0)
+            result = self.encode_result(result.turn_id, shrunk[0], self._byte_share)
             finding = run_self_check(calibration, parent, self._child)
         if finding is not None:
             raise SelfCheckError(

@@ -3,27 +3,35 @@
 from enum import Enum, auto
 from typing import Any
 
+from msgspec.structs import replace
+
 from mirelay.contributor import effects
-from mirelay.contributor.pacing import LATE_TRAINING_SHARE, Pacer
+from mirelay.contributor.pacing import Pacer
 from mirelay.contributor.running_effects import RunningEffects
 from mirelay.contributor.submission import EncodedTurn, SelfCheckError
-from mirelay.protocol.api import PresenceReply
+from mirelay.protocol.api import PresenceReply, SlotState
 from mirelay.protocol.commands import WithdrawalCause
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.records import Turn, TurnRole
+from mirelay.protocol.records import Turn
 
 # The turn is no longer in training, so there is nothing left to submit or to withdraw.
-_TURN_ENDED_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT, ErrorCode.DEADLINE_PASSED)
+_TURN_ENDED_CODES = (ErrorCode.TURN_CLOSED, ErrorCode.STATE_CONFLICT)
 # The leader has changed, or its partial copy of a segment was damaged.
 _UPLOAD_LOST_CODES = (ErrorCode.SEGMENT_MISSING, ErrorCode.HASH_MISMATCH)
-_UPLOAD_RETRY_MS = 100
-_MAX_UNFINISHED_PROGRESS = 0.99  # 1 tells the leader to admit the next member.
-_MAX_TIME_ERROR_SHARE = 1 / 8  # Of the slack. A smaller error of the estimate causes no poll.
-_VERSION_READERS = (effects.StartSession, effects.RebaseSession)
+# Another member was first. The next reply says whether the result is still usable.
+_OVERTAKEN_CODES = (ErrorCode.STALE_PARENT, ErrorCode.SLOT_UNAVAILABLE)
+_RETRY_DELAY_MS = 100
+_MAX_UNFINISHED_PROGRESS = 0.99  # 1 asks the leader for a slot.
+_VERSION_READERS = (
+    effects.StartSession,
+    effects.RebaseSession,
+    effects.EncodeResult,
+    effects.CheckResult,
+)
 
 
 class StopMode(Enum):
-    ORDERLY = auto()  # Deliver a result that needs no further step.
+    ORDERLY = auto()  # Deliver the result, if the turn has trained enough for one.
     IMMEDIATE = auto()  # Submit only a result that needs no further computation or upload.
 
 
@@ -37,37 +45,42 @@ class Phase(Enum):
 
 
 class TurnMachine:
-    """The ledger changes the turn's role, and this class only reacts."""
+    """Trains, and delivers a result in each slot. A new head returns it to training."""
 
     def __init__(self, turn: Turn, running: RunningEffects) -> None:
-        self.turn = turn  # As in the newest reply.
+        self.turn = turn  # Its parent is the head of the newest reply.
         self.phase = Phase.LOADING
         self.pacer: Pacer | None = None  # Set once the session has started.
-        self.is_time_stale = False  # Until the next reply, the estimate must not end the training.
+        self.slot = SlotState.NONE
         self._running = running
         self._is_stopping = False
+        self._is_trained = False
         self._base_version: int | None = None  # On which the session started or was last rebased.
         self._trained_version: int | None = None  # The base of the last step.
-        self._step_start_ms = 0.0
-        self._time_share = 0.0  # From the assignment to the submission.
+        self._step_start_ms = self._slot_start_ms = 0.0
+        self._time_share = 0.0  # Of the turn's duration.
         self._result: EncodedTurn | None = None
         self._checked_result: EncodedTurn | None = None
         self._uploaded_result: EncodedTurn | None = None
-        self._upload_delay_ms = 0
+        self._retry_ms = 0.0  # The earliest time of the next upload or submission.
         self._withdrawal: effects.Withdraw | None = None
 
     @property
     def progress(self) -> float:
-        if self._result is not None:
+        if self._is_trained or self._result is not None:
             return 1.0
         share = self.pacer.step_count / self.pacer.budget.max_step_count if self.pacer else 0.0
         return min(max(share, self._time_share), _MAX_UNFINISHED_PROGRESS)
 
     @property
+    def result_parent_hash(self) -> str | None:
+        return None if self._result is None else self._result.parent_hash
+
+    @property
     def can_deliver(self) -> bool:
-        """Whether a submission is outstanding, and needs no further step."""
+        """Whether a submission is outstanding, and needs at most a step on its parent."""
         if self.phase is Phase.TRAINING and self.pacer is not None:
-            return self._has_trained_on_head and self.pacer.has_enough_steps
+            return self._is_trained or self.pacer.has_enough_steps
         return self.phase in (Phase.LOADING, Phase.ENCODING, Phase.DELIVERING)
 
     @property
@@ -76,17 +89,25 @@ class TurnMachine:
 
     @property
     def _can_submit(self) -> bool:
-        return self.phase is Phase.DELIVERING and (
-            self._result is self._checked_result is self._uploaded_result
+        return (
+            self.phase is Phase.DELIVERING
+            and self.slot is SlotState.SUBMIT
+            and self._result is self._checked_result is self._uploaded_result
         )
 
-    @property
-    def _has_trained_on_head(self) -> bool:
-        turn = self.turn
-        return turn.role is TurnRole.HOLDER and self._trained_version == turn.parent_version
-
-    def record_reply(self, turn: Turn) -> None:
-        self.turn, self.is_time_stale = turn, False
+    def record_reply(self, now_ms: float, reply: PresenceReply) -> None:
+        turn = replace(self.turn, parent_version=reply.head_version, parent_hash=reply.head_hash)
+        has_new_head = turn != self.turn
+        if has_new_head or self.slot is SlotState.NONE:
+            self._slot_start_ms = now_ms
+        self.turn, self.slot = turn, reply.slot
+        if has_new_head:
+            self._running.cancel_effects(
+                effects.LoadResult, effects.UploadResult, effects.SubmitResult
+            )
+            self._result = self._checked_result = self._uploaded_result = None
+            if self.phase in (Phase.ENCODING, Phase.DELIVERING):
+                self.phase = Phase.TRAINING
 
     def can_replace_version(self, held_version: int | None) -> bool:
         """Only two versions exist at a time: the held one, and the base of the session."""
@@ -99,7 +120,7 @@ class TurnMachine:
     def request_stop(self, mode: StopMode) -> None:
         self._is_stopping = True
         if not (self.can_deliver if mode is StopMode.ORDERLY else self._can_submit):
-            self._withdraw_turn(WithdrawalCause.STOPPED, "`mirelay status` shows any fee.")
+            self._withdraw_turn(WithdrawalCause.STOPPED, "That costs nothing.")
 
     def handle_result(self, now_ms: float, effect: effects.TurnEffect, result: Any) -> None:
         match effect:
@@ -113,9 +134,9 @@ class TurnMachine:
             case effects.RunStep() if self.pacer:
                 self.pacer.record_step(now_ms - self._step_start_ms)
                 self._trained_version = self._base_version
-            case effects.EncodeResult():
+            case effects.EncodeResult() if self.phase is Phase.ENCODING:
                 self._result, self.phase = result, Phase.DELIVERING
-            case effects.CheckResult():
+            case effects.CheckResult() if self.phase is Phase.DELIVERING:
                 if result is not self._result:
                     self._running.cancel_effects(effects.UploadResult)
                 self._result = self._checked_result = result
@@ -124,28 +145,24 @@ class TurnMachine:
             case effects.SubmitResult() | effects.Withdraw():
                 self.phase = Phase.ENDED
 
-    def handle_refusal(self, error: RequestError) -> None:
+    def handle_refusal(self, now_ms: float, error: RequestError) -> None:
+        self._retry_ms = now_ms + _RETRY_DELAY_MS
         if error.code in _UPLOAD_LOST_CODES:
-            self._uploaded_result, self._upload_delay_ms = None, _UPLOAD_RETRY_MS
+            self._uploaded_result = None
         elif error.code in _TURN_ENDED_CODES:
             self._running.cancel_effects(effects.TurnEffect)
             self.phase = Phase.ENDED
-        else:
+        elif error.code not in _OVERTAKEN_CODES:
             raise error
 
-    def plan_effects(
-        self, now_ms: float, time_ms: float, reply: PresenceReply, usable_version: int | None
-    ) -> None:
+    def plan_effects(self, now_ms: float, time_ms: float, usable_version: int | None) -> None:
         """`time_ms` estimates ledger time. `usable_version` is held, and may be read now."""
         turn, start_effect = self.turn, self._running.start_effect
-        if self.phase is Phase.TRAINING and self._is_out_of_time(reply):
-            self._withdraw_turn(WithdrawalCause.OUT_OF_TIME, "Too little time is left.")
         if self.pacer is not None:
-            due_ms = (
-                turn.due_ms or time_ms + ((reply.position or 1) + 1) * self.pacer.budget.interval_ms
-            )
-            share = (time_ms - turn.assigned_ms) / max(due_ms - turn.assigned_ms, 1)
-            self._time_share = max(self._time_share, share)
+            elapsed_ms = time_ms - turn.assigned_ms
+            self._time_share = max(self._time_share, elapsed_ms / self.pacer.budget.duration_ms)
+            self._is_trained |= self.pacer.is_trained(elapsed_ms)
+            self._is_trained |= self._is_stopping and self.can_deliver
         match self.phase:
             case Phase.LOADING:
                 start_effect(effects.LoadResult(turn))
@@ -155,59 +172,42 @@ class TurnMachine:
                     effect_type = effects.RebaseSession if self.pacer else effects.StartSession
                     start_effect(effect_type(turn))
                 elif self.pacer is not None:
-                    self._plan_training(self.pacer, now_ms, time_ms, reply)
+                    self._plan_training(self.pacer, now_ms)
             case Phase.DELIVERING if self._result is not None:
-                self._plan_delivery(self._result)
+                self._plan_delivery(self._result, max(self._retry_ms - now_ms, 0))
             case Phase.WITHDRAWING if self._withdrawal is not None:
                 start_effect(self._withdrawal)
 
-    def _is_out_of_time(self, reply: PresenceReply) -> bool:
-        """Ledger time stands still during an outage, so only a reply can show that it is late."""
-        due_ms, deadline_ms = self.turn.due_ms, self.turn.deadline_ms
-        if due_ms is None or deadline_ms is None:
-            return False
-        if self._base_version == self.turn.parent_version:
-            pacer = self.pacer
-            if pacer is None or not pacer.step_count or not pacer.missing_step_count:
-                return False
-            # One slow step says little about the next ones, so only the deadline ends the turn.
-            return reply.time_ms + pacer.step_ms > deadline_ms
-        return reply.time_ms > due_ms + LATE_TRAINING_SHARE * (deadline_ms - due_ms)
-
-    def _plan_training(
-        self, pacer: Pacer, now_ms: float, time_ms: float, reply: PresenceReply
-    ) -> None:
-        turn, running = self.turn, self._running
-        if turn.due_ms is None or turn.deadline_ms is None:
-            should_train = pacer.should_successor_train(reply.position or 1)
-        elif self._base_version != turn.parent_version:
-            should_train = pacer.should_successor_train(1)
+    def _plan_training(self, pacer: Pacer, now_ms: float) -> None:
+        head_version = self.turn.parent_version
+        if not self._is_trained:
+            should_train = True
+        elif self.slot is SlotState.NONE:
+            should_train = pacer.should_train_while_ready and not self._is_stopping
+        elif self._base_version != head_version:
+            should_train = False
         else:
-            due_in_ms, slack_ms = turn.due_ms - time_ms, turn.deadline_ms - turn.due_ms
-            # An outage may have delayed the first step on the head, or paused this machine too.
-            # Other time since the reply was spent on steps, so the result loses nothing by it.
-            if not self._has_trained_on_head or -due_in_ms > LATE_TRAINING_SHARE * slack_ms:
-                max_error_ms = min(reply.poll_interval_ms, _MAX_TIME_ERROR_SHARE * slack_ms)
-                self.is_time_stale |= time_ms - reply.time_ms > max_error_ms
-            should_train = not self._has_trained_on_head or (
-                not self._is_stopping and pacer.should_holder_train(due_in_ms, slack_ms)
+            should_train = (
+                self._trained_version != head_version
+                or pacer.step_count < pacer.budget.required_step_count
+                or (pacer.remaining_step_count == 1 and not self._is_stopping)
             )
-            if not should_train and not self.is_time_stale:
+            if not should_train:
                 self.phase = Phase.ENCODING
-                byte_share = pacer.compute_byte_share(due_in_ms, slack_ms)
-                running.start_effect(effects.EncodeResult(turn, byte_share))
+                byte_share = pacer.compute_byte_share(now_ms - self._slot_start_ms)
+                self._running.start_effect(effects.EncodeResult(self.turn, byte_share))
         if should_train:
             self._step_start_ms = now_ms
-            running.start_effect(effects.RunStep(turn))
+            self._running.start_effect(effects.RunStep(self.turn))
 
-    def _plan_delivery(self, result: EncodedTurn) -> None:
+    def _plan_delivery(self, result: EncodedTurn, delay_ms: float) -> None:
         turn, start_effect = self.turn, self._running.start_effect
         if self._uploaded_result is not result:
-            start_effect(effects.UploadResult(turn, result, delay_ms=self._upload_delay_ms))
+            start_effect(effects.UploadResult(turn, result, delay_ms=delay_ms))
         if self._checked_result is not result:
             start_effect(effects.CheckResult(turn, result))
         if self._can_submit:
-            start_effect(effects.SubmitResult(turn, result))
+            start_effect(effects.SubmitResult(turn, result, delay_ms=delay_ms))
 
     def _withdraw_turn(self, cause: WithdrawalCause, explanation: str) -> None:
         if self.phase not in (Phase.WITHDRAWING, Phase.ENDED):

@@ -10,7 +10,7 @@ from mirelay.protocol.records import Turn
 from mirelay.tasks.task import MinimumTurnTask, Task, TaskError
 
 MIN_EXAMPLE_COUNT = 100
-REQUIRED_STEP_MARGIN = 1.5  # A turn that misses its required steps is withdrawn for a fee.
+REQUIRED_STEP_MARGIN = 1.5  # A turn that misses its required steps cannot submit.
 _MAX_REQUIRED_STEP_RATIO = 3  # The self-check shrinks a delta to no less than a quarter.
 
 

@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -39,8 +38,6 @@ from mirelay.tasks.task import TaskError
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
 
-# A turn can be assigned just as a periodic reload starts. Otherwise the second is a margin.
-_STARTUP_RELOAD_COUNT = 2
 _PARTIAL_RELOAD_COUNT = 8
 
 _logger = logging.getLogger(__name__)
@@ -72,7 +69,6 @@ class Worker:
         self._has_placeholder_weights = False  # With a checkpoint, `create_model` may return any.
         self._changes = ChangeTracker()
         self._reported_path: Path | None = None  # By `_report_changing_file`.
-        self._reload_ms = 0.0  # The duration of the last reload.
         self._dataset_lock = asyncio.Lock()
         self._copied_ids = b""  # Of the dataset's copies of used examples.
 
@@ -167,10 +163,8 @@ class Worker:
         if self.is_dataset_outdated or is_changed:
             self._has_failed_reload = False
             self.set_dataset_outdated(True)
-            start_time = time.monotonic()
             await self.run_computation(lambda: trainer.load_dataset(stamps, ignores_new_files))
             await self._select_loaded_examples()
-            self._reload_ms = 1000 * (time.monotonic() - start_time)
             if not ignores_new_files:  # A file that keeps changing shows before a deposit.
                 await self._scan_data()
                 await self._report_changing_file()
@@ -204,14 +198,6 @@ class Worker:
         stamps = await self.run_computation(self.trainer.read_data_stamps)
         self._changes.record_scan(stamps)
         return stamps
-
-    @property
-    def expected_reload_ms(self) -> float:
-        """While files keep changing, a turn must expect to start with a reload."""
-        is_expected = self._changes.has_recurring_changes or (
-            self.has_trainer and self.trainer.has_unscanned_files
-        )
-        return _STARTUP_RELOAD_COUNT * self._reload_ms if is_expected else 0.0
 
     def set_dataset_outdated(self, is_outdated: bool) -> None:
         self.is_dataset_outdated = is_outdated

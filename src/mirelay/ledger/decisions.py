@@ -38,14 +38,16 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
             return turns.expire_turn(state, command)
         case commands.VoidTurn():
             return turns.void_turn(state, command)
-        case commands.RecordDisruption():
-            return turns.record_disruption(state, command)
+        case commands.UpgradeRules():
+            return administration.upgrade_rules(state, command)
         case commands.RecordColdStart():
             return credits.hold_payouts()
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
             raise RequestError(ErrorCode.STATE_CONFLICT, "The network already exists.")
+        case commands.RecordDisruption():
+            raise RequestError(ErrorCode.STATE_CONFLICT, "The command belongs to retired rules.")
         case _:
             assert_never(command)
 
@@ -65,8 +67,6 @@ def _decide_signed_request(state: LedgerState, message: SignedMessage) -> list[E
         result = _decide_validator_request(state, message.signer, request)
     elif isinstance(request, commands.OperatorRequest):
         result = _decide_operator_request(state, message.signer, request)
-    elif isinstance(request, commands.RefundFee):
-        result = turns.refund_fee(state, message.signer, request)
     else:
         result = _decide_contributor_request(state, message.signer, request)
     return [events.RequestApplied(request_id), *result]

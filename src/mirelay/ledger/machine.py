@@ -5,14 +5,13 @@ from typing import Self
 
 from mirelay.ledger.books import LedgerInvariantError
 from mirelay.ledger.decisions import decide_command
+from mirelay.ledger.rules.abandonment import abandon_refused_turns
 from mirelay.ledger.rules.administration import void_overdue_turns
-from mirelay.ledger.rules.assignment import promote_successor
-from mirelay.ledger.rules.confirmations import close_unconfirmed_turns
-from mirelay.ledger.rules.settlement import pay_due_turns
+from mirelay.ledger.rules.settlement import close_due_turns
 from mirelay.ledger.state import LedgerState
 from mirelay.ledger.tables import fork_value
 from mirelay.protocol import rules_versions
-from mirelay.protocol.commands import Command, CreateNetwork, RecordColdStart
+from mirelay.protocol.commands import Command, CreateNetwork, RecordColdStart, UpgradeRules
 from mirelay.protocol.entries import (
     GENESIS_INDEX,
     GENESIS_PREVIOUS_HASH,
@@ -31,6 +30,7 @@ from mirelay.protocol.events import (
     Event,
     NetworkCreated,
     TurnClosed,
+    TurnDeferred,
 )
 from mirelay.protocol.network import Genesis
 from mirelay.protocol.signing import SignedMessage
@@ -73,9 +73,8 @@ class Ledger:
 
     @property
     def has_retired_rules(self) -> bool:
-        """Whether this release cannot decide the next entry."""
-        oldest = self.state.oldest_open_turn or self.state  # Rules versions never decrease.
-        return oldest.rules_version < rules_versions.MIN_RULES_VERSION
+        """Whether this release can decide no entry but the upgrade."""
+        return self.state.rules_version < rules_versions.MIN_RULES_VERSION
 
     def fork(self) -> Self:
         """Return a copy, which is valid while this ledger applies only the copy's entries."""
@@ -102,7 +101,7 @@ class Ledger:
         state, previous = self.state, self.last_entry
         rules_versions.require_known_rules(entry.rules_version)
         self._require_successor(entry)
-        if self.has_retired_rules:
+        if self.has_retired_rules and entry.rules_version < rules_versions.MIN_RULES_VERSION:
             self.apply_decided_entry(entry)
         elif (events := self._decide_stored_entry(entry)) != entry.events:
             pairs = zip((*entry.events, None), (*events, None), strict=False)
@@ -152,17 +151,15 @@ class Ledger:
     def _run_rules(self, proposal: Proposal, *, is_rejoin: bool = False) -> tuple[Event, ...]:
         """Advance time, apply the commands in order, then pay the turns that are due."""
         state = self.state
-        if self.has_retired_rules:
+        if self.has_retired_rules and [*map(type, proposal.commands)] != [UpgradeRules]:
             raise LedgerInvariantError(
-                f"This release needs rules_version={rules_versions.MIN_RULES_VERSION} for the "
-                f"network, which has {state.rules_version}, and for its open turns. With the "
-                "previous release, run `mirelay network activate-rules` and let those turns close."
+                f"Entry {state.index + 1} must upgrade the retired "
+                f"rules_version={state.rules_version}."
             )
         self._advance_time(proposal.time_ms)
         events: list[Event] = []
         for command in proposal.commands:
             events += self._apply_events(self._decide_or_refuse(command))
-            events += self._apply_events(promote_successor(state))
         return tuple(events) if is_rejoin else (*events, *self._settle_due_turns())
 
     def _settle_due_turns(self) -> list[Event]:
@@ -170,12 +167,12 @@ class Ledger:
         state, turn_ids = self.state, set[int]()
         events: list[Event] = []
         for decide_events in (
-            partial(pay_due_turns, state, state.time_ms),
-            partial(close_unconfirmed_turns, state),
+            partial(abandon_refused_turns, state),
+            partial(close_due_turns, state, state.time_ms),
             partial(void_overdue_turns, state, state.time_ms),
         ):
             for event in decide_events():
-                if isinstance(event, TurnClosed | ChallengeClosed):
+                if isinstance(event, TurnClosed | TurnDeferred | ChallengeClosed):
                     turn_ids.add(event.turn_id)
                     if len(turn_ids) > MAX_SETTLED_TURN_COUNT:
                         return events

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from mirelay.ledger.rules.refusal_rates import has_excess_refusals
+from mirelay.ledger.refusal_rates import has_excess_refusals
 from mirelay.ledger.rules.review import compute_bond
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import NetworkStatus
@@ -61,7 +61,7 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
         are_payouts_held=state.are_payouts_held,
-        has_excess_refusals=has_excess_refusals(state, len(state.turns), state.recipe_revision),
+        has_excess_refusals=has_excess_refusals(state),
         has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
     )
 

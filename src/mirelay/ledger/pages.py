@@ -33,15 +33,11 @@ def create_network_page(state: LedgerState, ca_pem: str) -> pages.NetworkPage:
 def _summarize_pay(state: LedgerState) -> pages.PaySummary:
     settlements = [turn.settlement for turn in list_newest_turns(state) if turn.settlement]
     rewards = [item.reward for item in settlements if item.reward]
-    charges = [item for item in settlements if item.forfeited]
-    fees = [item.forfeited for item in charges if not item.outcome.is_forfeiture]
-    forfeits = [item.forfeited for item in charges if item.outcome.is_forfeiture]
+    forfeits = [item.forfeited for item in settlements if item.outcome.is_forfeiture]
     return pages.PaySummary(
         settled_count=len(settlements),
         paid_count=len(rewards),
         rewards=sum(rewards),
-        fee_count=len(fees),
-        fees=sum(fees),
         forfeit_count=len(forfeits),
         forfeits=sum(forfeits),
     )

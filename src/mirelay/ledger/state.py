@@ -1,7 +1,6 @@
 """The ledger's state. Events are the only thing that changes it."""
 
 import bisect
-from itertools import takewhile
 from typing import Self, assert_never
 
 from msgspec import Struct, field
@@ -9,8 +8,8 @@ from msgspec.structs import asdict, replace
 
 from mirelay.ledger.books import Balances, LedgerInvariantError
 from mirelay.ledger.lineage import is_optional_checkpoint, iterate_lineage
-from mirelay.ledger.rules.rewards import PAY_HISTORY_LENGTH
 from mirelay.ledger.tables import AppendOnlyList, Table
+from mirelay.ledger.transitions import get_next_state
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
 from mirelay.protocol.errors import ErrorBody, ErrorCode, RequestError
@@ -41,7 +40,7 @@ class LedgerState(Struct, kw_only=True):
     network_id: str
     genesis: Genesis
     genesis_body: bytes
-    rules_version: int  # The active one. For a turn that exists, use its own.
+    rules_version: int
     parameter_history: list[Parameters]  # This and the next are indexed by revision.
     recipe_history: AppendOnlyList[RecipeRecord] = field(default_factory=AppendOnlyList)
     members: dict[tuple[Role, int], Member]
@@ -68,11 +67,14 @@ class LedgerState(Struct, kw_only=True):
     agreed_deposits: Table[str, int] = field(default_factory=Table)
     tickets: Table[str, Ticket] = field(default_factory=Table)
     last_ticket_number: int = 0
+    _deferral_ends_ms: Table[str, int] = field(default_factory=Table)  # By account.
     turns: Table[int, Turn] = field(default_factory=Table)
     _open_turn_ids: list[int] = field(default_factory=list)
-    # A long window holds thousands of open turns, so each step of the leader reads these two.
+    # A long window holds thousands of open turns, so each step of the leader reads these three.
+    _pending_turn_ids: list[int] = field(default_factory=list)
     _unscored_turn_ids: list[int] = field(default_factory=list)  # Open, and without an audit.
-    _window_ends: list[tuple[int, int]] = field(default_factory=list)  # Sorted (time, turn id).
+    _release_times: list[tuple[int, int]] = field(default_factory=list)  # Sorted (time, turn id).
+    _last_submitted_id: int | None = None
     versions: AppendOnlyList[Version] = field(default_factory=AppendOnlyList)
     reverts: AppendOnlyList[Revert] = field(default_factory=AppendOnlyList)
     public_blob_hashes: Table[str, None] = field(default_factory=Table)
@@ -80,8 +82,6 @@ class LedgerState(Struct, kw_only=True):
     archive: Archive | None = None
     open_challenges: dict[int, Challenge] = field(default_factory=dict)
     last_challenge_id: int = 0
-    # A calibration defines the unit of scores, so the key is the revision that introduced it.
-    _paid_scores_micros: dict[int, tuple[int, ...]] = field(default_factory=dict)
     # Of versions in the lineage, oldest first. Their number is logarithmic in its length.
     evaluations: list[Evaluation] = field(default_factory=list)
     unevaluated_version: int | None = None
@@ -137,9 +137,13 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def pending_turns(self) -> list[Turn]:
-        """The holder, then its successors. Every other open turn is older than these."""
-        newest_turns = map(self.turns.__getitem__, reversed(self._open_turn_ids))
-        return list(takewhile(_is_pending, newest_turns))[::-1]
+        """The members of the pipeline, the most senior first."""
+        return [self.turns[turn_id] for turn_id in self._pending_turn_ids]
+
+    @property
+    def submitted_turn(self) -> Turn | None:
+        """The one member that awaits the gate."""
+        return next((turn for turn in self.pending_turns if turn.submission), None)
 
     @property
     def unaudited_turns(self) -> list[Turn]:
@@ -147,7 +151,6 @@ class LedgerState(Struct, kw_only=True):
 
     @property
     def refused_turns(self) -> list[Turn]:
-        """Those that await their confirmation."""
         return self._list_unscored_turns(TurnState.REFUSED)
 
     @property
@@ -158,10 +161,10 @@ class LedgerState(Struct, kw_only=True):
         turns = map(self.turns.__getitem__, self._unscored_turn_ids)
         return [turn for turn in turns if turn.state is state]
 
-    def list_turns_past_window(self, time_ms: int) -> list[Turn]:
-        """Return the open turns whose challenge window has ended by `time_ms`, oldest first."""
-        count = bisect.bisect_right(self._window_ends, time_ms, key=lambda item: item[0])
-        turn_ids = sorted(turn_id for _, turn_id in self._window_ends[:count])
+    def list_releasable_turns(self, time_ms: int) -> list[Turn]:
+        """Return the open turns whose window or deposit delay has ended, oldest first."""
+        count = bisect.bisect_right(self._release_times, time_ms, key=lambda item: item[0])
+        turn_ids = sorted(turn_id for _, turn_id in self._release_times[:count])
         return [self.turns[turn_id] for turn_id in turn_ids]
 
     def get_turn(self, turn_id: int) -> Turn:
@@ -173,27 +176,8 @@ class LedgerState(Struct, kw_only=True):
         """Return the parameters under which `turn` was assigned."""
         return self.parameter_history[turn.parameters_revision]
 
-    def get_recent_scores(self, turn: Turn) -> tuple[int, ...]:
-        """Return the latest scores under the calibration of `turn`, except overturned ones."""
-        revision = self._find_calibration_revision(turn)
-        open_scores = [
-            item.audit.score_micros
-            for item in self.open_turns
-            if item.audit is not None
-            and item.audit.score_micros is not None
-            and self._find_calibration_revision(item) == revision
-        ]
-        return (*self._paid_scores_micros.get(revision, ()), *open_scores)[-PAY_HISTORY_LENGTH:]
-
-    def _find_calibration_revision(self, turn: Turn) -> int:
-        history, revision = self.recipe_history, turn.recipe_revision
-        calibration_json = history[revision].calibration_json
-        while revision and history[revision - 1].calibration_json == calibration_json:
-            revision -= 1
-        return revision
-
     def get_open_turn(self, turn_id: int, expected_state: TurnState) -> Turn:
-        """Return the turn, or refuse the command. This check fences a late holder."""
+        """Return the turn, or refuse the command."""
         turn = self.get_turn(turn_id)
         if turn.settlement is not None:
             raise RequestError(
@@ -211,7 +195,10 @@ class LedgerState(Struct, kw_only=True):
     def find_pending_turn(self, account_id: str) -> Turn | None:
         """Only an account's newest turn can be pending."""
         turn_ids = self.account_turn_ids.get(account_id)
-        return turn if turn_ids and _is_pending(turn := self.turns[turn_ids[-1]]) else None
+        return turn if turn_ids and (turn := self.turns[turn_ids[-1]]).state.is_pending else None
+
+    def is_deferred(self, account_id: str) -> bool:
+        return self.time_ms < self._deferral_ends_ms.get(account_id, 0)
 
     def list_recent_turns(self, account_id: str, max_count: int) -> list[Turn]:
         """Return the account's newest turns, oldest first."""
@@ -300,23 +287,25 @@ class LedgerState(Struct, kw_only=True):
             case events.TurnAssigned():
                 self._open_turn(event)
             case events.RoleChanged():
-                self._change_role(event)
-            case events.TurnDisrupted():
-                self._update_turn(event.turn_id, is_disrupted=True)
+                version, weights_hash = self.head.version, self.head.weights_hash
+                self._advance_turn(
+                    event.turn_id, event, parent_version=version, parent_hash=weights_hash
+                )
             case events.TurnSubmitted():
-                submission = Submission(event.segments, event.weights_hash, self.time_ms)
-                self._update_turn(event.turn_id, state=TurnState.SUBMITTED, submission=submission)
+                self._submit_turn(event)
             case events.VersionAccepted():
                 self._append_version(event)
             case events.TurnRefused():
-                self._update_turn(event.turn_id, state=TurnState.REFUSED, refusal=event.suspicion)
-            case events.ConfirmationReported():
-                pass  # The next event closes the turn or the challenge.
+                self._advance_turn(event.turn_id, event, refusal=event.suspicion)
+            case events.TurnDeferred():
+                self._defer_turn(event)
+            case events.ConfirmationReported() | events.TurnDisrupted():
+                pass
             case events.ModelEvaluated():
                 self.evaluations.append(event.evaluation)
                 self.unevaluated_version = None
             case events.TurnAudited():
-                self._update_turn(event.turn_id, audit=event.audit)
+                self._advance_turn(event.turn_id, event, audit=event.audit)
                 self._discard_unscored_turn(event.turn_id)
             case events.ChallengeOpened(challenge=challenge):
                 self._open_challenge(challenge)
@@ -335,10 +324,8 @@ class LedgerState(Struct, kw_only=True):
                 assert_never(event)
 
     def _activate_rules(self, rules_version: int) -> None:
-        if self.rules_version == 1:  # Those rules end with format 1, even for open turns.
-            for turn_id in self._open_turn_ids:
-                self._update_turn(turn_id, rules_version=rules_version)
         self.rules_version = rules_version
+        self._record_min_checkpoint()
 
     def _change_payout_hold(self, is_held: bool) -> None:
         self.are_payouts_held = is_held
@@ -383,6 +370,12 @@ class LedgerState(Struct, kw_only=True):
     def _update_turn(self, turn_id: int, **changes: object) -> None:
         self.turns[turn_id] = replace(self.turns[turn_id], **changes)
 
+    def _advance_turn(self, turn_id: int, event: events.Event, **changes: object) -> None:
+        state = get_next_state(self.turns[turn_id], event)
+        self._update_turn(turn_id, state=state, **changes)
+        if not state.is_pending and turn_id in self._pending_turn_ids:
+            self._pending_turn_ids.remove(turn_id)
+
     def _discard_unscored_turn(self, turn_id: int) -> None:
         self._unscored_turn_ids = [item for item in self._unscored_turn_ids if item != turn_id]
 
@@ -396,25 +389,25 @@ class LedgerState(Struct, kw_only=True):
             sponsored_deposit=event.sponsored_deposit,
             ticket_number=self.tickets.pop(event.account_id).number,
             assigned_ms=self.time_ms,
-            latency_ms=event.latency_ms,
             parameters_revision=self.parameters_revision,
             recipe_revision=self.recipe_revision,
             rules_version=self.rules_version,
         )
         self._open_turn_ids.append(event.turn_id)
+        self._pending_turn_ids.append(event.turn_id)
         self._unscored_turn_ids.append(event.turn_id)
         self.account_turn_ids[event.account_id] += (event.turn_id,)
 
-    def _change_role(self, event: events.RoleChanged) -> None:
-        self._update_turn(
-            event.turn_id,
-            role=event.role,
-            parent_version=self.head.version,
-            parent_hash=self.head.weights_hash,
-            promoted_ms=self.time_ms,
-            due_ms=event.due_ms,
-            deadline_ms=event.deadline_ms,
-        )
+    def _submit_turn(self, event: events.TurnSubmitted) -> None:
+        previous_id, self._last_submitted_id = self._last_submitted_id, event.turn_id
+        submission = Submission(event.segments, event.weights_hash, self.time_ms, previous_id)
+        self._advance_turn(event.turn_id, event, submission=submission)
+
+    def _defer_turn(self, event: events.TurnDeferred) -> None:
+        self._advance_turn(event.turn_id, event, deferral=event.deferral)
+        self._discard_unscored_turn(event.turn_id)
+        self._deferral_ends_ms[self.turns[event.turn_id].account_id] = event.deferral.end_ms
+        bisect.insort(self._release_times, (event.deferral.release_ms, event.turn_id))
 
     def _append_version(self, event: events.VersionAccepted) -> None:
         if (event.parent_version, event.version) != (self.head.version, self.head.version + 1):
@@ -422,15 +415,16 @@ class LedgerState(Struct, kw_only=True):
         submission = None
         if event.turn_id is not None:
             submission = self.turns[event.turn_id].submission
-            self._update_turn(
+            self._deferral_ends_ms.pop(self.turns[event.turn_id].account_id, None)
+            self._advance_turn(
                 event.turn_id,
-                state=TurnState.ACCEPTED,
+                event,
                 gate_validator_index=event.validator_index,
                 version=event.version,
                 accepted_ms=self.time_ms,
                 window_end_ms=event.window_end_ms,
             )
-            bisect.insort(self._window_ends, (event.window_end_ms, event.turn_id))
+            bisect.insort(self._release_times, (event.window_end_ms, event.turn_id))
         self.versions.append(
             Version(
                 version=event.version,
@@ -465,14 +459,16 @@ class LedgerState(Struct, kw_only=True):
             time_ms=self.time_ms,
             ledger_index=self.index,
         )
-        self._update_turn(event.turn_id, state=TurnState.CLOSED, settlement=settlement)
+        self._advance_turn(event.turn_id, event, settlement=settlement)
         turn = self.turns[event.turn_id]
-        if turn.window_end_ms is not None:
-            self._window_ends.remove((turn.window_end_ms, turn.turn_id))
-        if event.outcome is Outcome.PAID and turn.audit and turn.audit.score_micros is not None:
-            revision = self._find_calibration_revision(turn)
-            scores = (*self._paid_scores_micros.get(revision, ()), turn.audit.score_micros)
-            self._paid_scores_micros[revision] = scores[-PAY_HISTORY_LENGTH:]
+        release_ms = turn.release_ms
+        if release_ms is not None:
+            self._release_times.remove((release_ms, turn.turn_id))
+        is_reviewed = turn.audit is not None and not turn.open_challenge_count
+        if event.outcome is Outcome.PAID and not (
+            is_reviewed and self.time_ms >= (release_ms or 0)
+        ):
+            raise LedgerInvariantError(f"{event} precedes the end of a window, audit or challenge.")
 
     def _refund_fee(self, event: events.FeeRefunded) -> None:
         settlement = self.turns[event.turn_id].settlement
@@ -485,7 +481,3 @@ class LedgerState(Struct, kw_only=True):
             forfeited=0,
         )
         self._update_turn(event.turn_id, settlement=settlement)
-
-
-def _is_pending(turn: Turn) -> bool:
-    return turn.state in (TurnState.TRAINING, TurnState.SUBMITTED)

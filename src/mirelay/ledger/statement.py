@@ -1,25 +1,11 @@
 """An account's statement: where each of its credits came from and went."""
 
-import bisect
-
 from mirelay.ledger import books
 from mirelay.ledger.rules.credits import compute_free_amount
-from mirelay.ledger.rules.fees import compute_fee
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol.receipts import Statement, TurnReceipt, create_turn_receipt
-from mirelay.protocol.records import Outcome, Turn, TurnState
+from mirelay.protocol.receipts import Statement, create_turn_receipt
 
 RECENT_RECEIPT_COUNT = 10
-
-
-def create_receipt(state: LedgerState, turn: Turn) -> TurnReceipt:
-    is_refused = turn.state is TurnState.REFUSED
-    fee = compute_fee(state, turn).amount if is_refused else 0
-    turn_ids = state.account_turn_ids[turn.account_id]
-    index = bisect.bisect_left(turn_ids, turn.turn_id)
-    previous = state.turns[turn_ids[index - 1]].settlement if index else None
-    is_first_void = previous is None or previous.outcome is not Outcome.VOIDED
-    return create_turn_receipt(turn, fee, is_first_void=is_first_void)
 
 
 def create_statement(state: LedgerState, account_id: str) -> Statement:
@@ -47,5 +33,5 @@ def create_statement(state: LedgerState, account_id: str) -> Statement:
         locked=locked_deposits + locked_bonds,
         balance=balances.get_spendable_amount(account_id),
         withdrawable=compute_free_amount(state, account_id),
-        recent_receipts=tuple(create_receipt(state, turn) for turn in reversed(recent_turns)),
+        recent_receipts=tuple(create_turn_receipt(turn) for turn in reversed(recent_turns)),
     )

@@ -34,8 +34,6 @@ from mirelay.operator.layout import (
 from mirelay.operator.lost_revocations import repeat_lost_revocations
 from mirelay.operator.minimum_turn import (
     check_minimum_turn,
-    extend_turn_timeout,
-    get_shortest_deadline_ms,
     load_minimum_turn_ms,
 )
 from mirelay.operator.parameter_rules import (
@@ -43,11 +41,10 @@ from mirelay.operator.parameter_rules import (
     check_parameter_rules,
     check_upload_size,
     check_upload_time,
-    compute_min_slack_ms,
+    compute_default_slot_ms,
 )
 from mirelay.operator.preconditions import require_common_history, require_restorable_weights
 from mirelay.operator.revert_limits import create_revert_record
-from mirelay.operator.specification import derive_durations
 from mirelay.protocol.commands import (
     AcceptRestore,
     ActivateRules,
@@ -65,12 +62,11 @@ from mirelay.protocol.commands import (
     Voucher,
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
-from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
     MAX_RULES_VERSION,
-    PARAMETERS_RULES_VERSION,
     require_known_rules,
 )
 from mirelay.protocol.signing import SigningKey
@@ -265,43 +261,29 @@ class Operator:
             status = await client.get_status()
         # The request has this release's parameters, which other rules would refuse or reset.
         require_known_rules(status.rules_version)
-        if status.rules_version < PARAMETERS_RULES_VERSION:
-            raise ValueError(
-                f"The network has rules_version={status.rules_version}, and this release has the "
-                f"parameters of {PARAMETERS_RULES_VERSION}. "
-                "Run `mirelay network activate-rules` first."
-            )
         previous, revision = status.parameters, status.parameters_revision
         parameters = msgspec.convert({**asdict(previous), **values}, Parameters, strict=False)
-        if parameters.pipeline_depth != previous.pipeline_depth and "turn_timeout_ms" not in values:
-            parameters = self._reset_turn_timeout(parameters)
+        if parameters.interval_ms != previous.interval_ms and "slot_ms" not in values:
+            slot_ms = compute_default_slot_ms(parameters, self.config.uplink_mbit_s)
+            parameters = msgspec.structs.replace(parameters, slot_ms=slot_ms)
         if parameters == previous:
             return Change(revision, previous, parameters, None)
         check_parameter_rules(parameters)
         check_upload_size(parameters, self.config.turn_bytes)
-        check_upload_time(parameters, self.config.turn_bytes, self.config.uplink_mbit_s)
+        if parameters.slot_ms != previous.slot_ms:
+            check_upload_time(parameters, self.config.turn_bytes, self.config.uplink_mbit_s)
         # A recorded value may break this rule, which must not block unrelated changes.
         if (
             parameters.gate_timeout_ms != previous.gate_timeout_ms
             or parameters.interval_ms > previous.interval_ms
         ):
             check_gate_timeout(parameters)
-        if get_shortest_deadline_ms(parameters) < get_shortest_deadline_ms(previous):
+        if parameters.turn_timeout_ms < previous.turn_timeout_ms:
             check_minimum_turn(parameters, load_minimum_turn_ms(self.directory))
         request = ChangeParameters(revision + 1, parameters, explanation)
         receipt = await self._submit_request(request)
         warnings = (_DEPOSIT_WARNING,) if parameters.deposit > previous.deposit else ()
         return Change(request.revision, previous, parameters, receipt, warnings)
-
-    def _reset_turn_timeout(self, parameters: Parameters) -> Parameters:
-        """With the slack of a smaller depth, one stall would cost several intervals."""
-        turn_ms, config = parameters.turn_duration_ms, self.config
-        timeout_ms = max(
-            derive_durations(turn_ms, parameters.pipeline_depth)["turn_timeout_ms"],
-            turn_ms + compute_min_slack_ms(config.turn_bytes, config.uplink_mbit_s),
-        )
-        parameters = msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
-        return extend_turn_timeout(parameters, load_minimum_turn_ms(self.directory))
 
     async def change_recipe(self, revision: int, record: RecipeRecord, explanation: str) -> Receipt:
         return await self._submit_request(ChangeRecipe(revision, record, explanation))
@@ -309,16 +291,7 @@ class Operator:
     async def activate_rules(self, exempt_members: tuple[str, ...] = ()) -> Receipt:
         """Switch to this release's rules. Every member that is not exempt must support them."""
         request = ActivateRules(MAX_RULES_VERSION, exempt_members or msgspec.UNSET)
-        try:
-            return await self._submit_request(request)
-        except RequestError as error:
-            if error.code is not ErrorCode.MALFORMED_REQUEST or not exempt_members:
-                raise
-            raise ValueError(
-                "The request reached a replica of an earlier release, which cannot exempt members. "
-                "Upgrade or stop it, or block its internal port on the other replicas' machines "
-                "so that it cannot lead. Then repeat this command."
-            ) from error
+        return await self._submit_request(request)
 
     async def set_excluded(self, account_id: str, is_excluded: bool, explanation: str) -> Receipt:
         account_id = account_id.strip().lower()

@@ -31,10 +31,6 @@ _REMEDIES = {
         "Run `mirelay network recalibrate` with other settings, such as optimizer=adamw, and ask "
         "for collections that mix classes. If the accounts cheat, run `mirelay network exclude`."
     ),
-    "holder_silent": (
-        "None is needed: the turn expires after its lease. If the account repeats this, run "
-        "`mirelay network exclude`."
-    ),
     "queue_empty": "Give contributors the output of `mirelay network invite` and `voucher`.",
     "nobody_online": (
         "Contributors must run `mirelay contribute`, reach the public ports, agree to "

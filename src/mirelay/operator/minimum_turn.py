@@ -1,7 +1,4 @@
-"""Keeps the task's `min_example_count` within the deadline of a turn in an empty pipeline.
-
-A contributor takes no turn unless the steps for that minimum fit an interval plus the slack.
-"""
+"""Keeps the steps for the task's `min_example_count` within `turn_timeout_ms`."""
 
 import math
 from pathlib import Path
@@ -22,7 +19,7 @@ if TYPE_CHECKING:
     from mirelay.weights.model_weights import Weights
 
 MINIMUM_TURN_FILE = "minimum-turn.json"
-_SLOW_MACHINE_RATIO = 4  # The default deadline admits steps this much slower than the operator's.
+_SLOW_MACHINE_RATIO = 4  # The default timeout admits steps this much slower than the operator's.
 _TIMING_COUNT = 3  # Load only lengthens a timing, so the shortest one counts.
 
 
@@ -62,14 +59,9 @@ def measure_minimum_turn_ms(
     return math.ceil(1000 * REQUIRED_STEP_MARGIN * step_count * step_seconds)
 
 
-def get_shortest_deadline_ms(parameters: Parameters) -> int:
-    return parameters.interval_ms + parameters.slack_ms
-
-
 def extend_turn_timeout(parameters: Parameters, minimum_turn_ms: int) -> Parameters:
     """Return `parameters` with a `turn_timeout_ms` that admits slower machines too."""
-    missing_ms = _SLOW_MACHINE_RATIO * minimum_turn_ms - get_shortest_deadline_ms(parameters)
-    timeout_ms = parameters.turn_timeout_ms + max(missing_ms, 0)
+    timeout_ms = max(parameters.turn_timeout_ms, _SLOW_MACHINE_RATIO * minimum_turn_ms)
     return msgspec.structs.replace(parameters, turn_timeout_ms=timeout_ms)
 
 
@@ -84,10 +76,10 @@ def fit_default_timeout(
 
 
 def check_minimum_turn(parameters: Parameters, minimum_turn_ms: int) -> None:
-    if minimum_turn_ms > (deadline_ms := get_shortest_deadline_ms(parameters)):
+    if minimum_turn_ms > parameters.turn_timeout_ms:
         raise ConfigError(
             f"No turn can start: the operator's machine reserves {minimum_turn_ms} ms for the "
-            f"task's min_example_count, but an interval plus the slack is {deadline_ms} ms at "
+            "task's min_example_count, which exceeds "
             f"turn_timeout_ms={parameters.turn_timeout_ms}. Machines that are up to "
             f"{_SLOW_MACHINE_RATIO} times slower need turn_timeout_ms="
             f"{extend_turn_timeout(parameters, minimum_turn_ms).turn_timeout_ms}."

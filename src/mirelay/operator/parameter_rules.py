@@ -9,12 +9,11 @@ from collections.abc import Iterator
 from msgspec.structs import asdict
 
 from mirelay.protocol.config_files import ConfigError
-from mirelay.protocol.network import CLIENT_VERSION, Parameters
+from mirelay.protocol.network import CLIENT_VERSION, MIN_DEFAULT_SLOT_MS, Parameters
 
 _MIN_LEASE_MS = 1000  # Four heartbeats, each with a round trip to another continent.
 _MIN_GATE_TIMEOUT_MS = 2000  # For a job poll, the download of the segments and a commit.
 _MAX_DURATION_MS = 10**12  # 31 years. Deadlines are sums, and must stay exact in a double.
-_COMMIT_MS = 1000  # The least time for encoding, the self-check and the submission.
 
 
 def check_parameter_rules(parameters: Parameters) -> None:
@@ -46,40 +45,32 @@ def check_upload_size(parameters: Parameters, turn_bytes: int) -> None:
         )
 
 
-def compute_min_slack_ms(turn_bytes: int, uplink_mbit_s: float) -> int:
-    """A holder uploads everything after the last step."""
-    return round(turn_bytes * 8 / (uplink_mbit_s * 1000)) + _COMMIT_MS
+def compute_default_slot_ms(parameters: Parameters, uplink_mbit_s: float) -> int:
+    upload_ms = _compute_upload_ms(parameters.max_upload_bytes, uplink_mbit_s)
+    return max(
+        parameters.interval_ms, min(upload_ms, parameters.turn_timeout_ms), MIN_DEFAULT_SLOT_MS
+    )
 
 
 def check_upload_time(parameters: Parameters, turn_bytes: int, uplink_mbit_s: float) -> None:
-    min_slack_ms = compute_min_slack_ms(turn_bytes, uplink_mbit_s)
-    upload_ms = min_slack_ms - _COMMIT_MS
-    min_timeout_ms = parameters.turn_duration_ms + min_slack_ms
-    if parameters.turn_timeout_ms < min_timeout_ms:
+    if parameters.slot_ms < (upload_ms := _compute_upload_ms(turn_bytes, uplink_mbit_s)):
         raise ConfigError(
             f"An upload cannot fit: {turn_bytes} bytes take {upload_ms} ms at "
-            f"uplink_mbit_s={uplink_mbit_s:g}, so turn_timeout_ms={parameters.turn_timeout_ms} "
-            f"must be at least {min_timeout_ms} for turn_duration_ms={parameters.turn_duration_ms}."
+            f"uplink_mbit_s={uplink_mbit_s:g}, which exceeds slot_ms={parameters.slot_ms}."
         )
+
+
+def _compute_upload_ms(byte_count: int, uplink_mbit_s: float) -> int:
+    return round(byte_count * 8 / (uplink_mbit_s * 1000))
 
 
 def _list_incentive_violations(parameters: Parameters) -> Iterator[str]:
     """A cheat that passes the gate every second time must not gain, however the others end."""
-    reward, fee = parameters.max_reward, parameters.expiry_fee
+    reward = parameters.max_reward
     if parameters.deposit <= reward:
         yield (
             f"Cheating pays: deposit={parameters.deposit}, which a rejected cheat loses, must "
             f"exceed max_reward={reward}."
-        )
-    if fee < reward:
-        yield (
-            f"Stalling pays: expiry_fee={fee}, the fee at the deadline, must be at least "
-            f"max_reward={reward}."
-        )
-    if not 0 < parameters.withdrawal_fee <= fee:
-        yield (
-            f"Stalling pays: withdrawal_fee={parameters.withdrawal_fee} must be from 1 to "
-            f"expiry_fee={fee}, or holding the chain is free, or vanishing is the cheaper exit."
         )
     if parameters.window_ms < parameters.turn_duration_ms:
         yield (

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta
 from yarl import URL
 
+from mirelay.operator.parameter_rules import compute_default_slot_ms
 from mirelay.protocol.config_files import ConfigError, check_keys, format_misplaced_key
 from mirelay.protocol.network import DEFAULT_PIPELINE_DEPTH, REPLICA_COUNTS, Parameters
 from mirelay.protocol.node_config import MetricsAddress
@@ -145,9 +146,13 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
             **self.parameters,
         }
         try:
-            return msgspec.convert(fields, Parameters)
+            parameters = msgspec.convert(fields, Parameters)
         except msgspec.ValidationError as error:
             raise ValueError(f"parameters is invalid: {error}") from error
+        if "slot_ms" in self.parameters:
+            return parameters
+        slot_ms = compute_default_slot_ms(parameters, self.uplink_mbit_s)
+        return msgspec.structs.replace(parameters, slot_ms=slot_ms)
 
 
 def check_distinct_ports(replicas: Sequence[ReplicaSpecification]) -> None:

@@ -17,10 +17,7 @@ INDEX_HEADER = "Mirelay-Index"  # Response: the ledger index that the answer ref
 REPLACEMENTS_HEADER = "Mirelay-Replacements"
 UPLOAD_HEADER = "Mirelay-Upload"  # Request: a signed `UploadDeclaration`, as JSON.
 PRIORITY_HEADER = "Mirelay-Priority"  # Request: the `priority_token` of the last presence reply.
-CLOCK_HEADER = "Mirelay-Clock"  # Poll: the `clock_token` of the last presence reply.
 PACED_RATE_HEADER = "Mirelay-Paced-Rate"  # Response: the bytes per second that a download may get.
-# Response to a poll that reached no leader: a signed `RefundFee`, which the client may submit.
-REFUND_HEADER = "Mirelay-Refund"
 # Request: a replica that the client cannot reach. If it is the leader, a follower forwards to it.
 UNREACHABLE_HEADER = "Mirelay-Unreachable"
 
@@ -160,9 +157,18 @@ class ValidatorStatus(Message, frozen=True):
     certificate_expiry_s: int | None  # Unix time, if it has reached this replica.
 
 
+class SlotState(StrEnum):
+    """What a member is to do on the current head."""
+
+    NONE = "none"  # Train, and follow the head.
+    PREPARE = "prepare"  # Run a step on the head, and upload the result.
+    SUBMIT = "submit"  # The same, and submit it.
+
+
 class TurnProgress(Message, frozen=True):
     turn_id: int
     progress: float  # As the device last reported it.
+    slot: SlotState = SlotState.NONE
 
 
 class SchedulerStatus(Message, frozen=True):
@@ -170,7 +176,6 @@ class SchedulerStatus(Message, frozen=True):
 
     validators: tuple[ValidatorStatus, ...]
     pending_turn_count: int
-    silent_turn_id: int | None  # The holder's turn, if it has missed two heartbeats.
     online_ticket_count: int
     ready_count: int  # Called devices that hold the head.
     time_ms: int = 0  # The leader's clock, which is ahead of the last entry.
@@ -193,13 +198,12 @@ class Presence(Message, frozen=True):
     # The weights that the device holds, ready to train.
     weights_hash: Hash | None = None
     turn_id: Natural | None = None  # The turn that the device works on.
-    progress: Annotated[float, Meta(ge=0, le=1)] = 0.0  # 1 only after the last step.
+    progress: Annotated[float, Meta(ge=0, le=1)] = 0.0  # 1 once it has trained enough to submit.
     # The `revision` of the last reply. The leader holds the poll while that is still current.
     seen_revision: Identifier | None = None
     client_version: Positive = MIN_CLIENT_VERSION
     is_available: bool = True  # If false, the device counts as offline, so it misses no call.
-    seen_time_ms: Natural = 0  # The `time_ms` of the last reply, which acknowledges its delivery.
-    latency_ms: Natural = 0  # The time that it needs from promotion to submission.
+    max_deposit: Positive | None = None  # This device's limit, beside the account's.
 
 
 class QueueState(StrEnum):
@@ -215,21 +219,22 @@ class PresenceReply(Message, frozen=True):
     time_ms: int
     head_version: int
     head_hash: str
-    position: int | None = None  # More senior online tickets or, with a turn, pending turns.
+    position: int | None = None  # More senior online tickets or, with a turn, ready members.
     turn: Turn | None = None
     head: Version | None = None  # For a called or assigned device, as is `revision`.
-    # Changes with every field but `time_ms`, `priority_token` and `clock_token`.
+    # Changes with every field but `time_ms`, `priority_token` and `is_assigning`.
     revision: str | None = None
     priority_token: str | None = None  # Exempts a called or assigned device from download pacing.
     terms_revision: int = 0  # The sum of the current `parameters_revision` and `recipe_revision`.
     is_assigning: bool = False  # An assignment to this account is proposed, and may still commit.
-    clock_token: str | None = None  # Lets a replica that is cut off date this device's next poll.
+    slot: SlotState = SlotState.NONE
 
 
 class UploadDeclaration(Message, frozen=True):
     """Names the segment that a chunk belongs to, and the turn whose quota it uses."""
 
     turn_id: Natural
+    parent_version: Natural
     segment: BlobReference
 
 

@@ -70,6 +70,8 @@ class LeaveQueue(_Request, frozen=True, tag="leave_queue"):
 
 class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
     turn_id: Natural
+    parent_version: Natural
+    parent_hash: Hash  # A restored ledger reuses version numbers.
     segments: Annotated[tuple[BlobReference, ...], Meta(min_length=1, max_length=MAX_SEGMENT_COUNT)]
     weights_hash: Hash
 
@@ -77,7 +79,6 @@ class SubmitTurn(_Request, frozen=True, tag="submit_turn"):
 class WithdrawalCause(StrEnum):
     STOPPED = "stopped"
     SELF_CHECK = "self_check"
-    OUT_OF_TIME = "out_of_time"
 
 
 class WithdrawTurn(_Request, frozen=True, tag="withdraw_turn"):
@@ -103,7 +104,7 @@ class OpenChallenge(_Request, frozen=True, tag="open_challenge"):
 class GateDecision(StrEnum):
     ACCEPT = "accept"
     REJECT = "reject"  # An exact check failed, which forfeits the deposit.
-    REFUSE = "refuse"  # A statistical test failed. The turn awaits a confirmation.
+    REFUSE = "refuse"  # A statistical test failed, which costs nothing.
 
 
 class ReportGate(_Request, frozen=True, tag="report_gate"):
@@ -133,12 +134,12 @@ class ReportChallenge(_Request, frozen=True, tag="report_challenge"):
 
 
 class ReportConfirmation(_Request, frozen=True, tag="report_confirmation"):
-    """The second test of a refused turn or of a supported challenge, on other examples."""
+    """The second test of a supported challenge, on other examples."""
 
     turn_id: Natural
     subject_hash: Hash
-    finding: Reason | None = None  # Set if the test confirms harm.
-    challenge_id: Natural | None = None
+    finding: Reason | None  # Set if the test confirms harm.
+    challenge_id: Natural
 
 
 class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
@@ -147,18 +148,6 @@ class ReportEvaluation(_Request, frozen=True, tag="report_evaluation"):
     turn_id: Natural
     subject_hash: Hash
     evaluation: Evaluation
-
-
-# Signed by a replica.
-
-
-class RefundFee(_Request, frozen=True, tag="refund_fee"):
-    """A poll of the account reached the signer, which had no leader."""
-
-    account_id: PublicKey
-    seen_time_ms: Natural  # Of that poll. It selects the turn.
-    min_arrival_ms: Natural  # A lower bound on the ledger time at which the poll arrived.
-    min_turn_id: Natural  # The account's earlier turns had ended before the signer was cut off.
 
 
 # Signed by the operator.
@@ -288,7 +277,7 @@ OperatorRequest = (
     | ArchiveVersions
     | AcceptRestore
 )
-Request = ContributorRequest | ValidatorRequest | OperatorRequest | RefundFee
+Request = ContributorRequest | ValidatorRequest | OperatorRequest
 
 
 # Issued by the leader, from soft state that the ledger does not hold.
@@ -301,25 +290,25 @@ class CreateNetwork(Message, frozen=True, tag="create_network"):
 class AssignTurn(Message, frozen=True, tag="assign_turn"):
     account_id: PublicKey
     parent_version: Natural
-    latency_ms: Natural = 0  # From the device's last `Presence`.
+    max_deposit: Positive | None = None  # From the device's last `Presence`.
 
 
 class ExpireTurn(Message, frozen=True, tag="expire_turn"):
-    """The holder is at fault: the heartbeats stopped, or the hard deadline passed."""
+    """The member's heartbeats stopped, or it did not submit."""
 
     turn_id: Natural
     reasons: Reasons
 
 
 class VoidTurn(Message, frozen=True, tag="void_turn"):
-    """The network may be at fault."""
+    """A submission cannot get a verdict."""
 
     turn_id: Natural
     reasons: Reasons
 
 
 class RecordDisruption(Message, frozen=True, tag="record_disruption"):
-    """A network fault overlaps the turn, so its holder does not pay for the time that it takes."""
+    """Only in entries of retired rules."""
 
     turn_id: Natural
 
@@ -329,6 +318,13 @@ class RecordColdStart(Message, frozen=True, tag="record_cold_start"):
 
     # From rules version 3 on, so that two restores of one backup have different hashes.
     nonce: Identifier | msgspec.UnsetType = msgspec.UNSET
+
+
+class UpgradeRules(Message, frozen=True, tag="upgrade_rules"):
+    """The only command that this release decides under retired rules."""
+
+    rules_version: Positive
+    nonce: Identifier  # So that two restores of one backup have different hashes.
 
 
 class RequeueTicket(Message, frozen=True, tag="requeue_ticket"):
@@ -343,6 +339,7 @@ LeaderCommand = (
     | RecordDisruption
     | RecordColdStart
     | RequeueTicket
+    | UpgradeRules
 )
 Command = SignedMessage | LeaderCommand
 

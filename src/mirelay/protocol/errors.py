@@ -40,7 +40,9 @@ class ErrorCode(StrEnum):
     ALREADY_QUEUED = "already_queued"
     NOT_QUEUED = "not_queued"
     TURN_CLOSED = "turn_closed"
-    DEADLINE_PASSED = "deadline_passed"
+    STALE_PARENT = "stale_parent"
+    SLOT_UNAVAILABLE = "slot_unavailable"
+    DEADLINE_PASSED = "deadline_passed"  # Only in entries of retired rules.
     WINDOW_CLOSED = "window_closed"
     SEGMENT_MISSING = "segment_missing"
     SECRET_OUTDATED = "secret_outdated"

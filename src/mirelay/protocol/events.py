@@ -3,6 +3,8 @@
 They hold no generated text: an `explanation` field is copied from a signed request.
 """
 
+from typing import Literal
+
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import Reason, Reasons, describe_reasons
@@ -10,12 +12,12 @@ from mirelay.protocol.records import (
     Archive,
     Audit,
     Challenge,
+    Deferral,
     Evaluation,
     Outcome,
     PayoutBatch,
     Suspicion,
     Ticket,
-    TurnRole,
 )
 from mirelay.protocol.types import BlobReference, Message
 
@@ -122,7 +124,7 @@ class TicketCancelled(Message, frozen=True, tag="ticket_cancelled"):
 
 
 class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
-    """Consumes the account's ticket. The turn starts as a successor."""
+    """Consumes the account's ticket."""
 
     turn_id: int
     account_id: str
@@ -130,18 +132,19 @@ class TurnAssigned(Message, frozen=True, tag="turn_assigned"):
     parent_hash: str
     deposit: int
     sponsored_deposit: int
-    latency_ms: int = 0
 
 
 class RoleChanged(Message, frozen=True, tag="role_changed"):
+    """Makes the head the turn's parent. It precedes `TurnSubmitted`."""
+
     turn_id: int
-    role: TurnRole
+    role: Literal["holder"]
     parent_version: int | None  # None only in format 1, where a turn's parent never changed.
-    due_ms: int
-    deadline_ms: int
 
 
 class TurnDisrupted(Message, frozen=True, tag="turn_disrupted"):
+    """Only in entries of retired rules."""
+
     turn_id: int
 
 
@@ -164,6 +167,11 @@ class VersionAccepted(ExplainedEvent, frozen=True, tag="version_accepted"):
 class TurnRefused(Message, frozen=True, tag="turn_refused"):
     turn_id: int
     suspicion: Suspicion
+
+
+class TurnDeferred(Message, frozen=True, tag="turn_deferred"):
+    turn_id: int
+    deferral: Deferral
 
 
 class ConfirmationReported(Message, frozen=True, tag="confirmation_reported"):
@@ -208,7 +216,7 @@ class TurnClosed(ExplainedEvent, frozen=True, tag="turn_closed"):
 
 
 class FeeRefunded(ExplainedEvent, frozen=True, tag="fee_refunded"):
-    """The whole fee of a closed turn returns, through its deposit account."""
+    """Only in entries of retired rules. It returns the fee of a closed turn."""
 
     turn_id: int
     amount: int
@@ -251,6 +259,7 @@ Event = (
     | TurnSubmitted
     | VersionAccepted
     | TurnRefused
+    | TurnDeferred
     | ConfirmationReported
     | ModelEvaluated
     | TurnAudited

@@ -10,10 +10,11 @@ from mirelay.protocol.types import BlobReference, Hash, Message, Natural, Positi
 
 REPLICA_COUNTS = (1, 3, 5)
 # Increment it with each change to the contributor that an operator may need to require.
-CLIENT_VERSION = 2
-MIN_CLIENT_VERSION = 2  # The first that can be a successor. Part of the rules.
+CLIENT_VERSION = 3
+MIN_CLIENT_VERSION = 3  # The first that signs a submission's parent. Part of the rules.
 MAX_PIPELINE_DEPTH = 16
 DEFAULT_PIPELINE_DEPTH = 4
+MIN_DEFAULT_SLOT_MS = 1000  # Part of the rules.
 # The gate's limits were measured with these, so they keep the values of the genesis record.
 CALIBRATED_PARAMETERS = ("centibits_per_parameter",)
 
@@ -21,8 +22,9 @@ CALIBRATED_PARAMETERS = ("centibits_per_parameter",)
 class Parameters(Message, frozen=True, kw_only=True):
     """Amounts are integer credits. Durations are in ledger time."""
 
-    turn_duration_ms: Positive  # How long a member of a full pipeline trains.
-    turn_timeout_ms: Positive  # `turn_duration_ms` plus the slack of a late holder.
+    turn_duration_ms: Positive  # A member is ready after it, even with unread examples.
+    turn_timeout_ms: Positive  # A member that is not ready by then leaves, at no cost.
+    slot_ms: Positive = 45_000  # For a member's last step, encoding, upload and submission.
     lease_ms: Positive  # Longest silence between two heartbeats.
     gate_timeout_ms: Positive  # A submission without a verdict by then is voided.
     window_ms: Positive  # Challenge window, from acceptance.
@@ -30,19 +32,14 @@ class Parameters(Message, frozen=True, kw_only=True):
     centibits_per_parameter: Positive = 225  # Codec budget that contributors use.
     deposit: Positive = 400
     max_reward: Positive = 100
-    withdrawal_fee: Natural = 10  # The minimum fee of an abandoned turn.
-    expiry_fee: Natural = 100  # The maximum fee, of a holder who reaches the deadline.
     challenge_bond: Positive = 100
     min_client_version: Positive = 1  # An older client gets no ticket and no turn.
     max_audit_backlog: Positive = 5
-    # Contributors who train at the same time. 1 is the strict relay.
+    # The versions per turn duration. 1 is the strict relay.
     pipeline_depth: Annotated[int, Meta(ge=1, le=MAX_PIPELINE_DEPTH)] = DEFAULT_PIPELINE_DEPTH
     max_version: Positive | None = None  # No turn starts that could become a later version.
 
     def __post_init__(self) -> None:
-        for name in ("withdrawal_fee", "expiry_fee"):
-            if getattr(self, name) > self.deposit:
-                raise ValueError(f"{name}={getattr(self, name)} exceeds deposit={self.deposit}")
         if self.turn_timeout_ms <= self.turn_duration_ms:
             raise ValueError(
                 f"turn_timeout_ms={self.turn_timeout_ms} must exceed "
@@ -59,24 +56,14 @@ class Parameters(Message, frozen=True, kw_only=True):
         return self.deposit // 2
 
     @property
-    def confirmation_timeout_ms(self) -> int:
-        """The first half is reserved for validators other than the one that raised a suspicion."""
-        return 2 * self.gate_timeout_ms
-
-    @property
     def interval_ms(self) -> int:
         """The planned time between two versions."""
         return max(self.turn_duration_ms // self.pipeline_depth, 1)
 
     @property
-    def max_latency_ms(self) -> float:
-        """A device with a higher latency gets a turn only in an empty pipeline."""
-        return self.interval_ms + self.slack_ms / 2
-
-    @property
-    def slack_ms(self) -> int:
-        """The time between a holder's `due_ms` and `deadline_ms`."""
-        return self.turn_timeout_ms - self.turn_duration_ms
+    def max_member_count(self) -> int:
+        """The limit on pending turns. It leaves room for members that will never submit."""
+        return 1 if self.pipeline_depth == 1 else 5 * self.pipeline_depth
 
     @property
     def call_count(self) -> int:

@@ -15,8 +15,6 @@ class PaySummary(Message, frozen=True):
     settled_count: int
     paid_count: int
     rewards: int
-    fee_count: int
-    fees: int
     forfeit_count: int
     forfeits: int
 

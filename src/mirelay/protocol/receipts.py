@@ -7,12 +7,6 @@ from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, 
 from mirelay.protocol.summaries import summarize_turn
 from mirelay.protocol.types import MICROS_PER_UNIT, Message
 
-_VOID_TICKETS = {
-    True: "a ticket with priority",
-    False: "an ordinary ticket, because the previous turn was voided too",
-    None: "a ticket. Only the first void in a row gives a ticket with priority",
-}
-
 
 class TurnReceipt(Message, frozen=True):
     """Until `is_final`, the amounts and the time are those that apply if every check passes."""
@@ -39,7 +33,7 @@ class Statement(Message, frozen=True):
     vouchers: int
     rewards: int
     challenge_awards: int
-    forfeited_deposits: int  # With the fees of abandoned turns.
+    forfeited_deposits: int
     forfeited_bonds: int
     withdrawn: int
     locked: int  # Deposits of open turns, and bonds of open challenges.
@@ -48,11 +42,8 @@ class Statement(Message, frozen=True):
     recent_receipts: tuple[TurnReceipt, ...]  # Newest first.
 
 
-def create_turn_receipt(
-    turn: Turn, pending_fee: int = 0, *, is_first_void: bool | None = None
-) -> TurnReceipt:
-    """Only the ledger's state has a refused turn's fee, and a voided turn's predecessor."""
-    settlement, evidence = turn.settlement, tuple(_describe_evidence(turn, is_first_void))
+def create_turn_receipt(turn: Turn) -> TurnReceipt:
+    settlement, evidence = turn.settlement, tuple(_describe_evidence(turn))
     summary, advice = summarize_turn(turn)
     if settlement is None:
         return TurnReceipt(
@@ -64,10 +55,10 @@ def create_turn_receipt(
             reason=_describe_open_turn(turn),
             evidence=evidence,
             deposit=turn.deposit,
-            reward=turn.reward if turn.refusal is None else 0,
-            refunded=turn.deposit - pending_fee,
-            forfeited=pending_fee,
-            release_ms=turn.window_end_ms,
+            reward=0 if turn.refusal or turn.deferral else turn.reward,
+            refunded=turn.deposit,
+            forfeited=0,
+            release_ms=turn.release_ms,
         )
     return TurnReceipt(
         turn_id=turn.turn_id,
@@ -87,11 +78,13 @@ def create_turn_receipt(
 
 def _describe_open_turn(turn: Turn) -> str:
     if turn.state is TurnState.TRAINING:
-        return _describe_training_turn(turn)
+        return "The turn trains, and then submits in its slot."
     if turn.state is TurnState.SUBMITTED:
         return "The submission awaits the gate."
-    if turn.state is TurnState.REFUSED:
-        return "The refusal awaits a second test, on other examples."
+    if turn.deferral is not None:
+        return describe_reasons(turn.deferral.reasons)
+    if turn.refusal is not None:
+        return describe_reasons([turn.refusal.finding])
     conditions = ["the challenge window"]
     if turn.audit is None:
         conditions.append("the audit")
@@ -100,13 +93,7 @@ def _describe_open_turn(turn: Turn) -> str:
     return f"It is version {turn.version}. Payment awaits the end of {' and '.join(conditions)}."
 
 
-def _describe_training_turn(turn: Turn) -> str:
-    if turn.deadline_ms is None:
-        return "The turn trains as a successor until the turns before it have ended."
-    return f"The submission is due by ledger time {turn.deadline_ms / 1000:.1f} s."
-
-
-def _describe_evidence(turn: Turn, is_first_void: bool | None) -> Iterator[str]:
+def _describe_evidence(turn: Turn) -> Iterator[str]:
     if (submission := turn.submission) is not None:
         held_s = (submission.time_ms - turn.assigned_ms) / 1000
         yield (
@@ -131,5 +118,4 @@ def _describe_evidence(turn: Turn, is_first_void: bool | None) -> Iterator[str]:
             and settlement.reason_code != NETWORK_CLOSED_REASON_CODE
             and turn.refusal is None
         ):
-            ticket = _VOID_TICKETS[is_first_void]
-            yield f"Unless the account was excluded, that entry issued {ticket}."
+            yield "Unless the account was excluded, that entry returned its ticket."

@@ -3,7 +3,7 @@
 from enum import StrEnum
 
 from mirelay.protocol.errors import ErrorBody
-from mirelay.protocol.reasons import Reason
+from mirelay.protocol.reasons import Reason, Reasons
 from mirelay.protocol.types import (
     BlobReference,
     Hash,
@@ -34,33 +34,43 @@ class Outcome(StrEnum):
 class TurnState(StrEnum):
     TRAINING = "training"
     SUBMITTED = "submitted"
-    REFUSED = "refused"  # Out of the pipeline, until a confirmation decides on its deposit.
+    REFUSED = "refused"  # The same entry normally closes or defers it.
+    DEFERRED = "deferred"  # It has failed, and its deposit returns later.
     ACCEPTED = "accepted"
     CLOSED = "closed"
 
-
-class TurnRole(StrEnum):
-    HOLDER = "holder"  # The senior pending turn. Its submission is the head's only possible child.
-    SUCCESSOR = "successor"  # Trains, and rebases on each new version.
+    @property
+    def is_pending(self) -> bool:
+        """Whether the turn is a member of the pipeline."""
+        return self in (TurnState.TRAINING, TurnState.SUBMITTED)
 
 
 class Ticket(Message, frozen=True):
     number: int  # Lower is more senior.
-    has_priority: bool = False  # Set after a turn that was voided.
 
 
 class Submission(Message, frozen=True):
     segments: tuple[BlobReference, ...]
     weights_hash: str
     time_ms: int
+    previous_turn_id: int | None = None  # Of the previous submission. Turns submit in any order.
 
 
 class Suspicion(Message, frozen=True):
-    """A failed statistical test. It costs no deposit unless a second test confirms it."""
+    """A failed statistical test. By itself, it costs nothing."""
 
     validator_index: int
     finding: Reason
     time_ms: int
+
+
+class Deferral(Message, frozen=True):
+    """The consequence of an account's consecutive dropouts and refusals."""
+
+    reason_code: str  # This and the next become those of the turn's settlement.
+    reasons: Reasons
+    release_ms: int  # When the deposit returns.
+    end_ms: int  # Until then, other accounts are called first.
 
 
 class Audit(Message, frozen=True):
@@ -94,22 +104,17 @@ class Turn(Message, frozen=True):
 
     turn_id: int
     account_id: str
-    parent_version: int  # The head at the assignment, and then the head at the promotion.
+    parent_version: int  # The head at the assignment, and then the submission's parent.
     parent_hash: str
     deposit: int
     sponsored_deposit: int  # The part of `deposit` that came from sponsored credits.
     ticket_number: int
     assigned_ms: int
     state: TurnState = TurnState.TRAINING
-    role: TurnRole = TurnRole.SUCCESSOR
-    latency_ms: int = 0  # The device's estimate from promotion to submission.
-    promoted_ms: int | None = None  # When it became the holder, which also sets the next two.
-    due_ms: int | None = None  # When the submission should arrive.
-    deadline_ms: int | None = None  # When the turn expires without one.
-    is_disrupted: bool = False  # A network fault overlapped its training.
     submission: Submission | None = None
     gate_validator_index: int | None = None
     refusal: Suspicion | None = None
+    deferral: Deferral | None = None
     version: int | None = None
     accepted_ms: int | None = None
     window_end_ms: int | None = None
@@ -127,10 +132,15 @@ class Turn(Message, frozen=True):
         return None if self.audit is None else self.audit.reward
 
     @property
+    def release_ms(self) -> int | None:
+        """The earliest return of the deposit, if the turn is accepted or deferred."""
+        return self.window_end_ms if self.deferral is None else self.deferral.release_ms
+
+    @property
     def is_inconclusive(self) -> bool:
-        """Whether the gate refused the turn on a finding that is too weak for the minimum fee."""
+        """Whether the gate refused the turn on a finding that honest turns also cause."""
         values = self.refusal.finding.values if self.refusal else {}
-        return self.rules_version >= 3 and "is_inconclusive" in values
+        return "is_inconclusive" in values
 
 
 class Version(Message, frozen=True):

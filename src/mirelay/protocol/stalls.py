@@ -36,7 +36,7 @@ _LEADER_PENDING = Stall(
     "leader_pending", StallScope.UNKNOWN, "The leader is changing, or is slow to answer."
 )
 # A new leader cannot tell these from polls that have yet to arrive.
-_SOFT_STATE_CODES = ("no_validator", "holder_silent", "nobody_online", "all_downloading")
+_SOFT_STATE_CODES = ("no_validator", "nobody_online", "all_downloading")
 
 
 def list_stalls(
@@ -136,9 +136,6 @@ def _check_gate(status: NetworkStatus) -> Iterator[Stall]:
 
 def _check_contributors(status: NetworkStatus, scheduler: SchedulerStatus) -> Iterator[Stall]:
     scope = StallScope.CONTRIBUTORS
-    if scheduler.silent_turn_id is not None:
-        cause = f"The holder of turn {scheduler.silent_turn_id} has missed heartbeats."
-        yield Stall("holder_silent", scope, cause)
     if scheduler.pending_turn_count or scheduler.has_recent_turn or status.close_reason is not None:
         return
     if not status.ticket_count:

@@ -1,6 +1,6 @@
 """The first and the last line of a receipt: what happened to a turn, and what to do next."""
 
-from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason
+from mirelay.protocol.reasons import EXACT_FINDING_CODES
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 
 _NO_ACTION = "Nothing. The turn settles by itself, also while you are offline."
@@ -16,12 +16,11 @@ _OPEN_TURN_SUMMARIES = {
 def summarize_turn(turn: Turn) -> tuple[str, str]:
     """Return the summary and the advice."""
     if (settlement := turn.settlement) is None:
-        if turn.refusal is None:
+        if turn.state in _OPEN_TURN_SUMMARIES:
             return _OPEN_TURN_SUMMARIES[turn.state]
-        cause, _ = _explain_refusal(turn.refusal.finding)
-        return f"{cause}, and a second test will decide on your deposit.", _NO_ACTION
-    fee = settlement.forfeited
-    cost = f"you paid a fee of {fee}" if fee else "it cost you nothing"
+        cause, advice = _explain_failure(turn)
+        return f"{cause}, and your whole deposit returns after a delay.", advice
+    cost = f"you lost {settlement.forfeited}" if settlement.forfeited else "it cost you nothing"
     if settlement.outcome.is_forfeiture:
         cost = f"you lost your deposit of {settlement.forfeited}"
     if settlement.outcome is Outcome.VOIDED:
@@ -29,14 +28,9 @@ def summarize_turn(turn: Turn) -> tuple[str, str]:
         if settlement.reason_code == NETWORK_CLOSED_REASON_CODE:
             advice = "The network is closed. Collect your credits with `mirelay withdraw`."
         return "Your turn was cancelled through no fault of yours, and cost you nothing.", advice
-    if turn.refusal is not None:
-        cause, advice = _explain_refusal(turn.refusal.finding)
+    if turn.refusal is not None or settlement.outcome is Outcome.ABANDONED:
+        cause, advice = _explain_failure(turn)
         return f"{cause}, and {cost}.", advice
-    if settlement.outcome is Outcome.ABANDONED:
-        return (
-            f"Your turn ended without a result that the network could use, and {cost}.",
-            "Run `mirelay check`, and keep the computer awake and online during your next turn.",
-        )
     if settlement.reason_code in EXACT_FINDING_CODES:
         return (
             f"Your upload broke a published limit of the network, and {cost}.",
@@ -52,7 +46,13 @@ def summarize_turn(turn: Turn) -> tuple[str, str]:
     return "Your training was accepted, but added too little to earn a reward.", _ADD_EXAMPLES
 
 
-def _explain_refusal(finding: Reason) -> tuple[str, str]:
+def _explain_failure(turn: Turn) -> tuple[str, str]:
+    if turn.refusal is None:
+        return (
+            "Your turn ended without a result that the network could use",
+            "Run `mirelay check`, and keep the computer awake and online during your next turn.",
+        )
+    finding = turn.refusal.finding
     match finding.code, finding.values:
         case "group_harm", {"class_name": name}:
             effect = f'made the model worse at "{name}"'

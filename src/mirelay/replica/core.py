@@ -219,8 +219,6 @@ class ReplicaCore:
                 self._first_request = message
             if message.entries:
                 message = self._append_filter.truncate_request(message, node.last_index)
-        if isinstance(message, AppendReply) and self.proposer is not None:
-            self.proposer.scheduler.leases.record_follower_reply(message.source)
         if isinstance(message, AppendReply):
             self._replaced_logs[message.source] = message.is_log_replaced
         node.receive(message, now_ms)
@@ -274,14 +272,8 @@ class ReplicaCore:
             self.node.record_failed_repair()
         self._abandonment.record_failed_fetch(blob.hash, self.applied_index, self._retention)
 
-    def record_slow_upload(self) -> None:
-        """Record that this disk delays a holder's upload, so that a missed deadline is free."""
-        if self.proposer is not None:
-            self.proposer.scheduler.clock.record_disruption()
-
     def record_failed_upload(self) -> None:
         """Record that this disk cannot store an upload. No turn can succeed under this leader."""
-        self.record_slow_upload()
         self.node.relinquish_leadership()
 
     def prepare_stop(self, now_ms: int) -> Handover | None:
@@ -346,10 +338,7 @@ class ReplicaCore:
     def _advance_handover_policy(self, now_ms: int) -> Handover | None:
         if self.proposer is None or self._handover_policy is None:
             return None
-        handover = self._handover_policy.advance(now_ms)
-        if self._handover_policy.is_slow:  # A deadline can pass before the handover.
-            self.proposer.scheduler.clock.record_slow_leader()
-        return handover
+        return self._handover_policy.advance(now_ms)
 
     def _complete_message(self, message: Message) -> Message:
         """Add the fields that consensus does not read."""

@@ -41,7 +41,6 @@ class HandoverPolicy:
     def __init__(
         self, node: RaftNode, health: HealthMonitor, min_term_ms: int, now_ms: int
     ) -> None:
-        self.is_slow = False  # Whether a follower would be much faster, as of the last `advance`.
         self.successor_min_term_ms = 0
         self._node = node
         self._health = health
@@ -58,7 +57,6 @@ class HandoverPolicy:
         validator_count = self._health.count_validators(now_ms)
         connected = [item for item in candidates if item.validator_count > validator_count]
         faster = [item for item in candidates if self._is_significantly_faster(item, now_ms)]
-        self.is_slow = bool(faster)
         is_past_min_term = now_ms - self._start_ms >= self._min_term_ms
         for cause, successors, is_allowed in (
             (Cause.VALIDATORS, connected, is_past_min_term or not validator_count),

@@ -9,18 +9,18 @@ from mirelay.consensus.node import RaftNode
 from mirelay.ledger.decisions import decide_command
 from mirelay.ledger.machine import Ledger
 from mirelay.ledger.rules.deadlines import has_expired_deadline
-from mirelay.ledger.rules.turns import LOST_SEGMENT_REASONS, is_voidable_refusal
-from mirelay.protocol import events
+from mirelay.protocol import events, rules_versions
 from mirelay.protocol.commands import (
     REQUEST_DECODER,
     ActivateRules,
     LeaderCommand,
     OpenChallenge,
-    RequeueTicket,
+    UpgradeRules,
     VoidTurn,
 )
 from mirelay.protocol.entries import LedgerEntry, Proposal
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SignedMessage
 from mirelay.replica.blobs.inventory import BlobInventory
@@ -100,9 +100,8 @@ class Proposer:
         self._proposed_ids: dict[str, str] = {}  # Of their requests, by signer.
         self._barrier_index = 0
         self._progress_ms: int | None = None
-        self._is_replicating = False  # Whether the last proposal names segments.
-        # Whether ledger time stops until the barrier commits: it starts a challenge window or a
-        # deadline, as an earlier leader's entries may, or a submission waits behind it.
+        # Whether ledger time stops until the barrier commits: it starts a challenge window, as
+        # an earlier leader's entries may, or a submission waits behind it.
         self._is_clock_stopped = True
 
     @property
@@ -141,7 +140,8 @@ class Proposer:
         while proposed and proposed[0].entry.index <= state.index:
             for message in proposed.popleft().requests:
                 del self._proposed_ids[message.signer]
-        self._advance_clock(now_ms)
+        if not self._ledger.has_retired_rules:  # No challenge can be opened under those.
+            self._advance_clock(now_ms)
         # Consensus appends each `Rejoin` itself, and the fork lacks it.
         if state.index < self._barrier_index or state.index + len(proposed) < self._node.last_index:
             return []
@@ -149,23 +149,27 @@ class Proposer:
             body = self._entry_reader.create_upgrade_body(last.index + 1, is_restored=is_restored)
             self._node.propose(body)
             return []
+        if self._ledger.has_retired_rules:
+            self._propose_upgrade(now_ms)
+            return []
         if not proposed or self._node.last_index % _MAX_FORK_ENTRY_COUNT == 0:
             self._fork = None
-        self._is_replicating = self._is_clock_stopped = False
+        self._is_clock_stopped = False
         batch, refusals = self._take_batch() if self._is_batch_due(now_ms) else ([], [])
-        if self._inventory.missing_count:
-            self.scheduler.leases.detect_missing_versions(self._inventory.is_missing)
-        # First, because a disruption lowers the fee of a withdrawal in the batch.
-        disruptions: list[LeaderCommand] = [*self.scheduler.leases.find_disrupted_turns()]
-        disruptions += self._void_abandoned_turns()  # Before a verdict in the batch accepts one.
-        if state.min_checkpoint_index is None:
-            # Rules 2 have no command with a nonce. They refuse this one, which changes nothing.
-            disruptions.insert(0, RequeueTicket(self._random.randbytes(32).hex()))
+        # First, so that no verdict in the batch accepts one of these turns.
+        voids: list[LeaderCommand] = [*self._void_abandoned_turns()]
         planned = self.scheduler.plan_commands()
-        if batch or disruptions or planned or self._is_tick_due():
-            entry = self._decide_entry(disruptions, batch, planned, refusals)
+        if batch or voids or planned or self._is_tick_due():
+            entry = self._decide_entry(voids, batch, planned, refusals)
             self._propose_entry(_ProposedEntry(entry, batch, now_ms))
         return refusals
+
+    def _propose_upgrade(self, now_ms: int) -> None:
+        """A replica of an earlier release exits at this entry, so a majority must support it."""
+        if self.rules_support.has_majority_support(version := rules_versions.MIN_RULES_VERSION):
+            command = UpgradeRules(version, self._random.randbytes(16).hex())
+            entry = self._ledger.fork().apply_proposal(Proposal(self._state.time_ms, (command,)))
+            self._propose_entry(_ProposedEntry(entry, [], now_ms))
 
     def _record_challenge(self, request_id: str, message: SignedMessage) -> None:
         """Ledger time stays within the window until a timely challenge has left the queue.
@@ -180,10 +184,9 @@ class Proposer:
     def _void_abandoned_turns(self) -> list[VoidTurn]:
         """A leader lacks the segment of an open turn only after a `BlobAbandonment`."""
         inventory, state = self._inventory, self._state
-        refused_turns = [turn for turn in state.refused_turns if is_voidable_refusal(state, turn)]
         return [
-            VoidTurn(turn.turn_id, LOST_SEGMENT_REASONS)
-            for turn in refused_turns + state.pending_turns
+            VoidTurn(turn.turn_id, (Reason("outage"),))
+            for turn in state.pending_turns
             if turn.submission is not None
             and not all(
                 inventory.is_stored(blob) or inventory.is_missing(blob.hash)
@@ -196,17 +199,14 @@ class Proposer:
             self._progress_ms = self._proposed_entries[0].proposed_ms
         elif self._state.index == self._node.last_index or self._progress_ms is None:
             self._progress_ms = now_ms
-        if is_unreachable := self.scheduler.is_unreachable:
-            self._clock.record_disruption()
-        if self._is_clock_stopped or is_unreachable:
+        if self._is_clock_stopped or self.scheduler.is_unreachable:
             self._clock.skip_until(now_ms)
         deadlines_ms = self._challenge_deadlines_ms
         for request_id in [item for item in deadlines_ms if item not in self._queue]:
             del deadlines_ms[request_id]
-        self._clock.advance(
+        self._clock.advance_time(
             self._node.quorum_contact_ms,
             can_commit=not self._is_commit_stalled(now_ms),
-            is_replicating=self._is_replicating,
             max_time_ms=min(deadlines_ms.values(), default=None),
         )
 
@@ -215,7 +215,7 @@ class Proposer:
 
     def _decide_entry(
         self,
-        disruptions: list[LeaderCommand],
+        voids: list[LeaderCommand],
         batch: list[SignedMessage],
         planned: list[LeaderCommand],
         refusals: list[RequestOutcome],
@@ -226,7 +226,7 @@ class Proposer:
         """
         while True:
             fork, self._fork = self._fork or self._create_fork(), None
-            commands = (*disruptions, *batch, *planned)
+            commands = (*voids, *batch, *planned)
             entry = fork.apply_proposal(Proposal(self._clock.time_ms, commands))
             if len(entry.body) <= MAX_PAYLOAD_BYTES:
                 self._fork = fork
@@ -235,7 +235,7 @@ class Proposer:
                 self._queue = {item.compute_id(): item for item in batch[kept_count:]} | self._queue
                 del batch[kept_count:]
             elif planned or not batch:
-                (planned or disruptions).pop()
+                (planned or voids).pop()
             else:
                 message = (
                     f"The request needs a ledger entry of {len(entry.body)} bytes, and the limit "
@@ -253,9 +253,7 @@ class Proposer:
         if len(entry.commands) > len(requests) or not has_only_account_events:
             self._barrier_index = entry.index
             operations = [decode_operation(message.payload) for message in requests]
-            self._is_replicating = any(item.named_blobs for item in operations)
             self._is_clock_stopped = any(item.type == "report_gate" for item in operations)
-            self._is_clock_stopped |= events.RoleChanged in map(type, entry.events)
 
     def _create_fork(self) -> Ledger:
         fork = self._ledger.fork()
@@ -272,27 +270,35 @@ class Proposer:
         first_request = next(iter(self._queue.values()))
         is_ready = elapsed_ms >= _BATCH_INTERVAL_MS or len(self._queue) >= _MAX_BATCH_LENGTH
         has_capacity = len(self._proposed_ids) + _MAX_BATCH_LENGTH <= _MAX_UNCOMMITTED_REQUESTS
-        return (is_ready and has_capacity) or self._is_awaited(first_request.signer)
+        return (is_ready and has_capacity) or self._is_priority_signer(first_request.signer)
 
-    def _is_awaited(self, signer: str) -> bool:
+    def _is_priority_signer(self, signer: str) -> bool:
         state = self._state
         return state.is_operator_or_validator(signer) or state.find_pending_turn(signer) is not None
 
     def _has_priority(self, signer: str) -> bool:
         """The chain waits for these signers, so a flood of registrations must not delay them.
 
-        Their allowance is bounded, because a holder can flood the queue too.
+        Their allowance is bounded, because a member can flood the queue too.
         """
-        return self._is_awaited(signer) and (
+        return self._is_priority_signer(signer) and (
             sum(message.signer == signer for message in self._queue.values())
             < _MAX_PRIORITY_REQUESTS_PER_SIGNER
         )
 
     def _check_request(self, message: SignedMessage) -> None:
+        if self._ledger.has_retired_rules:
+            raise RequestError(
+                ErrorCode.REPLICA_RECOVERING,
+                f"The ledger has the retired rules_version={self._state.rules_version}. It resumes "
+                "once a majority of the replicas runs this release.",
+            )
         with self._refused_requests.guard_check(message):
             decided_events = decide_command(self._state, message)
         for event in decided_events:
-            if isinstance(event, events.RulesActivated):
+            if isinstance(event, events.TurnSubmitted):
+                self.scheduler.authorize_submission(event.turn_id)
+            elif isinstance(event, events.RulesActivated):
                 request = cast(ActivateRules, REQUEST_DECODER.decode(message.payload))
                 exempt_members = request.exempt_members or ()
                 self.rules_support.require_support(event.rules_version, exempt_members)
@@ -312,7 +318,8 @@ class Proposer:
             if message.signer in signers:
                 continue
             if len(batch) == _MAX_BATCH_LENGTH or (
-                len(signers) >= _MAX_UNCOMMITTED_REQUESTS and not self._is_awaited(message.signer)
+                len(signers) >= _MAX_UNCOMMITTED_REQUESTS
+                and not self._is_priority_signer(message.signer)
             ):
                 break
             del self._queue[request_id]
@@ -323,6 +330,8 @@ class Proposer:
                 continue
             batch.append(message)
             signers.add(message.signer)
+            if decode_operation(message.payload).named_blobs:
+                break  # The ledger would refuse a second submission, after replicating its blobs.
         return batch, refusals
 
     def _is_tick_due(self) -> bool:

@@ -33,6 +33,11 @@ class RulesSupport:
             error = UpgradeRequiredError("rules_version", active_version, max_rules_version)
             raise RequestError(ErrorCode.UNSUPPORTED_VERSION, str(error))
 
+    def has_majority_support(self, rules_version: int) -> bool:
+        replicas = [item for item in self._state.members.values() if item.role is Role.REPLICA]
+        count = sum(self._max_versions.get(item, 0) >= rules_version for item in replicas)
+        return count > len(replicas) // 2
+
     def require_support(self, rules_version: int, exempt_members: Collection[str] = ()) -> None:
         """Refuse an activation that would stop a replica or a validator, unless it is exempt."""
         members = {f"{item.role}-{item.index}": item for item in self._state.members.values()}

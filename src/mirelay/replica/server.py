@@ -44,7 +44,6 @@ from mirelay.replica.disk.trust import (
 )
 from mirelay.replica.routes.applications import create_applications
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
-from mirelay.replica.serving.bandwidth_probe import BandwidthProbe
 from mirelay.replica.serving.connections import ConnectionTable
 from mirelay.replica.serving.delay_probes import DelayProbes
 from mirelay.replica.serving.listeners import (
@@ -58,7 +57,6 @@ from mirelay.replica.workers.pool import WorkerPool
 from mirelay.replica.workers.shared_state import create_state_file, map_shared_state
 from mirelay.storage.blobs import BlobStore
 from mirelay.storage.files import lock_directory
-from mirelay.storage.keys import load_key
 from mirelay.storage.snapshots import SnapshotCache
 
 _SNAPSHOT_COUNT = 3  # The one for newcomers, its predecessor and one other version.
@@ -145,7 +143,6 @@ async def run_replica(config: ReplicaConfig, *, is_loss_accepted: bool = False) 
             workers.run(public_handler),
             probes.run(),
             PublicProbe(core, session).run_probes(),
-            BandwidthProbe(core, session, load_key(config.signing_key_file)).run_probes(),
             archive.run(),
             remove_loss_after_recovery(directory, core.node),
             step_down_at_expiry(core, get_expiry_s(config.certificate_file.read_bytes())),

@@ -2,7 +2,7 @@
 
 # Longer than the interval between two quorum contacts, and far shorter than any window.
 MAX_STEP_MS = 250
-# A longer gap between quorum contacts may have dropped a holder's heartbeats.
+# A longer gap between quorum contacts is an outage, and none of it counts.
 DISRUPTION_MS = 600
 
 
@@ -14,9 +14,6 @@ class LedgerClock:
 
     def __init__(self, time_ms: int, quorum_contact_ms: int) -> None:
         self.time_ms = time_ms
-        # Taking over is a disruption for the turns that are already open.
-        self.disrupted_ms = time_ms
-        self.fault_ms = time_ms  # The last disruption that may have hidden a device's exit.
         self._contact_ms = quorum_contact_ms
         self._skipped_until_ms = quorum_contact_ms
 
@@ -27,34 +24,14 @@ class LedgerClock:
         """
         self._skipped_until_ms = now_ms
 
-    def advance(
-        self,
-        quorum_contact_ms: int,
-        *,
-        can_commit: bool,
-        is_replicating: bool = False,
-        max_time_ms: int | None = None,
+    def advance_time(
+        self, quorum_contact_ms: int, *, can_commit: bool, max_time_ms: int | None = None
     ) -> None:
-        """`is_replicating` says that the uncommitted proposal names segments.
-
-        Waiting for them stops the clock, but is no disruption: heartbeats still arrive, and the
-        submitter could cause it at will (journal/stalling.md). Neither is a stop at `max_time_ms`.
-        """
         elapsed_ms = quorum_contact_ms - self._contact_ms
         if elapsed_ms <= 0:
             return
         self._contact_ms = quorum_contact_ms
-        if elapsed_ms > DISRUPTION_MS or not (can_commit or is_replicating):
-            self.record_disruption()
-        elif can_commit:
+        if can_commit and elapsed_ms <= DISRUPTION_MS:
             unskipped_ms = max(quorum_contact_ms - self._skipped_until_ms, 0)
             allowed_ms = MAX_STEP_MS if max_time_ms is None else max(max_time_ms - self.time_ms, 0)
             self.time_ms += min(elapsed_ms, unskipped_ms, allowed_ms, MAX_STEP_MS)
-
-    def record_disruption(self) -> None:
-        """Note that the network failed its holders at the current time."""
-        self.disrupted_ms = self.fault_ms = self.time_ms
-
-    def record_slow_leader(self) -> None:
-        """Excuse the open turns. Polls still arrive, so assignments need no newer ones."""
-        self.disrupted_ms = self.time_ms

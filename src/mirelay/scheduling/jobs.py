@@ -196,7 +196,7 @@ def _may_train(job: Job) -> bool:
 
 
 def _get_suspicion(job: Job) -> Suspicion | None:
-    return job.turn.refusal if job.challenge is None else job.challenge.support
+    return None if job.challenge is None else job.challenge.support
 
 
 def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: int) -> float:
@@ -220,8 +220,7 @@ def _compute_queue_time_ms(job_state: _JobState, validator_index: int, time_ms: 
 def _list_jobs(state: LedgerState) -> list[Job]:
     """Return the open jobs, in the order that breaks ties of `_compute_queue_time_ms`."""
     turns_by_kind = {
-        JobKind.GATE: [turn for turn in state.pending_turns[:1] if turn.submission],
-        JobKind.CONFIRMATION: state.refused_turns,
+        JobKind.GATE: [turn for turn in state.pending_turns if turn.submission],
         JobKind.AUDIT: state.unaudited_turns,
     }
     jobs = [

@@ -28,13 +28,6 @@ class Device:
     def claims_call(self) -> bool:
         return bool(self.presence.seen_revision or self.presence.weights_hash)
 
-    def has_polled_after(self, time_ms: int) -> bool:
-        """An outage can delay a poll, so a long poll also has to acknowledge a later reply."""
-        presence = self.presence
-        if presence.seen_revision and 0 < presence.seen_time_ms <= time_ms:
-            return False
-        return self.last_poll_ms > time_ms
-
 
 @dataclass(slots=True)
 class _Deferral:
@@ -121,11 +114,8 @@ class PresenceTable:
         refusal = find_poll_refusal(self._state, account_id, device.presence.client_version)
         return None if refusal else device
 
-    def get_last_poll_ms(self, account_id: str) -> int:
-        return self._devices[account_id].last_poll_ms
-
     def record_failures(self, account_id: str, count: int) -> None:
-        """Record wasted calls or turns. From the second one on, defer the account.
+        """Record wasted calls. From the second one on, defer the account.
 
         It misses 3, 15, 63, ... rounds of the online queue. The ledger's ticket is unchanged.
         """
@@ -135,13 +125,14 @@ class PresenceTable:
         deferral.end_turn_count = len(self._state.turns) + round_count * self.online_count
 
     def record_success(self, account_id: str) -> None:
-        """An accepted turn ends a deferral, and cancels one failure."""
+        """An assignment ends a deferral for wasted calls, and cancels one failure."""
         if (deferral := self._deferrals.pop(account_id, None)) and deferral.failure_count > 1:
             self._deferrals[account_id] = _Deferral(deferral.failure_count - 1)
 
     def is_deferred(self, account_id: str) -> bool:
         deferral = self._deferrals.get(account_id)
-        return deferral is not None and len(self._state.turns) < deferral.end_turn_count
+        has_wasted_calls = deferral is not None and len(self._state.turns) < deferral.end_turn_count
+        return has_wasted_calls or self._state.is_deferred(account_id)
 
     def find_rank_number(self, account_id: str) -> int | None:
         """Return the number that orders the account in the queue, or None without a ticket."""

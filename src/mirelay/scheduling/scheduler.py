@@ -6,8 +6,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from mirelay.ledger.rules.assignment import find_assignment_blocker
-from mirelay.ledger.rules.turns import get_own_training_turn
+from mirelay.ledger.rules.turns import get_own_training_turn, require_head
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.api import (
     DRAW_SIZE,
@@ -15,20 +14,25 @@ from mirelay.protocol.api import (
     Presence,
     PresenceReply,
     QueueState,
+    SlotState,
     UploadDeclaration,
 )
 from mirelay.protocol.commands import LeaderCommand
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Parameters
-from mirelay.protocol.records import Turn
+from mirelay.protocol.types import BlobReference
+from mirelay.scheduling.admission import Admission
 from mirelay.scheduling.calls import CallList
 from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.jobs import JobTable
-from mirelay.scheduling.leases import SHORT_HOLD_MS, LeaseTable
+from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.presence import PresenceTable
+from mirelay.scheduling.slots import SlotTable
 
 _MAX_POLL_INTERVAL_MS = 300_000
-_PROBE_DELAY_MS = 500  # After the newest poll, or after a promotion.
+_PROBE_DELAY_MS = 500  # After the newest poll.
 _MAX_POLL_GAP_MS = MAX_WAIT_MS + 1000  # Of a called device, whose poll the leader holds.
+_PREFETCHED_TURN_COUNT = 2
 _OVERLOAD_FACTOR = 8  # Refusing a poll would cost as much as answering it, and cause a retry.
 
 
@@ -48,17 +52,24 @@ class Scheduler:
         self.presence = PresenceTable(state)
         self.leases = LeaseTable(state, clock)
         self.jobs = JobTable(state)
-        self.calls = CallList(state, self.presence, self.leases, random)
+        self.calls = CallList(state, self.presence, random)
+        self.slots = SlotTable(state, clock, self.presence)
+        self._admission = Admission(state, self.slots, clock.time_ms)
         self.is_public_probe_failing = False
         self._last_poll_ms = clock.time_ms
         self._upload_count = 0
         self._assigning_id: str | None = None  # Its assignment is proposed, and may be uncommitted.
-        self._free_slot_start_ms: int | None = None
+        self._vacancy_start_ms: int | None = None
 
     @property
     def fingerprint(self) -> object:
         """Differs whenever soft state has changed that a held poll waits for."""
-        return self._upload_count, self.calls.account_ids, self._assigning_id
+        return (
+            self._upload_count,
+            self.calls.account_ids,
+            self._assigning_id,
+            self.slots.fingerprint,
+        )
 
     @property
     def is_public_probe_due(self) -> bool:
@@ -70,27 +81,14 @@ class Scheduler:
         has_recent_poll = self.clock.time_ms - self._last_poll_ms <= _MAX_POLL_GAP_MS
         return self.is_public_probe_failing and not has_recent_poll
 
-    def find_late_holder(self) -> Turn | None:
-        """Return the holder's turn if it is overdue or still lacks the head, without an excuse."""
-        time_ms = self.clock.time_ms
-        for turn in self._state.pending_turns[:1]:
-            if turn.submission is not None or turn.is_disrupted:
-                return None
-            is_new = time_ms - (turn.promoted_ms or 0) <= _PROBE_DELAY_MS
-            is_behind = not (is_new or self.calls.holds_head(turn.account_id, time_ms))
-            if is_behind or time_ms > (turn.due_ms or 0):
-                return turn
-        return None
-
     def record_presence(self, account_id: str, presence: Presence) -> None:
         time_ms = self.clock.time_ms
         self._state.require_account(account_id)
         self._last_poll_ms = time_ms
         self.presence.record_poll(account_id, presence, time_ms)
-        if self._can_refute_outage(account_id):
-            self.leases.record_seen_time(account_id, presence.seen_time_ms)
         if turn := self._state.find_pending_turn(account_id):
             self.leases.record_member_poll(turn, presence.turn_id)
+            self.slots.update_slots()
         if presence.is_available:
             self.calls.record_poll(account_id, time_ms)
 
@@ -104,7 +102,7 @@ class Scheduler:
         if turn is not None:
             queue_state = QueueState.ASSIGNED
             interval_ms = state.get_terms(turn).heartbeat_interval_ms
-            position = state.pending_turns.index(turn)
+            position = self.slots.get_position(turn.turn_id)
         elif account_id == self._assigning_id:  # A device that stops must wait for the outcome.
             queue_state = QueueState.CALLED
         elif rank_number is None:
@@ -118,7 +116,6 @@ class Scheduler:
             if is_overloaded and position >= DRAW_SIZE:
                 interval_ms = min(_OVERLOAD_FACTOR * interval_ms, _MAX_POLL_INTERVAL_MS)
         self.presence.expect_poll(account_id, interval_ms)
-        self.leases.record_reply(account_id)
         head = state.head
         reply = PresenceReply(
             queue_state,
@@ -129,6 +126,7 @@ class Scheduler:
             position,
             turn,
             terms_revision=state.parameters_revision + state.recipe_revision,
+            slot=SlotState.NONE if turn is None else self.slots.get_slot(turn.turn_id),
         )
         if queue_state in (QueueState.CALLED, QueueState.ASSIGNED):
             revision = blake3(msgspec.json.encode(reply)).hexdigest(8)
@@ -138,14 +136,35 @@ class Scheduler:
 
     def compute_hold_ms(self, account_id: str) -> int:
         """Return how long to hold the account's poll while its reply is unchanged."""
-        time_ms = self.clock.time_ms
-        hold_ms = self.leases.compute_hold_ms()
-        if not self.calls.has_polled_after_fault(account_id, time_ms):
-            hold_ms = min(hold_ms, SHORT_HOLD_MS)  # An assignment may be waiting for its next poll.
-        return min(hold_ms, self._state.parameters.heartbeat_interval_ms)
+        state = self._state
+        turn = state.find_pending_turn(account_id)
+        terms = state.parameters if turn is None else state.get_terms(turn)
+        return min(terms.heartbeat_interval_ms, MAX_WAIT_MS)
+
+    def authorize_submission(self, turn_id: int) -> None:
+        self.slots.update_slots()
+        if not self.slots.can_submit(turn_id):
+            raise RequestError(
+                ErrorCode.SLOT_UNAVAILABLE,
+                f"Another member has an earlier slot than turn {turn_id}.",
+            )
+
+    def list_expected_segments(self) -> list[BlobReference]:
+        """Return the declared segments of the members that are the most likely to submit."""
+        turns = [turn for turn in self._state.pending_turns if self.leases.list_segments(turn)]
+        turns.sort(
+            key=lambda turn: (
+                turn.submission is None,
+                self.slots.has_missed_slot(turn.turn_id),
+                self.slots.get_start_ms(turn.turn_id),
+            )
+        )
+        first_turns = turns[:_PREFETCHED_TURN_COUNT]
+        return [segment for turn in first_turns for segment in self.leases.list_segments(turn)]
 
     def authorize_upload(self, account_id: str, declaration: UploadDeclaration) -> None:
         turn = get_own_training_turn(self._state, account_id, declaration.turn_id)
+        require_head(self._state, declaration.parent_version)
         self.leases.reserve_upload(turn, declaration.segment)
         # An upload can saturate a home link and delay the heartbeats behind it.
         self.leases.renew_lease(turn)
@@ -156,49 +175,24 @@ class Scheduler:
     def plan_commands(self) -> list[LeaderCommand]:
         """Return the commands that are due. Call it only when every proposal has been applied."""
         time_ms, self._assigning_id = self.clock.time_ms, None
+        self.slots.update_slots()
+        self._admission.update_tokens(time_ms)
+        expiries = [*self.slots.find_expired_turns(), *self.leases.find_expired_turns()]
         commands: list[LeaderCommand] = [
-            *self.leases.find_expired_turns(),
+            *{command.turn_id: command for command in expiries}.values(),
             *self.calls.update_calls(time_ms),
         ]
-        if not self._has_free_slot():
-            self._free_slot_start_ms = None
+        if not (self._admission.has_vacancy and self.jobs.list_online_validators(time_ms)):
+            self._vacancy_start_ms = None
             return commands
         if commands:  # They do not restart the time after which calls are skipped.
             return commands
-        if self._free_slot_start_ms is None:
-            self._free_slot_start_ms = time_ms
-        if (command := self.calls.plan_assignment(time_ms, self._free_slot_start_ms)) is None:
+        if self._vacancy_start_ms is None:
+            self._vacancy_start_ms = time_ms
+        if (command := self.calls.plan_assignment(time_ms, self._vacancy_start_ms)) is None:
             return []
         self._assigning_id = command.account_id
         return [command]
-
-    def _can_refute_outage(self, account_id: str) -> bool:
-        """An idle account needs no deposit, so it counts only if no second device is called."""
-        state = self._state
-        if account_id in state.tickets or state.find_pending_turn(account_id):
-            return True
-        return len(state.pending_turns) + len(self.calls.account_ids) <= 1
-
-    def _has_free_slot(self) -> bool:
-        state = self._state
-        return (
-            sum(map(self._is_training, state.pending_turns)) < state.parameters.pipeline_depth
-            and find_assignment_blocker(state) is None
-            and bool(self.jobs.list_online_validators(self.clock.time_ms))
-        )
-
-    def _is_training(self, turn: Turn) -> bool:
-        """A holder who only uploads, or awaits a verdict, does not count toward the depth."""
-        time_ms = self.clock.time_ms
-        if turn.due_ms is None:
-            return True
-        if turn.submission is not None or time_ms >= turn.due_ms:
-            return False
-        device = self.presence.find_online_device(turn.account_id, time_ms)
-        return device is None or (device.presence.turn_id, device.presence.progress) != (
-            turn.turn_id,
-            1,
-        )
 
     def _compute_waiting_interval(self, position: int) -> int:
         parameters = self._state.parameters

@@ -35,7 +35,7 @@ def estimate_wait(
     ticket_count = max(scheduler.online_ticket_count, position + 1)
     if ticket_count == 1:
         is_full = scheduler.pending_turn_count >= parameters.pipeline_depth
-        busy_ms = parameters.interval_ms + parameters.slack_ms if is_full else 0
+        busy_ms = parameters.interval_ms + parameters.slot_ms if is_full else 0
         return WaitEstimate(0.0, busy_ms / 1000)
 
     times_ms = sorted(turn.accepted_ms for turn in ledger.recent_turns if turn.accepted_ms)

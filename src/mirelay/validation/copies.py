@@ -59,7 +59,6 @@ class CopyDetector:
         self._consecutive_refusal_count = 0
         # Of recent submissions, with a quota per account. Only a validator knows the accounts.
         self.balanced_cosines: Sequence[Cosines] = ()
-        self.tests_reuse = True  # False before rules version 3, where a refusal costs a fee.
 
     def sample_weights(self, weights: Weights) -> FloatArray:
         return weights.parameters[self._coordinates]
@@ -121,7 +120,7 @@ class CopyDetector:
             return True
         norm = self._estimate_norm(delta)
         limit = _derive_reuse_limit(calibration, [self.balanced_cosines], norm)
-        return self.tests_reuse and self._compute_reuse_cosine(delta) > limit
+        return self._compute_reuse_cosine(delta) > limit
 
     def find_copy(
         self, calibration: Calibration, parent: Weights, child: Weights, limit_share: float = 1.0
@@ -148,7 +147,7 @@ class CopyDetector:
                 )
         histories = self._unweighted_cosines, self.balanced_cosines
         limit = _derive_reuse_limit(calibration, histories, norm)
-        if self.tests_reuse and (cosine := self._compute_reuse_cosine(delta)) > limit_share * limit:
+        if (cosine := self._compute_reuse_cosine(delta)) > limit_share * limit:
             return Finding(ReasonCode.COPIED_DELTA, cosine, limit, is_inconclusive=True)
         return None
 

@@ -30,9 +30,8 @@ class BondWaivers:
         self._challenge_ids: dict[tuple[int, str], int] = {}
 
     def grant_waiver(self, job: Job, rates: AttackRates) -> bool:
-        """Under earlier rules, a validator of an earlier release could confirm the challenge."""
         challenge, is_first_test = job.challenge, job.kind is JobKind.CHALLENGE
-        if not (challenge and is_first_test and rates.is_dormant and job.turn.rules_version >= 3):
+        if not (challenge and is_first_test and rates.is_dormant):
             return False
         if len(self._challenge_ids) >= _MAX_WAIVER_COUNT:
             del self._challenge_ids[next(iter(self._challenge_ids))]
@@ -58,8 +57,7 @@ async def judge_evidence(
         text,
         versions,
         is_confirmation=job.kind is JobKind.CONFIRMATION,
-        # The upgrade from format 1 sets `rules_version` to 2. Only its turns have no slack.
-        rules_version=1 if turn.due_ms == turn.deadline_ms else turn.rules_version,
+        rules_version=turn.rules_version,
     )
     rates = await worker.run_function(evaluate_text)
     support = job.challenge.support if job.challenge else None

@@ -83,7 +83,6 @@ class ChainFollower:
         """Return a detector for one gate, with the limit that the ledger's verdicts imply."""
         sampled = await self._load_samples(await self._history.fetch_ancestry(turn.parent_version))
         detector = self._empty_detector.with_samples(sampled.select_samples(turn.parent_version))
-        detector.tests_reuse = turn.rules_version >= 3
         lineage = sampled.ancestry.lineage
         submissions = await self._history.list_submissions(turn, lineage)
         # The first version has no earlier delta.

@@ -1,5 +1,6 @@
 """The ledger's records of the versions and turns that a submission is compared with."""
 
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from mirelay.client.errors import InvalidResponseError
@@ -76,26 +77,32 @@ class HistoryReader:
             for record in lineage[1:][-_BALANCED_VERSION_COUNT:]
             if record.turn_id is not None
         }
-        recent_ids = range(max(turn.turn_id - _SEARCHED_TURN_COUNT, 1), turn.turn_id)
-        result: list[Turn] = []
-        for turn_id in sorted(accepted_ids.union(recent_ids), reverse=True):
-            item = await self.get_judged_turn(turn_id)
-            if item.recipe_revision != turn.recipe_revision:
-                break
-            is_copy = item.refusal and item.refusal.finding.code == ReasonCode.COPIED_DELTA
-            if turn_id in accepted_ids or (is_copy and item.parent_hash in hashes):
-                result.append(item)
-        return result[::-1]
+        turns = {item.turn_id: item async for item in self._iterate_earlier_submissions(turn)}
+        for turn_id in accepted_ids - turns.keys():
+            turns[turn_id] = await self.get_judged_turn(turn_id)
+        result = [
+            item
+            for item in reversed(turns.values())
+            if item.recipe_revision == turn.recipe_revision
+            and (item.turn_id in accepted_ids or (_is_copy(item) and item.parent_hash in hashes))
+        ]
+        return sorted(result, key=lambda item: item.parent_version)
 
     async def count_inconclusive_siblings(self, turn: Turn) -> int:
-        """Return how many earlier children of the parent of `turn` were refused without a fee."""
+        """Return how many earlier children of the parent of `turn` were refused inconclusively."""
         count = 0
-        for turn_id in range(turn.turn_id - 1, 0, -1)[:_SEARCHED_TURN_COUNT]:
-            item = await self.get_judged_turn(turn_id)
-            if item.version is not None:
+        async for item in self._iterate_earlier_submissions(turn):
+            if item.parent_version != turn.parent_version:
                 break
-            count += item.is_inconclusive and item.parent_version == turn.parent_version
+            count += item.is_inconclusive
         return count
+
+    async def _iterate_earlier_submissions(self, turn: Turn) -> AsyncIterator[Turn]:
+        """Yield the turns that submitted before `turn`, newest first."""
+        for _ in range(_SEARCHED_TURN_COUNT):
+            if turn.submission is None or turn.submission.previous_turn_id is None:
+                return
+            yield (turn := await self.get_judged_turn(turn.submission.previous_turn_id))
 
     async def get_judged_turn(self, turn_id: int) -> Turn:
         """The turn must have left the pipeline. Its audit and settlement may be outdated."""
@@ -117,3 +124,7 @@ class HistoryReader:
         if version not in self._versions:
             raise InvalidResponseError(f"The replica has no record of version {version}.")
         return self._versions[version]
+
+
+def _is_copy(turn: Turn) -> bool:
+    return turn.refusal is not None and turn.refusal.finding.code == ReasonCode.COPIED_DELTA

@@ -4,7 +4,6 @@ A finding can cost a deposit, so only a property of the submission may cause one
 of the validator itself, such as a missing blob or a full disk, is raised instead.
 """
 
-import dataclasses
 from collections.abc import Sequence
 from typing import assert_never
 
@@ -34,7 +33,6 @@ from mirelay.validation.output_cache import (
     HashedWeights,
     select_evaluation_indices,
 )
-from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import score_turn
 from mirelay.validation.turn_settings import load_turn_settings
 from mirelay.validator.evidence import BondWaivers, judge_evidence
@@ -93,7 +91,7 @@ class JobRunner:
                 return commands.ReportChallenge(challenge.challenge_id, subject_hash, *result)
             case JobKind.CONFIRMATION:
                 is_harmful, finding = await self._test_harm(job, recipe, calibration)
-                challenge_id = None if job.challenge is None else job.challenge.challenge_id
+                challenge_id = _require_field(job.challenge, "challenge").challenge_id
                 return commands.ReportConfirmation(
                     turn.turn_id, subject_hash, finding if is_harmful else None, challenge_id
                 )
@@ -119,9 +117,7 @@ class JobRunner:
         finding = await worker.run_function(
             check_submission, worker.cache, calibration, parent, child
         ) or await follower.find_undone_copy(turn, calibration, child.weights)
-        if turn.rules_version < 3:  # Those rules charge a fee for every refusal.
-            finding = finding and dataclasses.replace(finding, is_near_limit=False)
-        elif finding is None:
+        if finding is None:
             finding = await self._find_export_harm(turn, calibration, child)
         if finding is None:
             self._reader.recent.add_weights(child)
@@ -177,11 +173,8 @@ class JobRunner:
         if isinstance(child := await self._get_child(turn, parent), Reason):
             raise InvalidResponseError(f"The gate decoded turn {turn.turn_id}, but here: {child}")
         if job.challenge is None or not job.challenge.evidence:
-            if job.challenge is None:
-                finding = await worker.run_function(confirm_refusal, worker.cache, parent, child)
-            else:
-                test = confirm_harm if is_confirmation else recheck_harm
-                finding = await worker.run_function(test, worker.cache, calibration, parent, child)
+            test = confirm_harm if is_confirmation else recheck_harm
+            finding = await worker.run_function(test, worker.cache, calibration, parent, child)
             reason = convert_finding(worker.runner.task, finding)
             return reason is not None, reason or Reason("no_harm")
         text, versions = job.challenge.evidence, (parent.weights, child.weights)

@@ -6,7 +6,7 @@ from enum import StrEnum
 from rich.filesize import decimal as format_size
 
 from mirelay.contributor.check.practice import PracticeResult
-from mirelay.contributor.pacing import LATE_TRAINING_SHARE, MIN_STEP_COUNT
+from mirelay.contributor.pacing import MAX_UPLOAD_SHARE, MIN_STEP_COUNT
 from mirelay.contributor.requirements import (
     BYTES_PER_UNIT,
     LinkRequirements,
@@ -53,13 +53,13 @@ def assess_data(result: PracticeResult) -> Finding:
 
 
 def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
-    step_share, slack_s = result.step_count / result.full_step_count, parameters.slack_ms / 1000
-    if result.shortest_turn_s > (deadline_s := parameters.interval_ms / 1000 + slack_s):
+    step_share, slot_s = result.step_count / result.full_step_count, parameters.slot_ms / 1000
+    if result.shortest_turn_s > (timeout_s := parameters.turn_timeout_ms / 1000):
         return Finding(
             "Speed",
             Verdict.FAILED,
             f"The scan of DATA and the fewest steps of a turn need {result.shortest_turn_s:.1f} s "
-            f"({deadline_s:g} s allowed).",
+            f"({timeout_s:g} s allowed).",
             "Use fewer files or a local disk, move files that keep changing out of DATA, plug in, "
             "or allow more --threads. If the task's minimum of examples takes too long, ask the "
             "operator to raise turn_timeout_ms.",
@@ -69,19 +69,19 @@ def assess_speed(result: PracticeResult, parameters: Parameters) -> Finding:
         f"{result.step_count} steps ({result.full_step_count} are typical) on {result.backend}, "
         f"in {result.training_s:.1f} s "
         f"({parameters.turn_duration_ms / 1000:g} s allowed), then {result.checking_s:.1f} s to "
-        f"encode and check ({slack_s:g} s allowed)."
+        f"encode and check ({slot_s:g} s allowed)."
     )
     remedy = (
         "Plug in, close other programs, or allow more --threads. Fewer steps earn less, a turn "
-        f"needs {min_step_count}, and a late one costs a fee."
+        f"needs {min_step_count}, and others overtake a slow one."
     )
     return _create_finding(
         "Speed",
         detail,
         remedy,
         is_ok=step_share >= _MIN_OK_STEP_SHARE
-        and result.checking_s <= (1 - LATE_TRAINING_SHARE) * slack_s,
-        is_usable=result.step_count >= min_step_count and result.checking_s <= slack_s,
+        and result.checking_s <= (1 - MAX_UPLOAD_SHARE) * slot_s,
+        is_usable=result.step_count >= min_step_count and result.checking_s <= slot_s,
     )
 
 
@@ -90,7 +90,7 @@ def assess_memory(peak_bytes: int, available_bytes: int, *, is_measured: bool) -
     return _create_finding(
         "Memory",
         f"{demand} {format_size(peak_bytes)}, of {format_size(available_bytes)} available.",
-        "Close other programs. A turn that runs out of memory costs the fee for going offline.",
+        "Close other programs. A turn that runs out of memory earns nothing.",
         is_ok=peak_bytes <= _MAX_OK_MEMORY_SHARE * available_bytes,
         is_usable=peak_bytes <= available_bytes,
     )
@@ -121,7 +121,7 @@ def assess_download(
 
 def assess_upload(bytes_per_s: float | None, requirements: LinkRequirements) -> Finding:
     minimum, size_bytes = requirements.min_upload_bytes_per_s, requirements.turn_bytes
-    consequence = "On a slow link a turn sends fewer bytes, and a late one costs a fee."
+    consequence = "On a slow link a turn sends fewer bytes, and others can overtake it."
     return _assess_rate("Upload", bytes_per_s, minimum, "A full turn's", size_bytes, consequence)
 
 

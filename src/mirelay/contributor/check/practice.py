@@ -21,7 +21,7 @@ class PracticeResult(Message, frozen=True):
     training_s: float
     checking_s: float  # Encoding and the self-check.
     backend: str
-    shortest_turn_s: float = 0.0  # The scan of the data, the required steps and the encoding.
+    shortest_turn_s: float = 0.0  # The scan of the data, and the required steps.
 
 
 class PracticeTurn(Worker):
@@ -34,7 +34,7 @@ class PracticeTurn(Worker):
         """Raise `InsufficientDataError` before the download, if the data is too small."""
         await self.used_examples.update_from_lineage(self.client)
         await self.load_trainer()
-        if self._shortest_turn_ms > (await self.client.get_parameters()).interval_ms:
+        if self.practice_budget.startup_ms > (await self.client.get_parameters()).interval_ms:
             await self.measure_practice_budget()  # The first measurement includes imports.
         await self.follower.obtain_version((await self.client.get_head()).version)
         await self.refresh_dataset()  # It detects files that keep changing.
@@ -63,16 +63,11 @@ class PracticeTurn(Worker):
             training_s=training_s,
             checking_s=time.monotonic() - start_time - training_s,
             backend=str(trainer.runner.training_backend),
-            shortest_turn_s=self._shortest_turn_ms / 1000,
+            shortest_turn_s=self.practice_budget.startup_ms / 1000,
         )
-
-    @property
-    def _shortest_turn_ms(self) -> float:
-        budget = self.practice_budget
-        return budget.startup_ms + budget.encode_ms + self.expected_reload_ms
 
     def _check_result(self) -> None:
         trainer = self.trainer
         trainer.check_result(
-            trainer.encode_result(_PRACTICE_TURN_ID, trainer.finish_session(), byte_share=1.0)
+            trainer.encode_result(_PRACTICE_TURN_ID, trainer.get_trained_weights(), byte_share=1.0)
         )

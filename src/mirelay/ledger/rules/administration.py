@@ -1,13 +1,15 @@
 """The operator's control of a running network: its parameters, members, secret and closure."""
 
+from msgspec.structs import replace
+
 from mirelay.ledger.rules.eligibility import require_open_network
 from mirelay.ledger.rules.review import close_challenge
 from mirelay.ledger.rules.settlement import close_turn
 from mirelay.ledger.state import LedgerState
-from mirelay.protocol import commands, events
+from mirelay.protocol import commands, events, rules_versions
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.network import CALIBRATED_PARAMETERS, Member, Role
+from mirelay.protocol.network import CALIBRATED_PARAMETERS, MIN_DEFAULT_SLOT_MS, Member, Role
 from mirelay.protocol.reasons import Reason, quote_text
 from mirelay.protocol.records import NETWORK_CLOSED_REASON_CODE, Outcome, Turn, TurnState
 
@@ -27,6 +29,27 @@ def activate_rules(state: LedgerState, rules_version: int) -> list[Event]:
             f"rules_version={rules_version} must exceed the active {state.rules_version}.",
         )
     return [events.RulesActivated(rules_version)]
+
+
+def upgrade_rules(state: LedgerState, command: commands.UpgradeRules) -> list[Event]:
+    """Leave retired rules. Their clients cannot submit, so the turns in training are voided."""
+    if not state.rules_version < command.rules_version == rules_versions.MIN_RULES_VERSION:
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"There is no upgrade from rules_version={state.rules_version} to "
+            f"{command.rules_version}.",
+        )
+    slot_ms = max(state.parameters.interval_ms, MIN_DEFAULT_SLOT_MS)
+    parameters = replace(state.parameters, slot_ms=slot_ms)
+    result: list[Event] = [
+        events.RulesActivated(command.rules_version),
+        events.ParametersChanged(state.parameters_revision + 1, parameters, ""),
+    ]
+    for turn in state.pending_turns:
+        if turn.state is TurnState.TRAINING:
+            reasons = (Reason("rules_upgraded"),)
+            result += close_turn(state, turn, Outcome.VOIDED, "rules_upgraded", reasons)
+    return result
 
 
 def change_parameters(state: LedgerState, request: commands.ChangeParameters) -> list[Event]:
@@ -83,13 +106,13 @@ def close_network(state: LedgerState, request: commands.CloseNetwork) -> list[Ev
 def void_overdue_turns(state: LedgerState, time_ms: int) -> list[Event]:
     """Return the last deposits and bonds of a closed network whose validators have stopped.
 
-    Call it after the turns that are due have been paid. From rules 3 on, an audited turn waits for
-    its challenges: only a validator can tell whether its reward is earned.
+    Call it after the turns that are due have been paid. An audited turn waits for its challenges:
+    only a validator can tell whether its reward is earned.
     """
     result: list[Event] = []
     if state.closure is None:
         return result
-    for turn in state.unaudited_turns if state.rules_version >= 3 else state.open_turns:
+    for turn in state.unaudited_turns:
         timeout_ms = state.get_terms(turn).gate_timeout_ms
         if time_ms >= max(turn.window_end_ms or 0, state.closure.time_ms) + timeout_ms:
             reason = Reason("verdict_overdue", {"timeout_ms": timeout_ms})

@@ -1,14 +1,12 @@
-"""The start of a turn: its assignment, the credits that it locks, and its promotion."""
+"""The start of a turn: its assignment, and the credits that it locks."""
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_deposit
 from mirelay.ledger.rules.tickets import require_ticket
-from mirelay.ledger.rules.timing import compute_due_and_deadline_ms
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
-from mirelay.protocol.records import TurnRole
 
 
 def find_assignment_blocker(state: LedgerState) -> str | None:
@@ -27,9 +25,8 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
     max_version = parameters.max_version
     if max_version is not None and state.head.version + len(pending_turns) >= max_version:
         return f"A further turn would exceed max_version={max_version}."
-    # The additional turn is that of a holder who has finished training.
-    depth = parameters.pipeline_depth
-    if len(pending_turns) >= depth + (depth > 1):
+    if len(pending_turns) >= parameters.max_member_count:
+        depth = parameters.pipeline_depth
         return f"{len(pending_turns)} turns are in progress, and pipeline_depth={depth}."
     return None
 
@@ -37,7 +34,8 @@ def find_assignment_blocker(state: LedgerState) -> str | None:
 def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]:
     account_id, parameters = command.account_id, state.parameters
     require_ticket(state, account_id)
-    require_deposit(state, account_id, state.agreed_deposits[account_id])
+    agreed_deposit = state.agreed_deposits[account_id]
+    require_deposit(state, account_id, min(agreed_deposit, command.max_deposit or agreed_deposit))
     if blocker := find_assignment_blocker(state):
         raise RequestError(ErrorCode.STATE_CONFLICT, blocker)
     if command.parent_version != state.head.version:
@@ -57,22 +55,10 @@ def assign_turn(state: LedgerState, command: commands.AssignTurn) -> list[Event]
             parent_hash=state.head.weights_hash,
             deposit=parameters.deposit,
             sponsored_deposit=sponsored_deposit,
-            latency_ms=command.latency_ms,
         ),
         *books.create_transfers(
             (sponsored_account, deposit_account, sponsored_deposit),
             (account_id, deposit_account, parameters.deposit - sponsored_deposit),
             (books.REWARD_POOL, books.get_reserve_account(turn_id), parameters.max_reward),
         ),
-    ]
-
-
-def promote_successor(state: LedgerState) -> list[Event]:
-    """Make the senior pending turn the holder, unless it already is."""
-    turn = next(iter(state.pending_turns), None)
-    if turn is None or turn.role is TurnRole.HOLDER:
-        return []
-    due_ms, deadline_ms = compute_due_and_deadline_ms(state, turn)
-    return [
-        events.RoleChanged(turn.turn_id, TurnRole.HOLDER, state.head.version, due_ms, deadline_ms)
     ]

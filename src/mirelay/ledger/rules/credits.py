@@ -52,11 +52,6 @@ def hold_payouts() -> list[Event]:
 
 
 def accept_restore(state: LedgerState) -> list[Event]:
-    if state.rules_version < 3:
-        raise RequestError(
-            ErrorCode.MALFORMED_REQUEST,
-            f"accept_restore needs rules_version=3, and {state.rules_version} is active.",
-        )
     return hold_payouts()
 
 

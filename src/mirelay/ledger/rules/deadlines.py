@@ -1,23 +1,17 @@
 """When the passing of time needs an entry. The rules read only the time of the last one."""
 
 from mirelay.ledger.rules.administration import void_overdue_turns
-from mirelay.ledger.rules.settlement import pay_due_turns
+from mirelay.ledger.rules.settlement import close_due_turns
 from mirelay.ledger.state import LedgerState
 
 
 def has_expired_deadline(state: LedgerState, time_ms: int) -> bool:
     """Return whether an entry at `time_ms` would close a turn, or change `can_confirm`."""
-    refusals = [(turn.refusal, turn) for turn in state.refused_turns if turn.refusal]
     challenges = state.open_challenges.values()
     supports = [(item.support, state.turns[item.turn_id]) for item in challenges if item.support]
-    return (
-        any(
-            state.time_ms < suspicion.time_ms + state.get_terms(turn).gate_timeout_ms <= time_ms
-            for suspicion, turn in refusals + supports
-        )
-        or any(
-            refusal.time_ms + state.get_terms(turn).confirmation_timeout_ms <= time_ms
-            for refusal, turn in refusals
-        )
-        or bool(pay_due_turns(state, time_ms) or void_overdue_turns(state, time_ms))
+    return any(
+        state.time_ms < suspicion.time_ms + state.get_terms(turn).gate_timeout_ms <= time_ms
+        for suspicion, turn in supports
+    ) or bool(
+        state.refused_turns or close_due_turns(state, time_ms) or void_overdue_turns(state, time_ms)
     )

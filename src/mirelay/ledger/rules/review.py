@@ -23,14 +23,11 @@ def report_audit(
     if turn.audit is not None:
         raise RequestError(ErrorCode.STATE_CONFLICT, f"Turn {turn.turn_id} is already audited.")
     terms, score = state.get_terms(turn), report.score_micros
-    if turn.rules_version >= 3:
-        balanced, latest, overall = (
-            compute_reward(terms, sample, score) for sample in list_score_samples(state, turn)
-        )
-        # Many accounts with few turns can fill the balanced sample, but not the other two.
-        reward = min(balanced, max(latest, overall))
-    else:
-        reward = compute_reward(terms, state.get_recent_scores(turn), score)
+    balanced, latest, overall = (
+        compute_reward(terms, sample, score) for sample in list_score_samples(state, turn)
+    )
+    # Many accounts with few turns can fill the balanced sample, but not the other two.
+    reward = min(balanced, max(latest, overall))
     audit = Audit(validator_index, reward, report.score_micros)
     return [events.TurnAudited(turn.turn_id, audit)]
 
@@ -41,7 +38,7 @@ def compute_bond(state: LedgerState, turn: Turn | None = None) -> int:
     That bounds the backlog by the logarithm of the funded credits. A fixed number of slots would
     let a cheater fill them cheaply until the challenge window closes.
     """
-    terms = state.get_terms(turn) if turn and turn.rules_version >= 3 else state.parameters
+    terms = state.get_terms(turn) if turn else state.parameters
     return terms.challenge_bond << len(state.open_challenges)
 
 
@@ -106,7 +103,7 @@ def uphold_challenge(state: LedgerState, challenge: Challenge, findings: Reasons
 
 
 def revert_version(state: LedgerState, request: commands.RevertVersion) -> list[Event]:
-    if state.rules_version >= 3 and state.closure is not None:
+    if state.closure is not None:
         raise RequestError(
             ErrorCode.STATE_CONFLICT,
             "The network is closed, so its versions are final. `mirelay model export --version` "

@@ -1,7 +1,6 @@
 """The end of a turn. Only `close_turn` releases deposits and rewards."""
 
 from mirelay.ledger import books
-from mirelay.ledger.rules.fees import Fee
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import events
 from mirelay.protocol.events import Event
@@ -49,25 +48,22 @@ def close_turn(
     ]
     can_queue = state.closure is None and turn.account_id not in state.exclusions
     if can_queue and outcome is Outcome.VOIDED:
-        ticket = Ticket(turn.ticket_number, has_priority=True)
+        ticket = Ticket(turn.ticket_number)
         result.append(events.TicketIssued(turn.account_id, ticket))
     return result
 
 
-def pay_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
-    """Pay each turn whose window, audit and challenges have all ended by `time_ms`."""
+def close_due_turns(state: LedgerState, time_ms: int) -> list[Event]:
+    """Pay each turn whose window, audit and challenges have ended, and return delayed deposits."""
     result: list[Event] = []
-    for turn in state.list_turns_past_window(time_ms):
-        if turn.reward is not None and not turn.open_challenge_count:
+    for turn in state.list_releasable_turns(time_ms):
+        if (deferral := turn.deferral) is not None:
+            result += close_turn(
+                state, turn, Outcome.ABANDONED, deferral.reason_code, deferral.reasons
+            )
+        elif turn.reward is not None and not turn.open_challenge_count:
             reasons = (Reason("checks_passed"),)
             result += close_turn(
                 state, turn, Outcome.PAID, "checks_passed", reasons, reward=turn.reward
             )
     return result
-
-
-def abandon_turn(
-    state: LedgerState, turn: Turn, reason_code: str, causes: Reasons, fee: Fee
-) -> list[Event]:
-    reasons = (*causes, fee.reason)
-    return close_turn(state, turn, Outcome.ABANDONED, reason_code, reasons, forfeited=fee.amount)

@@ -15,8 +15,8 @@ def report_gate(
 ) -> list[Event]:
     turn = state.get_open_turn(report.turn_id, TurnState.SUBMITTED)
     require_subject(report.subject_hash, turn)
-    if turn is not state.pending_turns[0] or turn.submission is None:
-        raise books.LedgerInvariantError(f"The submitted turn {turn.turn_id} is not the holder's.")
+    if turn.submission is None:
+        raise books.LedgerInvariantError(f"The submitted turn {turn.turn_id} has no submission.")
     if (finding := report.finding) is None:
         return [
             events.VersionAccepted(

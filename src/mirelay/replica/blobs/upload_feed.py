@@ -40,5 +40,5 @@ async def poll_uploads(session: aiohttp.ClientSession, url: str, seen_uploads: U
 
 
 def _list_uploads(runtime: ReplicaRuntime) -> Uploads:
-    segments = runtime.core.get_proposer().scheduler.leases.list_segments()
+    segments = runtime.core.get_proposer().scheduler.list_expected_segments()
     return tuple(filter(runtime.core.inventory.is_stored, segments))

@@ -49,10 +49,6 @@ class DataDirectory:
         return self.root / "archive-url"
 
     @property
-    def poll_record_path(self) -> Path:
-        return self.root / "cut-off-polls.json"
-
-    @property
     def blob_directory(self) -> Path:
         return self.root / "store"
 

@@ -7,11 +7,8 @@ from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.replica.blobs.checkpoint_manager import CheckpointManager
 from mirelay.replica.blobs.repair import BlobRepair
 from mirelay.replica.blobs.served_files import ServedFiles
-from mirelay.replica.disk.data_directory import DataDirectory
-from mirelay.replica.disk.poll_record import PollRecord
 from mirelay.replica.event_log import log_entries
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
-from mirelay.replica.routes.cut_off_polls import CutOffPolls
 from mirelay.replica.routes.dashboard import DashboardApi
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.internal import InternalApi
@@ -22,7 +19,6 @@ from mirelay.replica.routes.presence import PresenceApi
 from mirelay.replica.routes.probe import ProbeApi
 from mirelay.replica.routes.reads import BLOB_PATH, ReadApi
 from mirelay.replica.routes.roles import create_role_middleware
-from mirelay.replica.routes.shared_clock import CLOCK_PATH, SharedClock
 from mirelay.replica.routes.status import StatusApi
 from mirelay.replica.routes.uploads import UploadApi
 from mirelay.replica.routes.writes import WriteApi
@@ -50,8 +46,7 @@ def create_applications(
     status_api = StatusApi(config, runtime, repair, checkpoint_manager)
     read_api = ReadApi(runtime, files, key)
     dashboard_api = DashboardApi(runtime.core, status_api, session)
-    clock = SharedClock(runtime.core, session, key)
-    presence_api = PresenceApi(runtime, quotas, forwarder, session, key, clock)
+    presence_api = PresenceApi(runtime, quotas, forwarder, session, key)
     write_api = WriteApi(runtime, quotas, forwarder, session)
     internal_api = InternalApi(runtime)
     metrics = ReplicaMetrics(runtime.core, status_api)
@@ -67,11 +62,7 @@ def create_applications(
         *ProbeApi(quotas).routes,
         metrics.route,
     ]
-    record = PollRecord(DataDirectory(config.data_directory).poll_record_path)
-    cut_off_polls = CutOffPolls(
-        runtime.core, session, key, runtime.transport.is_connected, record, clock
-    )
-    middleware = ProtocolMiddleware(runtime, quotas, pacer, cut_off_polls).handle_request
+    middleware = ProtocolMiddleware(runtime, quotas, pacer).handle_request
     public_app = web.Application(middlewares=[middleware])
     public_app.add_routes(routes)
     internal_app = web.Application(
@@ -82,12 +73,10 @@ def create_applications(
             status_api.observe_validators,
         ]
     )
-    internal_app.cleanup_ctx.append(cut_off_polls.run_in_background)
     internal_app.add_routes(
         [
             *internal_api.routes,
             *status_api.internal_routes,
-            web.post(CLOCK_PATH, clock.post_reading),
             web.post(POLL_BATCH_PATH, presence_api.post_batch),
             web.post(REQUEST_BATCH_PATH, write_api.post_batch),
             web.get(BLOB_PATH, read_api.get_any_blob),

@@ -5,14 +5,12 @@ from contextlib import AbstractContextManager, nullcontext
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER, REFUND_HEADER
+from mirelay.protocol.api import INDEX_HEADER, MIN_INDEX_HEADER, PRIORITY_HEADER
 from mirelay.protocol.checkpoints import CHECKPOINT_HEADER, HASH_HEADER, parse_checkpoint_header
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.checkpoints import refuse_lost_checkpoint, require_checkpoint, require_index
 from mirelay.replica.disk.snapshot_database import UnusableSnapshotError
-from mirelay.replica.routes.cut_off_polls import SIGNED_REFUND, CutOffPolls
-from mirelay.replica.routes.priority_tokens import REPLICA_ACCOUNT_ID, find_token_account
-from mirelay.replica.routes.probe import IS_REPLICA_PROBE
+from mirelay.replica.routes.priority_tokens import find_token_account
 from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.replica.serving.downloads import Download, create_json_download
 from mirelay.replica.serving.http import (
@@ -25,6 +23,7 @@ from mirelay.replica.serving.http import (
 from mirelay.replica.serving.pacing import BulkPacer
 from mirelay.replica.serving.quotas import ConcurrencyLimit, Quotas
 from mirelay.replica.serving.relayed_connection import RelayedConnection
+from mirelay.replica.signed_messages import PRESENCE_PATH
 
 MAX_BUFFERED_RESPONSE_BYTES = 32 * 1024
 INVALID_REQUEST_DELAY_S = 1.0
@@ -34,10 +33,7 @@ _RETRYABLE_STATUSES = {code.http_status for code in ErrorCode if code.is_retryab
 
 
 class ProtocolMiddleware:
-    def __init__(
-        self, runtime: ReplicaRuntime, quotas: Quotas, pacer: BulkPacer, cut_off_polls: CutOffPolls
-    ) -> None:
-        self._cut_off_polls = cut_off_polls
+    def __init__(self, runtime: ReplicaRuntime, quotas: Quotas, pacer: BulkPacer) -> None:
         self._runtime = runtime
         self._core = runtime.core
         self._quotas = quotas
@@ -49,7 +45,7 @@ class ProtocolMiddleware:
         try:
             if request.path != "/v1/replica":
                 self._apply_priority_token(request)
-                await self._cut_off_polls.refuse_poll(request)
+                self._refuse_cut_off_poll(request)
                 await self._require_client_history(request)
                 is_verified = True
             response = self._add_index(_stream_if_large(await handler(request)), is_verified)
@@ -58,8 +54,6 @@ class ProtocolMiddleware:
                     await _send_download(request, response, self._pacer)
         except RequestError as error:
             response = create_error_response(error)
-            if SIGNED_REFUND in request:
-                response.headers[REFUND_HEADER] = request[SIGNED_REFUND]
         except UnusableSnapshotError as error:  # The runtime raises it too, at its next step.
             response = create_error_response(
                 RequestError(ErrorCode.STORAGE_UNAVAILABLE, str(error))
@@ -70,12 +64,24 @@ class ProtocolMiddleware:
             response = create_error_response(RequestError(code, message))
         return self._add_index(self._limit_invalid_requests(request, response), is_verified)
 
+    @property
+    def _is_cut_off(self) -> bool:
+        """A replica that is recovering forwards nothing, even if it has a leader."""
+        node = self._core.node
+        if node.leader_id is None or not self._core.is_serving:
+            return True
+        return not (node.is_leader or self._runtime.transport.is_connected(node.leader_id))
+
+    def _refuse_cut_off_poll(self, request: web.Request) -> None:
+        """A lease may be running, so the client must try another replica at once."""
+        if request.path == PRESENCE_PATH and self._is_cut_off:
+            self._core.get_proposer()  # It raises `replica_recovering` or `not_leader`.
+
     def _apply_priority_token(self, request: web.Request) -> None:
         if PRIORITY_HEADER in request.headers and self._core.is_serving:
             state = self._core.get_ledger().state
             if account_id := find_token_account(state, request.headers[PRIORITY_HEADER]):
                 grant_priority(request, account_id)
-                request[IS_REPLICA_PROBE] = account_id == REPLICA_ACCOUNT_ID
 
     def _add_index(self, response: web.StreamResponse, is_verified: bool) -> web.StreamResponse:
         """A forwarded response keeps the leader's index and hash.
@@ -107,7 +113,7 @@ class ProtocolMiddleware:
         if applied_index >= min_index:
             return
         arrival_ms = get_monotonic_ms()
-        if not self._cut_off_polls.is_cut_off:  # Waiting would only delay the client's failover.
+        if not self._is_cut_off:  # Waiting would only delay the client's failover.
             await self._wait_for_index(request, min_index)
         for checkpoint in pending_checkpoints:
             refuse_lost_checkpoint(core, checkpoint, arrival_ms)

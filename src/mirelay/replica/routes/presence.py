@@ -21,7 +21,6 @@ from mirelay.replica.routes.batches import (
 )
 from mirelay.replica.routes.forwarding import Forwarder
 from mirelay.replica.routes.priority_tokens import create_token
-from mirelay.replica.routes.shared_clock import SharedClock
 from mirelay.replica.runtime import ReplicaRuntime
 from mirelay.replica.serving.http import (
     CONNECTION,
@@ -62,7 +61,6 @@ class PresenceApi:
         forwarder: Forwarder,
         session: aiohttp.ClientSession,
         key: SigningKey,
-        clock: SharedClock,
     ) -> None:
         self._runtime = runtime
         self._core = runtime.core
@@ -73,7 +71,6 @@ class PresenceApi:
             for item in (TrafficClass.DRAW, TrafficClass.DEFAULT)
         }
         self._key = key
-        self._clock = clock
 
     @property
     def routes(self) -> list[web.RouteDef]:
@@ -136,8 +133,7 @@ class PresenceApi:
         if reply.revision is None:
             return reply
         token = create_token(self._key, self._core.network_id, account_id, reply.time_ms)
-        clock_token = self._clock.create_token(reply.time_ms)
-        return replace(reply, priority_token=token, clock_token=clock_token)
+        return replace(reply, priority_token=token)
 
     async def _forward_poll(self, poll: _VerifiedPoll, traffic_class: TrafficClass) -> web.Response:
         if (response := await self._batchers[traffic_class].forward_item(poll)) is None:

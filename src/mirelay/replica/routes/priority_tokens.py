@@ -8,10 +8,9 @@ import msgspec
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol.network import Role
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SigningKey
-from mirelay.protocol.types import Message, T, decode_json
+from mirelay.protocol.types import Message, decode_json
 
 LIFETIME_MS = 60_000  # Of ledger time. Every poll renews the token.
-REPLICA_ACCOUNT_ID = "replica"  # In the tokens of the leader's own probes. No account has it.
 
 
 class _Grant(Message, frozen=True):
@@ -29,20 +28,8 @@ def create_token(key: SigningKey, network_id: str, account_id: str, time_ms: int
 
 def find_token_account(state: LedgerState, token: str) -> str | None:
     """Return None if `token` has expired, or if its signer is not a current replica."""
-    grant = verify_token(state, token, _GRANT_DECODER)
-    return grant.account_id if grant and state.time_ms < grant.expiry_ms else None
-
-
-def find_token_time_ms(state: LedgerState, token: str, account_id: str) -> int | None:
-    """Return the ledger time at which a replica issued `token`, if that was to `account_id`."""
-    grant = verify_token(state, token, _GRANT_DECODER)
-    return grant.expiry_ms - LIFETIME_MS if grant and grant.account_id == account_id else None
-
-
-def verify_token(state: LedgerState, token: str, decoder: msgspec.json.Decoder[T]) -> T | None:
-    """Return the payload of `token`, or None if its signer is not a current replica."""
     message = decode_json(token.encode(errors="replace"), SIGNED_MESSAGE_DECODER)
-    members = state.members.values()
-    if not any(item.role is Role.REPLICA and item.public_key == message.signer for item in members):
+    if state.find_member(Role.REPLICA, message.signer) is None:
         return None
-    return message.decode_verified(state.network_id, Purpose.PRIORITY, decoder)
+    grant = message.decode_verified(state.network_id, Purpose.PRIORITY, _GRANT_DECODER)
+    return grant.account_id if state.time_ms < grant.expiry_ms else None

@@ -6,7 +6,6 @@ from mirelay.protocol.api import MAX_UPLOAD_CHUNK_BYTES, UploadStatus
 from mirelay.replica.serving.http import CONNECTION, create_json_response, read_body
 from mirelay.replica.serving.quotas import Quotas
 
-IS_REPLICA_PROBE = web.RequestKey("is_replica_probe", bool)
 _BYTES_PER_MIB = 1024 * 1024
 _ALL_ADDRESSES_KEY = "This replica"
 
@@ -20,10 +19,7 @@ class ProbeApi:
         return [web.put("/v1/probe", self.put_probe)]
 
     async def put_probe(self, request: web.Request) -> web.Response:
-        """Discard the body. The limit on all addresses together protects the holder's upload."""
-        if request.get(IS_REPLICA_PROBE):  # Clients' probes must not hide a slow link.
-            body = await read_body(request, MAX_UPLOAD_CHUNK_BYTES)
-            return create_json_response(UploadStatus(len(body)))
+        """Discard the body. The limit on all addresses together protects members' uploads."""
         quotas, connection = self._quotas, request.get(CONNECTION)
         key = connection.quota_key if connection else "The internal port"
         limits = ((quotas.probe_bytes, key), (quotas.total_probe_bytes, _ALL_ADDRESSES_KEY))

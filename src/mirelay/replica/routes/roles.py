@@ -11,11 +11,9 @@ from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
 from mirelay.replica.routes.batches import POLL_BATCH_PATH, REQUEST_BATCH_PATH
 from mirelay.replica.routes.internal import get_caller_identity
-from mirelay.replica.routes.shared_clock import CLOCK_PATH
 
 _ROLES_BY_PATH: Mapping[str, Collection[Role]] = {
     CONSENSUS_PATH: {Role.REPLICA},
-    CLOCK_PATH: {Role.REPLICA},
     POLL_BATCH_PATH: {Role.REPLICA},
     REQUEST_BATCH_PATH: {Role.REPLICA},
     UPLOADS_PATH: {Role.REPLICA, Role.VALIDATOR},

@@ -142,12 +142,13 @@ class StatusApi:
                 if role is Role.VALIDATOR
             ),
             pending_turn_count=len(state.pending_turns),
-            silent_turn_id=scheduler.leases.find_silent_turn_id(),
             online_ticket_count=scheduler.presence.get_position(MAX_INTEGER, time_ms),
             ready_count=sum(calls.holds_head(item, time_ms) for item in calls.account_ids),
             time_ms=time_ms,
             turn_progress=tuple(
-                api.TurnProgress(turn.turn_id, device.presence.progress)
+                api.TurnProgress(
+                    turn.turn_id, device.presence.progress, scheduler.slots.get_slot(turn.turn_id)
+                )
                 for turn in state.pending_turns
                 if (device := scheduler.presence.find_online_device(turn.account_id, time_ms))
             ),

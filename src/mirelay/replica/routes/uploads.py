@@ -26,9 +26,8 @@ from mirelay.replica.signed_messages import admit_message
 from mirelay.scheduling.leases import get_partial_name
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
-_SLOW_DISK_S = 0.5
 _HUNG_DISK_S = 10.0
-# A holder chooses the size of a segment, so the time to hash and sync it is no fault of the disk.
+# A member chooses the size of a segment, so the time to hash and sync it is no fault of the disk.
 _MIN_DISK_BYTES_PER_S = 20_000_000
 _DECLARATION_DECODER = msgspec.json.Decoder(api.UploadDeclaration)
 
@@ -63,10 +62,9 @@ class UploadApi:
         else:
             get_own_training_turn(self._core.get_ledger().state, account_id, declaration.turn_id)
         grant_priority(request, account_id)
-        # Others choose how long their chunks take. Only the holder cannot wait for them.
-        holder_turn = self._core.get_ledger().state.pending_turns[0]
-        is_holder = holder_turn.turn_id == declaration.turn_id
-        with self._quotas.upload_chunks.acquire(f"Account {account_id}", has_priority=is_holder):
+        # Members choose how long their chunks take, so each can always have one in progress.
+        limit, key = self._quotas.upload_chunks, f"Account {account_id}"
+        with limit.acquire(key, has_priority=not limit.count_operations(key)):
             max_bytes = min(api.MAX_UPLOAD_CHUNK_BYTES, segment.size_bytes - offset)
             chunk = await read_body(request, max_bytes)
             if leader_id is not None:
@@ -112,18 +110,14 @@ class UploadApi:
 
     @contextmanager
     def _watch_disk(self, size_bytes: int) -> Iterator[None]:
-        """Report a disk that is slow or hangs, since it raises no error."""
+        """Report a disk that hangs, since it raises no error."""
         loop = asyncio.get_running_loop()
         transfer_s = size_bytes / _MIN_DISK_BYTES_PER_S
-        timers = [
-            loop.call_later(transfer_s + _SLOW_DISK_S, self._core.record_slow_upload),
-            loop.call_later(transfer_s + _HUNG_DISK_S, self._core.record_failed_upload),
-        ]
+        timer = loop.call_later(transfer_s + _HUNG_DISK_S, self._core.record_failed_upload)
         try:
             yield
         finally:
-            for timer in timers:
-                timer.cancel()
+            timer.cancel()
 
     def _append_chunk(self, partial_name: str, offset: int, chunk: bytes) -> int:
         try:

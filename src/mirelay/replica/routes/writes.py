@@ -13,7 +13,6 @@ from mirelay.protocol import api, commands
 from mirelay.protocol.check_cache import add_passed_checks, record_passed_checks
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
-from mirelay.protocol.network import Role
 from mirelay.protocol.records import Receipt
 from mirelay.protocol.signing import SIGNED_MESSAGE_DECODER, Purpose, SignedMessage
 from mirelay.protocol.types import Message, decode_json
@@ -80,7 +79,7 @@ class WriteApi:
             # Replays are public, so they must not use up their signer's quota of forwards.
             if message.compute_id() in self._state.receipts:
                 decide_command(self._state, message)
-            account_id = _get_account_id(self._state, message, operation)
+            account_id = message.signer
             return await self._forwarder.forward_signed(leader_id, request, account_id, body)
         if not isinstance(operation, commands.RedeemVoucher | commands.JoinQueue):
             return await self._commit_request(message, operation)
@@ -175,7 +174,7 @@ class WriteApi:
             future.add_done_callback(lambda _: release_quota())
             return future
         # Each turn starts a new bucket: it locks a deposit, and needs another ticket afterwards.
-        turn_ids = state.account_turn_ids.get(_get_account_id(state, message, request), ())
+        turn_ids = state.account_turn_ids.get(signer, ())
         key += f" after {len(turn_ids)} turns"
         self._quotas.ledger_writes.check_quota(key)
         future = self._runtime.enqueue_request(message)  # A refused request is not charged.
@@ -185,19 +184,9 @@ class WriteApi:
         return future
 
 
-def _get_account_id(state: LedgerState, message: SignedMessage, request: commands.Request) -> str:
-    """One replica signs the refunds of many accounts, which must not share a quota."""
-    if isinstance(request, commands.RefundFee) and state.find_member(Role.REPLICA, message.signer):
-        return request.account_id
-    return message.signer
-
-
 def _get_quota_key(message: SignedMessage, request: commands.Request) -> str:
     if isinstance(request, commands.RedeemVoucher):
         return f"Voucher {request.voucher.signature[:32]}"
-    if isinstance(request, commands.RefundFee):
-        # A replica sends its refunds in order, so an account's other writes must not block them.
-        return f"The refunds of account {request.account_id}"
     return f"Account {message.signer}"
 
 

@@ -54,8 +54,8 @@ class ConcurrencyLimit:
         self._counts: dict[str, int] = {}
         self._total_count = 0
 
-    def count_operations(self) -> int:
-        return self._total_count
+    def count_operations(self, key: str | None = None) -> int:
+        return self._total_count if key is None else self._counts.get(key, 0)
 
     @contextmanager
     def acquire(self, key: str, *, has_priority: bool = False) -> Iterator[None]:

@@ -1,0 +1,151 @@
+"""Which members may submit on the head (journal/slots.md).
+
+The senior ready member gets the first slot. Halfway through a slot, as many members again get
+theirs, so that they have uploaded when it ends empty. A member may submit once all earlier slots
+have ended. One that has missed its slot ranks last, and its later slots delay nobody.
+"""
+
+import math
+from dataclasses import dataclass
+
+from mirelay.ledger.rules.turns import find_submission_blocker
+from mirelay.ledger.state import LedgerState
+from mirelay.protocol.api import SlotState
+from mirelay.protocol.commands import ExpireTurn
+from mirelay.protocol.reasons import Reason
+from mirelay.protocol.records import Turn, TurnState
+from mirelay.scheduling.clock import LedgerClock
+from mirelay.scheduling.presence import PresenceTable
+
+_MAX_OVERTAKING_VERSION_COUNT = 3
+
+
+@dataclass(slots=True)
+class _Member:
+    timeout_start_ms: int  # When this leader first saw the turn, or when it missed its slot.
+    is_ready: bool = False
+    missed_version: int | None = None  # The head on which it first missed a slot.
+
+    @property
+    def is_queued(self) -> bool:
+        return self.is_ready and self.missed_version is None
+
+
+class SlotTable:
+    """Its answers are as of the last `update_slots`."""
+
+    def __init__(self, state: LedgerState, clock: LedgerClock, presence: PresenceTable) -> None:
+        self._state = state
+        self._clock = clock
+        self._presence = presence
+        self._members: dict[int, _Member] = {}  # The turns in training, the most senior first.
+        self._head_version = state.head.version
+        # The clock of all slots. It stops while the ledger accepts no submission.
+        self._slot_time_ms = 0
+        self._update_ms = clock.time_ms
+        self._is_open = False
+        self._start_times_ms: dict[int, int] = {}  # Of the slots on the head, by turn id.
+
+    @property
+    def fingerprint(self) -> object:
+        return tuple((item, self.get_slot(item)) for item in self._start_times_ms)
+
+    @property
+    def queued_count(self) -> int:
+        """The ready members that have not missed a slot."""
+        return sum(member.is_queued for member in self._members.values())
+
+    def has_missed_slot(self, turn_id: int) -> bool:
+        return turn_id in self._members and self._members[turn_id].missed_version is not None
+
+    def get_start_ms(self, turn_id: int) -> float:
+        return self._start_times_ms.get(turn_id, math.inf)
+
+    def can_submit(self, turn_id: int) -> bool:
+        """A member needs no slot of its own while no other has one."""
+        start_ms = self.get_start_ms(turn_id)
+        return self._is_open and all(item >= start_ms for item in self._list_exclusive_starts())
+
+    def get_slot(self, turn_id: int) -> SlotState:
+        is_current = self._head_version == self._state.head.version and turn_id in self._members
+        if not is_current or turn_id not in self._start_times_ms:
+            return SlotState.NONE
+        return SlotState.SUBMIT if self.can_submit(turn_id) else SlotState.PREPARE
+
+    def get_position(self, turn_id: int) -> int:
+        return sum(member.is_queued for item, member in self._members.items() if item < turn_id)
+
+    def update_slots(self) -> None:
+        state, time_ms = self._state, self._clock.time_ms
+        was_open, self._is_open = self._is_open, find_submission_blocker(state) is None
+        if was_open and self._is_open:
+            self._slot_time_ms += time_ms - self._update_ms
+        self._update_ms = time_ms
+        if self._head_version != state.head.version:
+            self._head_version, self._start_times_ms = state.head.version, {}
+        previous_members, self._members = self._members, {}
+        for turn in state.pending_turns:
+            if turn.state is TurnState.TRAINING:
+                member = previous_members.get(turn.turn_id) or _Member(time_ms)
+                self._members[turn.turn_id] = member
+                self._update_member(turn, member)
+        if self._is_open:
+            self._start_slots()
+
+    def find_expired_turns(self) -> list[ExpireTurn]:
+        """A ready member waits for its first slot without a time limit."""
+        state, commands = self._state, []
+        for turn_id, member in self._members.items():
+            timeout_ms = state.get_terms(state.turns[turn_id]).turn_timeout_ms
+            missed_version = member.missed_version
+            version_count = 0 if missed_version is None else state.head.version - missed_version
+            if version_count >= _MAX_OVERTAKING_VERSION_COUNT:
+                reason = Reason("overtaken", {"version_count": version_count})
+            elif (
+                self._clock.time_ms - member.timeout_start_ms > timeout_ms and not member.is_queued
+            ):
+                code = "not_ready" if missed_version is None else "no_submission"
+                reason = Reason(code, {"timeout_ms": timeout_ms})
+            else:
+                continue
+            commands.append(ExpireTurn(turn_id, (reason,)))
+        return commands
+
+    def _update_member(self, turn: Turn, member: _Member) -> None:
+        member.is_ready = self._is_ready(turn)
+        elapsed_ms = self._slot_time_ms - self.get_start_ms(turn.turn_id)
+        if member.missed_version is None and elapsed_ms >= self._state.parameters.slot_ms:
+            member.missed_version, member.timeout_start_ms = self._head_version, self._clock.time_ms
+
+    def _is_ready(self, turn: Turn) -> bool:
+        """The head's parent counts too. Otherwise the fastest downlink would get every slot."""
+        device = self._presence.find_online_device(turn.account_id, self._clock.time_ms)
+        presence = None if device is None else device.presence
+        return (
+            presence is not None
+            and (presence.turn_id, presence.progress) == (turn.turn_id, 1)
+            and any(
+                presence.weights_hash == item.weights_hash for item in self._state.versions[-2:]
+            )
+        )
+
+    def _list_exclusive_starts(self) -> list[int]:
+        return [
+            start_ms
+            for turn_id, start_ms in self._start_times_ms.items()
+            if turn_id in self._members and not self.has_missed_slot(turn_id)
+        ]
+
+    def _start_slots(self) -> None:
+        start_times_ms, time_ms = self._start_times_ms, self._slot_time_ms
+        turn_ids = [
+            turn_id
+            for turn_id, member in self._members.items()
+            if member.is_ready and turn_id not in start_times_ms
+        ]
+        turn_ids.sort(key=self.has_missed_slot)
+        latest_start_ms = time_ms - self._state.parameters.slot_ms / 2
+        while turn_ids and all(item <= latest_start_ms for item in self._list_exclusive_starts()):
+            count = max(len(start_times_ms), 1)
+            start_times_ms |= dict.fromkeys(turn_ids[:count], time_ms)
+            del turn_ids[:count]
