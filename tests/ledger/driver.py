@@ -136,20 +136,19 @@ class LedgerDriver:
         voucher = self.create_voucher(amount, is_sponsored=is_sponsored)
         return self.send(key, voucher.create_request(key.public_key))
 
-    def assign_turn(self, key, latency_ms=500):
+    def assign_turn(self, key):
         if key.public_key not in self.state.tickets:
             self.send(key, commands.JoinQueue())
-        return self.apply(commands.AssignTurn(key.public_key, self.state.head.version, latency_ms))
+        return self.apply(commands.AssignTurn(key.public_key, self.state.head.version))
 
     def submit_turn(self, key, turn_id, size_bytes=100):
-        return self.send(key, create_submission(turn_id, size_bytes))
+        return self.send(key, create_submission(turn_id, self.state.head, size_bytes))
 
-    def withdraw_turn(self, key=HOLDER, held_ms=1000):
-        """Return the fee of a new turn that is withdrawn after `held_ms`."""
+    def withdraw_turn(self, key=HOLDER):
+        """Return a new turn that is withdrawn."""
         turn_id = self.start_turn(key)
-        self.advance_time(held_ms)
         self.send(key, commands.WithdrawTurn(turn_id))
-        return self.state.turns[turn_id].settlement.forfeited
+        return self.state.turns[turn_id]
 
     def add_account(self, balance=INITIAL_BALANCE):
         key = create_key(f"added account {next(self._nonces)}")
@@ -251,6 +250,8 @@ class LedgerDriver:
         return [*(entry.encode_json() for entry in self.entries[:-1]), last_line]
 
 
-def create_submission(turn_id, size_bytes=100):
+def create_submission(turn_id, parent, size_bytes=100):
     segment = BlobReference(compute_hash(f"segment {turn_id}"), size_bytes)
-    return commands.SubmitTurn(turn_id, (segment,), compute_hash(f"weights {turn_id}"))
+    return commands.SubmitTurn(
+        turn_id, parent.version, parent.weights_hash, (segment,), compute_hash(f"weights {turn_id}")
+    )

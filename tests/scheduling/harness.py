@@ -29,7 +29,7 @@ STEP_MS = 100
 
 
 class Harness:
-    """Lease 1,600 ms, deadline 5,000 ms and gate timeout 2,000 ms."""
+    """Lease 1,600 ms, turn timeout 5,000 ms and gate timeout 2,000 ms."""
 
     def __init__(self, account_count=2, seed=0, **parameters):
         self.ledger = Ledger(
@@ -72,7 +72,6 @@ class Harness:
             next(self._sequences),
             self.state.head.weights_hash if has_head else None,
             turn and turn.turn_id,
-            seen_time_ms=self.clock.time_ms,
         )
         presence = replace(presence, **self.presence_fields.get(account_id, {}))
         self.scheduler.record_presence(account_id, presence)
@@ -81,7 +80,7 @@ class Harness:
     def advance_clock(self, duration_ms):
         for _ in range(duration_ms // STEP_MS):
             self._contact_ms += STEP_MS
-            self.clock.advance(self._contact_ms, can_commit=True)
+            self.clock.advance_time(self._contact_ms, can_commit=True)
 
     def run_for(self, duration_ms, ready=(), unready=(), *, has_validator=True):
         """Each step, the `ready` accounts poll with the head and the `unready` ones without."""
@@ -95,7 +94,7 @@ class Harness:
             self.ledger.apply_proposal(Proposal(self.clock.time_ms, ()))
 
     def apply_planned_commands(self):
-        planned = (*self.scheduler.leases.find_disrupted_turns(), *self.scheduler.plan_commands())
+        planned = tuple(self.scheduler.plan_commands())
         self.issued_commands.update(type(command) for command in planned)
         if planned:
             self.ledger.apply_proposal(Proposal(self.clock.time_ms, planned))
@@ -106,7 +105,10 @@ class Harness:
 
     def submit_turn(self, turn):
         segment = create_blob(f"turn-{turn.turn_id}")
-        request = commands.SubmitTurn(turn.turn_id, (segment,), segment.hash)
+        head = self.state.head
+        request = commands.SubmitTurn(
+            turn.turn_id, head.version, head.weights_hash, (segment,), segment.hash
+        )
         self.apply_request(turn.account_id, request)
 
     def accept_turn(self, turn, validator_index=0):
@@ -122,9 +124,6 @@ class Harness:
         subject_hash = compute_subject_hash(self.state.turns[turn.turn_id])
         report = commands.ReportGate(turn.turn_id, subject_hash, GATE_FINDINGS[decision])
         self.apply_request(create_member(Role.VALIDATOR, validator_index).public_key, report)
-
-    def list_roles(self):
-        return [turn.role for turn in self.state.pending_turns]
 
     def get_outcome(self, turn):
         """Return the outcome and the forfeited credits, or None while the turn is open."""

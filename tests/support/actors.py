@@ -93,7 +93,6 @@ class ScriptedContributor(_Poller):
                 next(self._sequences),
                 weights_hash,
                 self._turn_id or None,
-                seen_time_ms=self.reply.time_ms if self.reply else 0,
             )
 
         self.reply = await self.client.send_presence(self.key, create_presence)
@@ -122,12 +121,17 @@ class ScriptedContributor(_Poller):
         return segments, child.compute_hash()
 
     async def upload_turn(self, turn):
-        """Upload the segments, and return the request that submits them."""
+        """Upload a child of the head, and return the request that submits it."""
+        head = await self.client.get_head()
+        turn = replace(turn, parent_version=head.version, parent_hash=head.weights_hash)
         segments, weights_hash = await self.encode_delta(turn)
         references = [
-            await upload_segment(self.client, self.key, turn.turn_id, item) for item in segments
+            await upload_segment(self.client, self.key, turn.turn_id, turn.parent_version, item)
+            for item in segments
         ]
-        return commands.SubmitTurn(turn.turn_id, tuple(references), weights_hash)
+        return commands.SubmitTurn(
+            turn.turn_id, turn.parent_version, turn.parent_hash, tuple(references), weights_hash
+        )
 
     async def submit_turn(self, turn):
         await self.send_request(await self.upload_turn(turn))

@@ -6,10 +6,10 @@ from collections.abc import Sequence
 
 from mirelay.ledger.overview import list_newest_turns
 from mirelay.ledger.state import LedgerState
-from mirelay.ledger.statement import create_receipt
 from mirelay.protocol import pages
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
+from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.records import Revert, Version
 from mirelay.protocol.tokens import Invite, encode_invite
 
@@ -48,7 +48,7 @@ def create_turn_page(state: LedgerState, turn_id: int) -> pages.TurnPage:
     if turn.version is not None:
         undone_by = _find_undoing_revert(state, state.versions[turn.version])
     is_author_excluded = turn.account_id in state.exclusions
-    return pages.TurnPage(turn, create_receipt(state, turn), undone_by, is_author_excluded)
+    return pages.TurnPage(turn, create_turn_receipt(turn), undone_by, is_author_excluded)
 
 
 def create_turn_list(

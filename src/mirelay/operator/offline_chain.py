@@ -16,7 +16,6 @@ from mirelay.validation.calibration import Calibration, adapt_calibration
 from mirelay.validation.findings import Finding
 from mirelay.validation.gate import MEAN_VERSION_COUNT, check_submission, find_export_harm
 from mirelay.validation.output_cache import HashedWeights, OutputCache
-from mirelay.validation.refusals import confirm_refusal
 from mirelay.validation.score import STACK_LENGTH, score_turn
 from mirelay.validation.self_check import run_self_check, shrink_delta
 from mirelay.validation.warmup import WarmupTrainer
@@ -31,6 +30,7 @@ class TurnResult(NamedTuple):
     score_micros: int = 0
     factor: float = 1.0  # By which the self-check scaled the delta.
     validation_s: float = 0.0  # CPU time.
+    is_near_limit: bool = False
 
 
 class OfflineChain:
@@ -100,14 +100,14 @@ class OfflineChain:
             child, factor = self.apply_codec(shrunk[0]), shrunk[1]
             finding = run_self_check(calibration, parent, child)
         if finding:
-            return TurnResult("withdrawn", -self.parameters.withdrawal_fee, finding.reason_code)
+            return TurnResult("withdrawn", 0, finding.reason_code)
         hashed, start_s = _hash_weights(child), time.process_time()
         result = self.validate_child(hashed)
         result = result._replace(factor=factor, validation_s=time.process_time() - start_s)
         if result.outcome == "accepted" and not is_probe:
             self.scores_micros.append(result.score_micros)
             self.append_version(hashed)
-        elif result.credits == 0 and not is_probe:
+        elif (result.outcome == "inconclusive" or result.is_near_limit) and not is_probe:
             self._inconclusive_count += 1
         return result
 
@@ -116,12 +116,13 @@ class OfflineChain:
         versions = [*map(HashedWeights, self.hashes[-len(self.versions) :], self.versions)]
         finding = check_submission(cache, calibration, versions[-1], child)
         if finding := finding or self._find_inconclusive_harm(child):
-            if finding.is_exact or confirm_refusal(cache, versions[-1], child):
+            if finding.is_exact:
                 return TurnResult("forfeited", -parameters.deposit, finding.reason_code)
             if finding.is_inconclusive:
                 return TurnResult("inconclusive", 0, finding.reason_code)
-            fee = 0 if finding.is_near_limit else parameters.withdrawal_fee
-            return TurnResult("refused", -fee, finding.reason_code)
+            return TurnResult(
+                "refused", 0, finding.reason_code, is_near_limit=finding.is_near_limit
+            )
         for version in (*versions[-STACK_LENGTH:], child):
             cache.add_version(calibration, version)
         lineage_hashes = [*self.hashes[-STACK_LENGTH:], child.weights_hash]

@@ -8,9 +8,10 @@ from msgspec.structs import asdict
 from mirelay.ledger.books import get_sponsored_account
 from mirelay.ledger.overview import create_network_status
 from mirelay.ledger.state import LedgerState
-from mirelay.ledger.statement import create_receipt, create_statement
+from mirelay.ledger.statement import create_statement
 from mirelay.protocol import api
 from mirelay.protocol.errors import ErrorCode, RequestError
+from mirelay.protocol.receipts import create_turn_receipt
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.types import HASH_PATTERN
 from mirelay.replica.blobs.served_files import ServedFiles
@@ -181,7 +182,7 @@ class ReadApi:
 
     async def get_turn_receipt(self, request: web.Request) -> web.Response:
         turn_id = parse_integer("turn_id", request.match_info["id"])
-        return create_json_response(create_receipt(self._state, self._state.get_turn(turn_id)))
+        return create_json_response(create_turn_receipt(self._state.get_turn(turn_id)))
 
     async def get_receipt(self, request: web.Request) -> web.Response:
         state, request_id = self._state, request.match_info["id"]
