@@ -4,10 +4,12 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from mirelay.protocol.commands import SubmitTurn
 from mirelay.protocol.errors import ErrorCode, RequestError
 from tests.deterministic.network_definition import create_message
 
 RETRY_INTERVAL_MS = 400
+SUBMISSION_DUPLICATE_FACTOR = 10  # A run has far fewer submissions than consensus messages.
 
 
 class Client:
@@ -42,9 +44,10 @@ class Client:
 
     def send_request(self, request, on_outcome=None, is_cancelled=lambda: False):
         """Send the same bytes until they have a final outcome: None, or the refusal's code."""
-        message = create_message(self.key, replace(request, nonce=self.world.create_name()))
+        request = replace(request, nonce=self.world.create_name())
         self.pending_count += 1
-        _Attempt(self, message, on_outcome, is_cancelled).send_message()
+        attempt_type = _SubmissionAttempt if isinstance(request, SubmitTurn) else _Attempt
+        attempt_type(self, request, on_outcome, is_cancelled).send_message()
 
     def _iterate_machines(self):
         first = self._machine
@@ -62,9 +65,10 @@ class Client:
 
 
 class _Attempt:
-    def __init__(self, client, message, on_outcome, is_cancelled):
+    def __init__(self, client, request, on_outcome, is_cancelled):
         self._client, self._world = client, client.world
-        self._message, self._on_outcome = message, on_outcome
+        self._request, self._on_outcome = request, on_outcome
+        self._message = create_message(client.key, request)
         self._is_cancelled = is_cancelled
         self._is_resolved = False
 
@@ -105,6 +109,28 @@ class _Attempt:
         if self._on_outcome:
             is_applied = code in (None, ErrorCode.REQUEST_REPLAYED)
             world.schedule_event(0, self._on_outcome, None if is_applied else code)
+
+
+class _SubmissionAttempt(_Attempt):
+    """A delayed copy arrives even after its sender has rebased, restarted or been refused."""
+
+    def _post_message(self, process):
+        world = self._world
+        process.core.get_proposer()  # A follower redirects the client.
+        if world.random.random() < SUBMISSION_DUPLICATE_FACTOR * world.duplicate_probability:
+            world.schedule_event(world.random.randrange(2000), self._deliver_copy, "duplicate")
+        if (delay_ms := world.submission_release_ms - world.now_ms) > 0:
+            world.schedule_event(delay_ms + world.draw_delay(), self._deliver_copy, "delayed")
+        else:
+            self._deliver_message(process)
+
+    def _deliver_copy(self, cause):
+        self._world.record_event("network", f"{cause}_submission", self._message.payload)
+        self._client.call_leader(self._deliver_message)
+
+    def _deliver_message(self, process):
+        self._world.checker.slots.record_submission(self._request, process.core.get_proposer().term)
+        super()._post_message(process)
 
 
 def _call_handler(handler, process):

@@ -21,10 +21,17 @@ MAX_CRASH_DOWNTIME_MS = 200
 INTERRUPTION_INTERVALS_MS = (6000, 12_000)
 WAKING_EVENT_TYPES = (
     events.TurnAssigned,
-    events.RoleChanged,
+    events.TurnSubmitted,
+    events.TurnDeferred,
     events.VersionAccepted,
     events.TurnClosed,
 )
+
+
+def create_submission(turn, result):
+    return commands.SubmitTurn(
+        turn.turn_id, turn.parent_version, turn.parent_hash, result.references, result.weights_hash
+    )
 
 
 class Contributor(Client):
@@ -37,6 +44,7 @@ class Contributor(Client):
         self._saved_result = None
         self._exit_process()
         world.event_listeners.append(self._observe_event)
+        world.moment_listeners.append(self._observe_moment)
         voucher = commands.Voucher(5000, world.random.random() < 0.2, serial=name)
         request = commands.RedeemVoucher(create_message(OPERATOR_KEY, voucher))
         # A second device of the account finds the voucher redeemed.
@@ -51,7 +59,7 @@ class Contributor(Client):
 
     def _exit_process(self):
         self.core, self._effects, self._held_poll = None, [], None
-        self._held_hash = self._base_hash = self._trained_hash = None
+        self._held_hash = self._base_hash = self._trained_hash = self._encoded_turn_id = None
         self._version_hashes, self._turns = {}, {}
 
     def _interrupt_process(self):
@@ -128,15 +136,22 @@ class Contributor(Client):
                 result = self._turns[effect.turn_id]
             case effects.LoadResult():
                 saved = self._saved_result
-                result = saved if saved and saved.turn_id == effect.turn.turn_id else None
+                turn = effect.turn
+                if saved and (saved.turn_id, saved.parent_hash) == (turn.turn_id, turn.parent_hash):
+                    self.world.record_event("session", "loaded_result", f"turn {turn.turn_id}")
+                    result = saved
             case effects.StartSession() | effects.RebaseSession():
                 if any(isinstance(item, effects.ObtainVersion) for item in self._effects):
                     raise ViolationError("overwritten_version", f"{self._name} runs {effect}")
-                self.world.record_event("role", effect.turn.role, f"turn {effect.turn.turn_id}")
-                self._base_hash = self._held_hash
+                if self._encoded_turn_id == effect.turn.turn_id:
+                    self.world.record_event("session", "rebased_result", self._name)
+                self._base_hash, parameters = self._held_hash, self.world.genesis.parameters
+                self._trained_hash = self._encoded_turn_id = None
                 result = TurnBudget(
-                    interval_ms=self.world.genesis.parameters.interval_ms,
-                    max_step_count=self.world.random.choice([3, 40]),
+                    duration_ms=parameters.turn_duration_ms,
+                    timeout_ms=parameters.turn_timeout_ms,
+                    slot_ms=parameters.slot_ms,
+                    max_step_count=self.world.random.choice([1, 3, 40, 40]),
                     byte_count=100,
                     step_ms=self._step_ms,
                     encode_ms=10,
@@ -144,6 +159,7 @@ class Contributor(Client):
             case effects.RunStep():
                 self._trained_hash = self._base_hash
             case effects.EncodeResult():
+                self._encoded_turn_id = effect.turn.turn_id
                 result = self._create_result(effect.turn)
         return result
 
@@ -152,7 +168,8 @@ class Contributor(Client):
         name = self.world.create_name()
         segments = tuple(f"{name}-{i}".encode() for i in range(self.world.random.randint(1, 2)))
         weights_hash = "0" + compute_hash(name)[1:]
-        return EncodedTurn(turn.turn_id, self._trained_hash, segments, weights_hash, b"")
+        self.world.checker.lineage.trained_hashes[weights_hash] = self._trained_hash
+        return EncodedTurn(turn.turn_id, self._base_hash, segments, weights_hash, b"")
 
     def _check_result(self, effect):
         is_shrunk = self.world.random.random() < 0.1
@@ -160,27 +177,25 @@ class Contributor(Client):
         self._finish_effect(effect, self._saved_result)
 
     def _upload_result(self, effect):
-        self._attempt_call(effect, partial(self._put_segments, effect.result), self._upload_result)
+        handler = partial(self._put_segments, effect.turn, effect.result)
+        self._attempt_call(effect, handler, self._upload_result)
 
-    def _put_segments(self, result, process):
+    def _put_segments(self, turn, result, process):
         self._require_ledger_index(process)
         for segment in result.references:
-            process.put_segment(self.key, UploadDeclaration(result.turn_id, segment))
+            declaration = UploadDeclaration(turn.turn_id, turn.parent_version, segment)
+            process.put_segment(self.key, declaration)
         return True
 
     def _submit_result(self, effect):
         turn, result = effect.turn, effect.result
         if result is not self._saved_result or result.parent_hash != turn.parent_hash:
             raise ViolationError("invalid_submission", f"{self._name} submits {result} for {turn}")
-        request = commands.SubmitTurn(turn.turn_id, result.references, result.weights_hash)
-        self._send_command(effect, request)
+        self._send_command(effect, create_submission(turn, result))
 
     def _withdraw_turn(self, effect):
-        """Only the owner's own stop of an unfinished turn justifies a fee."""
-        turn_id, saved = effect.turn.turn_id, self._saved_result
+        turn_id = effect.turn.turn_id
         self.world.record_event("withdrawal", effect.cause, f"turn {turn_id}")
-        if self.core.stop_mode is not None and (saved is None or saved.turn_id != turn_id):
-            self.world.checker.settlement.stopped_turn_ids.add(turn_id)
         self._send_command(effect, commands.WithdrawTurn(turn_id, effect.cause))
 
     def _send_command(self, effect, request):
@@ -205,7 +220,15 @@ class Contributor(Client):
             self._continue_effect(hold_ms, self._release_poll, effect)
 
     def _observe_event(self, event):
-        if self._held_poll is not None and isinstance(event, WAKING_EVENT_TYPES):
+        if isinstance(event, WAKING_EVENT_TYPES):
+            self._wake_poll()
+
+    def _observe_moment(self, moment, _machine):
+        if moment == "slot_changed" and self.core is not None and self.core.turn is not None:
+            self._wake_poll()
+
+    def _wake_poll(self):
+        if self._held_poll is not None:
             self._continue_effect(self.world.draw_delay(), self._release_poll, self._held_poll)
 
     def _release_poll(self, effect):
@@ -232,6 +255,7 @@ class Contributor(Client):
         turns = state.list_recent_turns(self.key, MAX_PAGE_SIZE)
         self._turns = {turn.turn_id: turn for turn in turns}
         self._version_hashes[reply.head_version] = reply.head_hash
+        self.world.coverage[f"slot.{reply.slot}"] += 1
         return reply
 
     def _attempt_call(self, effect, handler, retry_call):

@@ -10,7 +10,14 @@ from tests.consensus.memory_log_store import MemoryLogStore
 from tests.deterministic.machine import SnapshotFile
 from tests.deterministic.network_definition import create_member
 
-MOMENTS = ("blob_stored", "submission_proposed", "acknowledged", "window_closing", "handover")
+MOMENTS = (
+    "blob_stored",
+    "slot_changed",
+    "submission_proposed",
+    "acknowledged",
+    "window_closing",
+    "handover",
+)
 
 
 class Backup(NamedTuple):
@@ -50,6 +57,7 @@ class FaultInjector:
             self.inject_replacement: 0.7,
             self.inject_validator_pause: 1,
             self.inject_revert: 0.3,
+            self.inject_delayed_submissions: 3,
         }
         if fault_name:
             weights = {getattr(self, f"inject_{fault_name}"): 1}
@@ -166,7 +174,7 @@ class FaultInjector:
         self._world.schedule_event(self._draw_duration(), machines.discard, machine)
 
     def inject_lost_replies(self, machine):
-        """Heartbeats still arrive, and the longest durations exceed a holder's deadline."""
+        """Heartbeats still arrive, and the longest durations exceed `turn_timeout_ms`."""
         machine.drops_replies = True
         duration_ms = 2 * self._draw_duration()
         self._world.schedule_event(duration_ms, setattr, machine, "drops_replies", False)
@@ -222,6 +230,17 @@ class FaultInjector:
     def inject_validator_pause(self, _machine):
         for validator in self._random.sample(self._validators, self._random.randint(1, 2)):
             validator.resume_ms = self._world.now_ms + self._draw_duration()
+
+    def inject_delayed_submissions(self, _machine):
+        """Slots end meanwhile, so several members' submissions on one parent arrive together."""
+        world = self._world
+        delay_ms = int(self._random.uniform(1, 3) * world.genesis.parameters.slot_ms) + 600
+        world.submission_release_ms = world.now_ms + delay_ms
+        self._armed_faults["submission_proposed"] = self._random.choice(
+            [None, self.inject_crash, self.inject_leader_partition, self.inject_planned_stop]
+        )
+        if self._random.random() < 0.2:
+            self._armed_faults["slot_changed"] = self.inject_revert
 
     def inject_revert(self, _machine):
         version = self._random.randint(1, self._world.checker.lineage.head_version + 1)

@@ -4,9 +4,13 @@ from msgspec.structs import replace
 
 from mirelay.contributor import effects
 from mirelay.protocol import commands, events
-from tests.deterministic.contributor import Contributor
+from mirelay.protocol.api import SlotState
+from tests.deterministic.contributor import Contributor, create_submission
 
-BEHAVIORS = ("train", "cheat", "cheat", "cheat", "vanish", "late", "withdraw", "early")
+BEHAVIORS = (
+    *("train", "cheat", "cheat", "cheat", "cheat", "cheat", "vanish", "withdraw", "withdraw"),
+    *("late", "early", "ignore_slot", "wrong_parent", "stall", "never_ready"),
+)
 
 
 class FaultyContributor(Contributor):
@@ -22,7 +26,9 @@ class FaultyContributor(Contributor):
         if isinstance(effect, effects.StartSession):
             self._start_behavior(effect.turn)
         elif isinstance(effect, effects.SubmitResult) and self._behavior == "late":
-            delay_ms = world.genesis.parameters.slack_ms + world.random.randrange(-200, 800)
+            delay_ms = world.random.randrange(2 * world.genesis.parameters.slot_ms)
+        elif isinstance(effect, effects.SubmitResult) and self._behavior == "stall":
+            return
         elif isinstance(effect, effects.SendPoll | effects.UploadResult):
             delay_ms = max(self._offline_until_ms - world.now_ms, 0)
         if not self.is_honest and world.random.random() < 0.1:
@@ -42,12 +48,24 @@ class FaultyContributor(Contributor):
             self._offline_until_ms = world.now_ms + offline_ms
         elif self._behavior == "withdraw":
             self.send_request(commands.WithdrawTurn(turn.turn_id))
-        elif self._behavior == "early":  # Also as a successor.
-            result = self._create_result(turn)
-            self.call_leader(lambda process: self._put_segments(result, process))
-            self.send_request(
-                commands.SubmitTurn(turn.turn_id, result.references, result.weights_hash)
-            )
+        elif self._behavior == "early":
+            self._submit_untrained(turn, turn)
+        elif self._behavior == "wrong_parent":
+            old_parent = replace(turn, parent_version=max(turn.parent_version - 1, 0))
+            other_weights = replace(turn, parent_hash=self.key)
+            self._submit_untrained(turn, world.random.choice([old_parent, other_weights]))
+
+    def _submit_untrained(self, turn, signed_turn):
+        result = self._create_result(turn)
+        del self.world.checker.lineage.trained_hashes[result.weights_hash]
+        self.call_leader(lambda process: self._put_segments(turn, result, process))
+        self.send_request(create_submission(signed_turn, result))
+
+    def _post_presence(self, presence, process):
+        if self._behavior == "never_ready":
+            presence = replace(presence, progress=0)
+        reply = super()._post_presence(presence, process)
+        return replace(reply, slot=SlotState.SUBMIT) if self._behavior == "ignore_slot" else reply
 
     def _create_result(self, turn):
         result = super()._create_result(turn)

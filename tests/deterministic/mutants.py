@@ -1,31 +1,35 @@
 """Builds that each lack one rule. They show that the simulation detects its absence."""
 
+from functools import partial
+from itertools import takewhile
 from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftNode
+from mirelay.contributor.turn_machine import Phase, TurnMachine
 from mirelay.ledger import machine
 from mirelay.ledger.rules import (
+    abandonment,
     archives,
     assignment,
     confirmations,
-    fees,
+    review,
     settlement,
     turns,
     verdicts,
 )
 from mirelay.ledger.tables import ABSENT
 from mirelay.protocol import commands, events
-from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.protocol.records import Outcome
 from mirelay.replica import checkpoints
 from mirelay.replica.append_filter import AppendFilter
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
 from mirelay.replica.disk.snapshot_codec import StoredTable
+from mirelay.scheduling import admission, slots
 from mirelay.scheduling.clock import LedgerClock
-from mirelay.scheduling.leases import LeaseTable
 from mirelay.scheduling.scheduler import Scheduler
 from tests.deterministic import process
 
@@ -47,7 +51,7 @@ def count_time_without_quorum():
         self.time_ms += max(quorum_contact_ms - self._contact_ms, 0)
         self._contact_ms = max(quorum_contact_ms, self._contact_ms)
 
-    return [patch.object(LedgerClock, "advance", advance_clock)]
+    return [patch.object(LedgerClock, "advance_time", advance_clock)]
 
 
 def assume_leader_lease():
@@ -93,20 +97,25 @@ def serve_before_catching_up():
     return [patch.object(ReplicaCore, "_has_caught_up", has_caught_up)]
 
 
-def ignore_disruptions():
-    """Every expiry costs a fee."""
-    return [patch.object(LeaseTable, "_find_disruption", lambda self, turn: None)]
-
-
 def ignore_failed_repairs():
     return [patch.object(RaftNode, "record_failed_repair", lambda self: None)]
 
 
 def pay_before_window_closes():
-    def pay_due_turns(state, time_ms):
-        return settlement.pay_due_turns(state, time_ms + 300)
+    return _close_turns_early(Outcome.PAID)
 
-    return [patch.object(machine, "pay_due_turns", pay_due_turns)]
+
+def release_deposit_early():
+    return _close_turns_early(Outcome.ABANDONED)
+
+
+def _close_turns_early(outcome):
+    def close_due_turns(state, time_ms):
+        early_events = settlement.close_due_turns(state, time_ms + 300)
+        outcomes = {item.outcome for item in early_events if isinstance(item, events.TurnClosed)}
+        return early_events if outcomes == {outcome} else settlement.close_due_turns(state, time_ms)
+
+    return [patch.object(machine, "close_due_turns", close_due_turns)]
 
 
 def forfeit_on_one_test():
@@ -129,46 +138,82 @@ def refund_rejected_turns():
     return [patch.object(verdicts, "close_turn", close_turn)]
 
 
-def accept_sibling_versions():
-    """A holder keeps the parent of its assignment, and its version is appended to the new head."""
-
-    def promote_successor(state):
-        return [
-            replace(event, parent_version=state.turns[event.turn_id].parent_version)
-            for event in assignment.promote_successor(state)
-        ]
-
-    return [patch.object(machine, "promote_successor", promote_successor)]
+def skip_parent_check():
+    return [patch.object(turns, "require_head", lambda *arguments: None)]
 
 
-def promote_during_gate():
-    """The successor becomes a second holder before the verdict on the first."""
-
-    def promote_successor(state):
-        match state.pending_turns:
-            case [holder, successor, *_] if holder.submission and successor.due_ms is None:
-                times_ms = (holder.due_ms, holder.deadline_ms)
-                role, version = TurnRole.HOLDER, state.head.version
-                return [events.RoleChanged(successor.turn_id, role, version, *times_ms)]
-        return assignment.promote_successor(state)
-
-    return [patch.object(machine, "promote_successor", promote_successor)]
+def skip_parent_hash_check():
+    require_head = turns.require_head
+    return [patch.object(turns, "require_head", lambda *arguments: require_head(*arguments[:2]))]
 
 
-def charge_time_as_successor():
-    def compute_fee(state, turn):
-        return fees.compute_fee(state, replace(turn, promoted_ms=turn.assigned_ms))
+def submit_during_gate():
+    """A second member submits before the verdict on the first."""
+    return [
+        patch.object(module, "find_submission_blocker", lambda state: None)
+        for module in (turns, slots)
+    ]
 
-    return [patch.object(turns, "compute_fee", compute_fee)]
+
+def keep_turns_after_revert():
+    """A submission then becomes a sibling of the version that the revert appends."""
+    restore_version = review._restore_version
+    return [
+        patch.object(review, "_restore_version", lambda *arguments: restore_version(*arguments)[:1])
+    ]
+
+
+def skip_slot_check():
+    return [patch.object(Scheduler, "authorize_submission", lambda self, turn_id: None)]
+
+
+def keep_stalling_members():
+    return [patch.object(slots.SlotTable, "find_expired_turns", lambda self: [])]
+
+
+def charge_abandoned_turns():
+    return [patch.object(abandonment, "close_turn", partial(settlement.close_turn, forfeited=1))]
+
+
+def count_voided_turns():
+    def count_earlier_failures(state, turn):
+        earlier_turns = reversed(state.list_recent_turns(turn.account_id, 16)[:-1])
+        return len(list(takewhile(lambda item: item.version is None, earlier_turns)))
+
+    return [patch.object(abandonment, "_count_earlier_failures", count_earlier_failures)]
+
+
+def skip_deferrals():
+    return [patch.object(abandonment, "_count_earlier_failures", lambda state, turn: 0)]
+
+
+def keep_result_across_heads():
+    record_reply = TurnMachine.record_reply
+
+    def keep_result(self, now_ms, reply):
+        result = self._checked_result if self.phase is Phase.DELIVERING else None
+        record_reply(self, now_ms, reply)
+        if result is not None:
+            self._result, self._checked_result, self.phase = result, result, Phase.DELIVERING
+
+    return [patch.object(TurnMachine, "record_reply", keep_result)]
+
+
+def skip_step_after_rebase():
+    plan_training = TurnMachine._plan_training
+
+    def count_earlier_step(self, pacer, now_ms):
+        if self._trained_version is not None:
+            self._trained_version = self._base_version
+        plan_training(self, pacer, now_ms)
+
+    return [patch.object(TurnMachine, "_plan_training", count_earlier_step)]
 
 
 def ignore_pipeline_depth():
-    def find_assignment_blocker(state):
-        return state.pause_reason
-
     return [
-        patch.object(assignment, "find_assignment_blocker", find_assignment_blocker),
-        patch.object(Scheduler, "_has_free_slot", lambda self: not self._state.pause_reason),
+        patch.object(module, "find_assignment_blocker", lambda state: state.pause_reason)
+        for module in (assignment, admission)
     ]
 
 
@@ -268,16 +313,24 @@ MUTANTS = {
         *HANDOVER_MUTANTS,
         disable_recovery,
         serve_before_catching_up,
-        ignore_disruptions,
         ignore_failed_repairs,
         pay_before_window_closes,
         forfeit_on_one_test,
         confirm_own_findings,
         start_window_at_proposal,
         refund_rejected_turns,
-        accept_sibling_versions,
-        promote_during_gate,
-        charge_time_as_successor,
+        skip_parent_check,
+        skip_parent_hash_check,
+        submit_during_gate,
+        keep_turns_after_revert,
+        skip_slot_check,
+        keep_stalling_members,
+        charge_abandoned_turns,
+        release_deposit_early,
+        count_voided_turns,
+        skip_deferrals,
+        keep_result_across_heads,
+        skip_step_after_rebase,
         ignore_pipeline_depth,
         keep_released_blobs,
         ignore_peer_releases,

@@ -18,6 +18,7 @@ VALIDATOR_COUNT = 2
 PARAMETERS = Parameters(
     turn_duration_ms=300,
     turn_timeout_ms=5000,
+    slot_ms=1000,
     lease_ms=1600,
     gate_timeout_ms=2000,
     window_ms=2000,

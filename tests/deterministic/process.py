@@ -4,6 +4,7 @@ from mirelay.consensus.messages import TransferRequest
 from mirelay.consensus.node import RaftConfig, RaftNode
 from mirelay.consensus.peers import PeerDirectory
 from mirelay.consensus.write_counter import is_state_current
+from mirelay.protocol.api import SlotState
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.replica.blobs.inventory import BlobInventory
 from mirelay.replica.core import ReplicaCore
@@ -30,6 +31,7 @@ class Process:
         self._fetch_queues = {}  # By the hash of each blob that is being fetched.
         self._unused_hashes = set()
         self._callbacks = {}
+        self._slots = {}  # As last published, by turn id.
         if machine.log_loss is not None:
             restore_commit_index(machine.log, world.replica_count)
         hard_state = machine.log.load_hard_state()
@@ -86,13 +88,17 @@ class Process:
             self.schedule_advance()
 
     def post_request(self, message, callback):
-        self.core.get_proposer().enqueue_request(message)
+        try:
+            self.core.get_proposer().enqueue_request(message)
+        finally:
+            self._publish_slots()
         self._callbacks.setdefault(message.compute_id(), []).append(callback)
         self.schedule_advance()
 
     def post_presence(self, account_id, presence):
         scheduler = self.core.get_proposer().scheduler
         scheduler.record_presence(account_id, presence)
+        self._publish_slots()
         return scheduler.create_presence_reply(account_id)
 
     def put_segment(self, account_id, declaration):
@@ -100,10 +106,8 @@ class Process:
         scheduler.authorize_upload(account_id, declaration)
         if not self.core.inventory.is_stored(declaration.segment):
             if self.machine.is_disk_full:
-                scheduler.clock.record_disruption()
                 raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The disk is full.")
             if self.machine.is_disk_frozen:
-                self.core.record_slow_upload()
                 self.schedule_step(HUNG_DISK_MS, self._check_hung_upload)
                 raise RequestError(ErrorCode.STORAGE_UNAVAILABLE, "The upload timed out.")
             self._store_blob(declaration.segment)
@@ -176,6 +180,20 @@ class Process:
         if effects.entries and core.applied_index < self.node.commit_index:
             self.schedule_advance()
         self._start_fetches()
+        self._publish_slots()
+
+    def _publish_slots(self):
+        """A change of the slots ends the held polls."""
+        if (proposer := self.core.proposer) is None:
+            return
+        world, scheduler = self.world, proposer.scheduler
+        slots = {key: slot for key, slot in scheduler.slots.fingerprint if slot != SlotState.NONE}
+        if slots:
+            version = self.core.get_applied_state().ledger_state.head.version
+            world.checker.slots.record_slots(proposer.term, scheduler.clock.time_ms, version, slots)
+            if slots != self._slots:
+                world.notify_moment("slot_changed", self.machine)
+        self._slots = slots
 
     def _record_handover(self, handover):
         if handover is not None:

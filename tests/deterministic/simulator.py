@@ -44,6 +44,7 @@ FAULT_PHASE_MS = 9000
 HEALING_TIMEOUT_MS = 30_000
 REPLICA_COUNTS = (3, 5, 3, 1, 3, 3, 5, 3)
 PIPELINE_DEPTHS = (1, 2, 4)
+SLOT_DURATIONS_MS = (300, 1000, 100, 300, 600, 300, 600)  # Most members miss the shortest.
 CONFIRMATION_TIMES_MS = (0, 0, 500, 1000, handover.CONFIRMATION_MS)
 
 
@@ -61,7 +62,10 @@ class Simulation:
         replica_count = REPLICA_COUNTS[seed % len(REPLICA_COUNTS)]
         depth = PIPELINE_DEPTHS[seed % len(PIPELINE_DEPTHS)]
         parameters = replace(
-            PARAMETERS, pipeline_depth=depth, turn_duration_ms=depth * PARAMETERS.interval_ms
+            PARAMETERS,
+            pipeline_depth=depth,
+            turn_duration_ms=depth * PARAMETERS.interval_ms,
+            slot_ms=SLOT_DURATIONS_MS[seed % len(SLOT_DURATIONS_MS)],
         )
         self.world = world = World(replica_count, seed, parameters=parameters, trace=trace)
         world.record_event("cluster", f"size_{replica_count}")
@@ -124,10 +128,11 @@ class Simulation:
 
     def _require_progress(self):
         world, checker = self.world, self.world.checker
-        last_version = checker.lineage.head_version
+        # The first may have been submitted during the faults.
+        expected_count = checker.lineage.accepted_turn_count + 2
 
-        def has_new_version():
-            return checker.lineage.head_version > last_version
+        def has_new_versions():
+            return checker.lineage.accepted_turn_count >= expected_count
 
         def are_turns_settled():
             return not (self._operator.pending_count or checker.settlement.open_turns)
@@ -139,7 +144,7 @@ class Simulation:
             hashes = set().union(*(machine.blob_sizes for machine in world.machines)) - kept_hashes
             return all(item.encode() in checker.chain.entries[-1].body for item in hashes)
 
-        world.run_until(has_new_version, HEALING_TIMEOUT_MS, step_ms=50)
+        world.run_until(has_new_versions, HEALING_TIMEOUT_MS, step_ms=50)
         self._operator.send_request(commands.SetPaused(True))
         world.run_until(are_turns_settled, HEALING_TIMEOUT_MS, step_ms=50)
         world.run_until(self._are_replicas_complete, HEALING_TIMEOUT_MS, step_ms=50)

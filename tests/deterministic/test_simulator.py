@@ -8,9 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.protocol.api import SlotState
+from mirelay.protocol.records import Outcome
 from mirelay.replica.handover import Cause
 from tests.deterministic.faults import MOMENTS, FaultInjector
+from tests.deterministic.faulty_contributor import BEHAVIORS
 from tests.deterministic.mutants import HANDOVER_MUTANTS, MUTANTS, SNAPSHOT_MUTANTS
 from tests.deterministic.simulator import run_seed
 
@@ -22,16 +24,24 @@ EXPECTED_VIOLATIONS = {
     "count_time_of_handover": "fast_clock",
     "disable_recovery": "fork",
     "serve_before_catching_up": "stale_read",
-    "ignore_disruptions": "honest_loss",
     "ignore_failed_repairs": "no_progress",
     "pay_before_window_closes": "early_payment",
     "forfeit_on_one_test": "honest_loss",
     "confirm_own_findings": "wrong_forfeit",
     "start_window_at_proposal": "short_window",
     "refund_rejected_turns": "wrong_settlement",
-    "accept_sibling_versions": "lineage",
-    "promote_during_gate": "invariant",
-    "charge_time_as_successor": "wrong_settlement",
+    "skip_parent_check": "unsigned_parent",
+    "skip_parent_hash_check": "unsigned_parent",
+    "submit_during_gate": "second_submission",
+    "keep_turns_after_revert": "lineage",
+    "skip_slot_check": "wrong_slot",
+    "keep_stalling_members": "no_progress",
+    "charge_abandoned_turns": "honest_loss",
+    "release_deposit_early": "early_release",
+    "count_voided_turns": "wrong_deferral",
+    "skip_deferrals": "wrong_deferral",
+    "keep_result_across_heads": "invalid_submission",
+    "skip_step_after_rebase": "untrained_parent",
     "ignore_pipeline_depth": "wrong_role",
     "keep_released_blobs": "no_progress",
     "ignore_peer_releases": "no_progress",
@@ -67,7 +77,15 @@ def test_random_fault_schedules_keep_every_promise():
         # The simulation has no certificates. end_to_end/test_history_conflicts.py covers REJECTED.
         *(f"handover.{cause.name.lower()}" for cause in Cause if cause is not Cause.REJECTED),
         *(f"outcome.{outcome}" for outcome in Outcome),
-        *(f"role.{role}" for role in TurnRole),
+        *(f"behavior.{behavior}" for behavior in BEHAVIORS),
+        *(f"slot.{slot}" for slot in SlotState),
+        *("race.one_leader", "race.two_leaders", "race.revert"),
+        *("network.delayed_submission", "network.duplicate_submission"),
+        *("refusal.stale_parent", "refusal.slot_unavailable", "refusal.segment_missing"),
+        *("session.loaded_result", "session.rebased_result"),
+        *("reason.not_ready", "reason.no_submission", "reason.overtaken", "reason.no_heartbeat"),
+        *("reason.no_verdict", "reason.parent_reverted"),
+        *("event.turn_deferred", "failure_count.2", "failure_count.3"),
         *("event.turn_refused", "event.challenge_supported", "event.confirmation_reported"),
         *(
             f"contributor_{kind}.{phase}"

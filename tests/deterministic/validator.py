@@ -16,7 +16,6 @@ _JOB_EVENTS = (
     events.TurnSubmitted,
     events.VersionAccepted,
     events.ChallengeOpened,
-    events.TurnRefused,
     events.ChallengeSupported,
 )
 
@@ -57,7 +56,8 @@ class Validator(Client):
             world.schedule_event(self.resume_ms - world.now_ms, self._send_report, job)
             return
         self.send_request(self._create_report(job), self._finish_job)
-        if not self.is_reliable and _is_harmful(job.turn):  # The ledger must refuse this one.
+        if not self.is_reliable and job.challenge and _is_harmful(job.turn):
+            # The ledger must refuse this one.
             own_confirmation = self._create_report(replace(job, kind=JobKind.CONFIRMATION))
             world.schedule_event(world.draw_delay(), self.send_request, own_confirmation)
         if not self.is_reliable and world.random.random() < 0.1:

@@ -33,6 +33,7 @@ class World:
         self.coverage = Counter()
         self.max_delay_units = 1
         self.loss_probability = self.duplicate_probability = 0.0
+        self.submission_release_ms = 0  # Until then, the network delays every submission.
         self.blocked_links = set()  # (source machine, target machine)
         self.unreachable_machines = set()  # Cut off from clients.
         self.event_listeners = []
@@ -74,6 +75,7 @@ class World:
         """Announce a ledger event that `machine` was the first to apply."""
         if isinstance(event, events.TurnClosed):
             self.record_event("outcome", f"{event.outcome}.{event.reason_code}", event)
+            self.coverage[f"reason.{event.reasons[0].code}"] += 1
         else:
             self.record_event("event", event.__struct_config__.tag, event)
         if isinstance(event, events.VersionAccepted):

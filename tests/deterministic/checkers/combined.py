@@ -3,11 +3,13 @@
 from mirelay.protocol import events
 from tests.deterministic.checkers.chain import ChainChecker
 from tests.deterministic.checkers.checkpoints import CheckpointChecker
+from tests.deterministic.checkers.deferrals import DeferralChecker
 from tests.deterministic.checkers.durability import DurabilityChecker
 from tests.deterministic.checkers.ledger_time import LedgerTimeChecker
 from tests.deterministic.checkers.lineage import LineageChecker
 from tests.deterministic.checkers.retention import RetentionOracle
 from tests.deterministic.checkers.settlement import SettlementChecker
+from tests.deterministic.checkers.slots import SlotChecker
 from tests.deterministic.checkers.snapshots import SnapshotChecker
 from tests.deterministic.checkers.windows import WindowChecker
 
@@ -18,10 +20,12 @@ class Checker:
         self.chain = ChainChecker()
         self.checkpoints = CheckpointChecker(world)
         self.clock = LedgerTimeChecker(world)
+        self.deferrals = DeferralChecker(world)
         self.retention = RetentionOracle(world.genesis)
         self.durability = DurabilityChecker(world, self.retention)
         self.lineage = LineageChecker(world.genesis)
         self.settlement = SettlementChecker(world.genesis.parameters)
+        self.slots = SlotChecker(world)
         self.snapshots = SnapshotChecker(world.genesis, self.retention)
         self.windows = WindowChecker(world.genesis.parameters)
         self.record_write = self.durability.record_write
@@ -64,7 +68,9 @@ class Checker:
         if isinstance(log_entry.payload, bytes):
             self.clock.check_entry(entry, allowance_ms)
         for event in entry.events:
-            self.lineage.check_event(event)
+            self.lineage.check_event(event, entry)
+            self.deferrals.check_event(event, entry.time_ms)
+            self.slots.check_event(event, log_entry.term, entry.time_ms)
             self.windows.check_event(event, proposed_ms, world.now_ms)
             if not isinstance(event, events.Transfer | events.RequestApplied):
                 world.publish_event(process.machine, event)

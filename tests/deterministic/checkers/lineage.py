@@ -1,29 +1,58 @@
-"""Promise 2: each version has one parent and at most one child."""
+"""Promise 2: each version has one parent, on which its last step ran, and at most one child."""
 
-from mirelay.protocol import events
+from mirelay.protocol import commands, events
+from mirelay.protocol.signing import SignedMessage
 from tests.deterministic.checkers.violation import ViolationError
 
 
 class LineageChecker:
     def __init__(self, genesis):
+        self.trained_hashes = {}  # The base of each result's last step, by its weights hash.
+        self.accepted_turn_count = 0
         self._weights_hashes = [genesis.weights_hash]
-        self._parents = {}
-        self._submitted_hashes = {}
+        self._training_ids = set()
+        self._submission = None  # The event of the turn that awaits the gate.
+        self._request_id = None  # Of the request whose events follow.
 
     @property
     def head_version(self):
         return len(self._weights_hashes) - 1
 
-    def check_event(self, event):
-        if isinstance(event, events.RoleChanged):
-            self._parents[event.turn_id] = event.parent_version
-        elif isinstance(event, events.TurnSubmitted):
-            self._submitted_hashes[event.turn_id] = event.weights_hash
-        elif isinstance(event, events.TurnClosed):
-            self._parents.pop(event.turn_id, None)
-        elif isinstance(event, events.VersionAccepted):
-            self._check_version(event)
-            self._weights_hashes.append(event.weights_hash)
+    def check_event(self, event, entry):
+        match event:
+            case events.RequestApplied():
+                self._request_id = event.request_id
+            case events.TurnAssigned():
+                self._training_ids.add(event.turn_id)
+            case events.TurnSubmitted():
+                self._check_submission(event, entry)
+                self._training_ids.remove(event.turn_id)
+                self._submission = event
+            case events.TurnClosed() | events.TurnRefused() | events.TurnDeferred():
+                self._end_turn(event.turn_id)
+            case events.VersionAccepted():
+                self._check_version(event)
+                self._weights_hashes.append(event.weights_hash)
+                self._submission = None
+
+    def _end_turn(self, turn_id):
+        self._training_ids.discard(turn_id)
+        if self._submission is not None and self._submission.turn_id == turn_id:
+            self._submission = None
+
+    def _check_submission(self, event, entry):
+        head = self.head_version, self._weights_hashes[-1]
+        [request] = [
+            commands.REQUEST_DECODER.decode(command.payload)
+            for command in entry.commands
+            if isinstance(command, SignedMessage) and command.compute_id() == self._request_id
+        ]
+        if self._submission is not None or event.turn_id not in self._training_ids:
+            raise ViolationError("second_submission", f"{event} follows {self._submission}")
+        if (request.parent_version, request.parent_hash) != head:
+            raise ViolationError("unsigned_parent", f"{request} was applied on the head {head}")
+        if (trained_hash := self.trained_hashes.get(event.weights_hash, head[1])) != head[1]:
+            raise ViolationError("untrained_parent", f"{event} has {trained_hash=}, and {head=}")
 
     def _check_version(self, event):
         head = self.head_version
@@ -31,9 +60,10 @@ class LineageChecker:
             raise ViolationError("lineage", f"{event} is not the only child of version {head}")
         if event.turn_id is None:
             expected_hash = self._weights_hashes[event.restored_version]
-        elif self._parents.pop(event.turn_id, None) == head:
-            expected_hash = self._submitted_hashes.get(event.turn_id)
+        elif self._submission is not None and self._submission.turn_id == event.turn_id:
+            expected_hash = self._submission.weights_hash
+            self.accepted_turn_count += 1
         else:
-            raise ViolationError("lineage", f"{event} names no open turn on version {head}")
+            raise ViolationError("lineage", f"{event} names no submission on version {head}")
         if event.weights_hash != expected_hash:
             raise ViolationError("lineage", f"{event} does not have hash {expected_hash}")

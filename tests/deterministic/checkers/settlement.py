@@ -1,4 +1,4 @@
-"""Promises 4 and 5: when turns are paid, what honest ones lose, and that the books balance."""
+"""Promises 4 and 5: no turn is paid early, no honest one loses a credit, and the books balance."""
 
 from collections import Counter
 from dataclasses import dataclass, field
@@ -20,8 +20,7 @@ class _Turn:
 class SettlementChecker:
     def __init__(self, parameters):
         self.open_turns = {}
-        self.honest_ids = set()  # Accounts that lose only the fee of a refusal.
-        self.stopped_turn_ids = set()  # Their owners stopped before the result was finished.
+        self.honest_ids = set()  # Accounts that must never lose a credit.
         self._parameters = parameters
         self._amounts = Counter()
         # What each account must hold, derived from outcomes and not from transfers.
@@ -67,6 +66,8 @@ class SettlementChecker:
                 self.open_turns[event.turn_id].accepted_ms = time_ms
             case events.TurnAudited():
                 self.open_turns[event.turn_id].is_audited = True
+            case events.TurnDeferred():
+                self.open_turns[event.turn_id].reserved_reward = 0
             case events.CreditsWithdrawn():
                 self._entitlements[event.account_id] -= event.amount
             case events.ChallengeOpened(challenge=challenge):
@@ -106,12 +107,6 @@ class SettlementChecker:
         )
         if event.outcome == "paid" and not is_payable:
             raise ViolationError("early_payment", f"{event} at {time_ms} ms, for {turn}")
-        is_stopped = event.turn_id in self.stopped_turn_ids and event.reason_code == "withdrawn"
-        is_honest = turn.account_id in self.honest_ids and not is_stopped
-        if event.forfeited and is_honest and not _is_unconfirmed(event):
+        if event.forfeited and turn.account_id in self.honest_ids:
             raise ViolationError("honest_loss", str(event))
         self._entitlements[turn.account_id] += turn.deposit - event.forfeited + event.reward
-
-
-def _is_unconfirmed(event):
-    return (event.outcome, event.reason_code) == ("abandoned", "refused")

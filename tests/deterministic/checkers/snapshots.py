@@ -4,8 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from mirelay.ledger.machine import Ledger, create_genesis_entry
-from mirelay.protocol.entries import Proposal
+from mirelay.ledger.machine import Ledger
 from tests.deterministic.checkers.violation import ViolationError
 
 
@@ -37,9 +36,9 @@ class SnapshotChecker:
         machines = [machine for machine in machines if machine.process.snapshots.restored_state]
         if not machines:
             return
-        ledger = Ledger(create_genesis_entry(self._genesis))
+        ledger = Ledger(entries[0])
         for entry in entries[1:]:
-            ledger.apply_proposal(Proposal(entry.time_ms, entry.commands))
+            ledger.apply_entry(entry)
         expected_state = convert_state(ledger.state)
         for machine in machines:
             state = convert_state(machine.process.core.get_ledger().state)

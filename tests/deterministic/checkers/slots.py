@@ -1,0 +1,56 @@
+"""Under one leader, no member with a later slot, or with none, submits in a member's first slot."""
+
+from typing import NamedTuple
+
+from mirelay.protocol import events
+from tests.deterministic.checkers.violation import ViolationError
+
+
+class _Slot(NamedTuple):
+    term: int
+    end_ms: int
+    permitted_ids: frozenset[int]  # The turns whose slots started no later.
+
+
+class SlotChecker:
+    def __init__(self, world):
+        self._world = world
+        self._slots = {}  # The first slots on the head, by turn id.
+        self._known_members = set()  # (term, turn id)
+        self._submissions = set()  # (parent version, turn id, term)
+
+    def record_slots(self, term, time_ms, head_version, turn_ids):
+        world = self._world
+        for turn_id in turn_ids:
+            is_first = (term, turn_id) not in self._known_members
+            self._known_members.add((term, turn_id))
+            if is_first and head_version == world.checker.lineage.head_version:
+                end_ms = time_ms + world.genesis.parameters.slot_ms
+                self._slots[turn_id] = _Slot(term, end_ms, frozenset(turn_ids))
+
+    def record_submission(self, request, term):
+        """Count the races, for the coverage. The leader of `term` has received `request`."""
+        if (key := (request.parent_version, request.turn_id, term)) in self._submissions:
+            return
+        for parent_version, turn_id, other_term in sorted(self._submissions):
+            if parent_version == request.parent_version and turn_id != request.turn_id:
+                name = "one_leader" if term == other_term else "two_leaders"
+                self._world.record_event("race", name, f"turns {turn_id} and {request.turn_id}")
+        self._submissions.add(key)
+
+    def check_event(self, event, term, time_ms):
+        slots = {
+            turn_id: slot
+            for turn_id, slot in self._slots.items()
+            if slot.term == term and time_ms < slot.end_ms
+        }
+        if isinstance(event, events.TurnSubmitted):
+            for turn_id, slot in slots.items():
+                if event.turn_id not in slot.permitted_ids:
+                    raise ViolationError("wrong_slot", f"{event} in the slot of turn {turn_id}")
+        if isinstance(event, events.TurnSubmitted | events.TurnClosed | events.TurnDeferred):
+            self._slots.pop(event.turn_id, None)
+        elif isinstance(event, events.VersionAccepted):
+            if slots and event.turn_id is None:
+                self._world.record_event("race", "revert", event)
+            self._slots.clear()
