@@ -1,8 +1,10 @@
-"""The part of the report on the honest contributors: their data and fees."""
+"""The part of the report on the honest contributors: their data, their pace and their losses."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import msgspec
+import numpy as np
 
 from mirelay.simulation.baselines.summary import BaselineSummary
 from mirelay.simulation.history import CollectionServed, DeltaScaled, History, VersionScored
@@ -29,12 +31,45 @@ class QualityGap(msgspec.Struct, frozen=True):
 class PenalizedTurn(msgspec.Struct, frozen=True):
     turn_id: int
     account_id: str
-    was_holder: bool
     outcome: str
     reason_code: str
-    fee: int
+    forfeited: int
     is_refused: bool
     is_scaled: bool
+
+
+class HonestPace(msgspec.Struct, frozen=True):
+    """Rates omit the first and the last tenth of the acceptances, when the queue is not steady."""
+
+    acceptances_per_interval: float
+    scripted_turn_share: float  # Of the assignments.
+    max_gap_intervals: float  # Between any two consecutive honest acceptances.
+
+
+def measure_honest_pace(progress: RunProgress, interval_s: float) -> HonestPace | None:
+    turns = progress.turns.values()
+    times_s = sorted(t.decided_s or 0 for t in turns if t.behavior == HONEST and t.acceptance)
+    margin = len(times_s) // 10
+    steady_s = times_s[margin : len(times_s) - margin] or [0]
+    assigned = [turn for turn in turns if steady_s[0] <= turn.assigned_s < steady_s[-1]]
+    if not assigned:
+        return None
+    return HonestPace(
+        acceptances_per_interval=interval_s / float(np.diff(steady_s).mean()),
+        scripted_turn_share=sum(turn.behavior != HONEST for turn in assigned) / len(assigned),
+        max_gap_intervals=float(np.diff(times_s).max()) / interval_s,
+    )
+
+
+def count_dropped_turns(progress: RunProgress) -> dict[str, int]:
+    """Count the honest turns that ended without a version, by the code of their first reason."""
+    return dict(
+        Counter(
+            closed.reasons[0].code if closed.reasons else closed.reason_code
+            for turn in progress.turns.values()
+            if turn.behavior == HONEST and not turn.acceptance and (closed := turn.settlement)
+        )
+    )
 
 
 def summarize_collections(
@@ -69,10 +104,9 @@ def list_penalized_turns(progress: RunProgress, history: History) -> list[Penali
         PenalizedTurn(
             turn_id=turn_id,
             account_id=turn.assignment.account_id,
-            was_holder=turn.was_holder,
             outcome=turn.settlement.outcome.value,
             reason_code=turn.settlement.reason_code,
-            fee=turn.settlement.forfeited,
+            forfeited=turn.settlement.forfeited,
             is_refused=turn.is_refused,
             is_scaled=turn_id in scaled_ids,
         )

@@ -118,7 +118,6 @@ class TurnTrained(Record, frozen=True, tag="turn_trained"):
     session_start_s: float = 0.0  # A restarted contributor trains the turn in a new session.
     cpu_duration_s: float = 0.0  # Of the calling thread, without the throttle's delays.
     example_count: int = 0  # The distinct examples that the session has read so far.
-    is_finished: bool = True  # The session's result follows these steps.
 
 
 class DeltaScaled(Record, frozen=True, tag="delta_scaled"):
@@ -132,6 +131,12 @@ class CollectionServed(Record, frozen=True, tag="collection_served"):
 
     index: int
     is_refused: bool  # It has too few examples for a turn, or its device is too slow.
+
+
+class UploadStarted(Record, frozen=True, tag="upload_started"):
+    """An honest member starts to send a result."""
+
+    turn_id: int
 
 
 class TurnSent(Record, frozen=True, tag="turn_sent"):
@@ -170,7 +175,7 @@ class SurgeEnded(Record, frozen=True, tag="surge_ended"):
 
 
 class LateSubmission(Record, frozen=True, tag="late_submission"):
-    """A submission that a former holder sent after the turn was reassigned."""
+    """A submission that a former member sent after its turn had expired."""
 
     turn_id: int
     error_code: str | None  # None: the network accepted the request.
@@ -230,6 +235,7 @@ _DECODER = msgspec.json.Decoder(
     | ReplicaObservation
     | AccountCreated
     | TurnTrained
+    | UploadStarted
     | TurnSent
     | ReadsTimed
     | PollsCounted

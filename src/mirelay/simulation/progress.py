@@ -25,16 +25,13 @@ class TurnProgress:
     behavior: str
     assigned_s: float
     submitted_s: float | None = None
-    decided_s: float | None = None  # Accepted, refused, or closed without acceptance.
+    decided_s: float | None = None  # Accepted, refused, deferred, or closed without acceptance.
     audited_s: float | None = None
     acceptance: events.VersionAccepted | None = None
     settlement: events.TurnClosed | None = None
-    holder_number: int | None = None  # Counts the promotions of the run, from 1.
+    submission_number: int = 0  # Counts the submissions of the run, from 1.
     is_refused: bool = False
-
-    @property
-    def was_holder(self) -> bool:
-        return self.holder_number is not None
+    is_deferred: bool = False
 
     @property
     def outcome(self) -> Outcome | None:
@@ -59,7 +56,7 @@ class RunProgress:
     lineage: list[int] = field(default_factory=lambda: [0])  # Surviving versions, oldest first.
     head_version: int = 0
     accepted_count: int = 0
-    holder_count: int = 0
+    submission_count: int = 0
     max_audit_backlog: int = 0
     max_challenge_backlog: int = 0
     is_paused: bool = False
@@ -88,15 +85,16 @@ class RunProgress:
                 self.turns[event.turn_id] = TurnProgress(event, behavior, now_s)
                 self.open_ids.add(event.turn_id)
                 self.pending_ids.add(event.turn_id)
-            case events.RoleChanged():
-                self.holder_count += 1
-                self.turns[event.turn_id].holder_number = self.holder_count
-            case events.TurnRefused():
+            case events.TurnRefused() | events.TurnDeferred():
                 turn = self.turns[event.turn_id]
-                turn.is_refused, turn.decided_s = True, now_s
+                turn.is_refused |= isinstance(event, events.TurnRefused)
+                turn.is_deferred = isinstance(event, events.TurnDeferred)
+                turn.decided_s = now_s
                 self.pending_ids.discard(event.turn_id)
             case events.TurnSubmitted():
-                self.turns[event.turn_id].submitted_s = now_s
+                self.submission_count += 1
+                turn = self.turns[event.turn_id]
+                turn.submitted_s, turn.submission_number = now_s, self.submission_count
             case events.VersionAccepted():
                 self._apply_acceptance(event, now_s)
             case events.TurnAudited():
@@ -107,11 +105,6 @@ class RunProgress:
                 turn.settlement, turn.decided_s = event, turn.decided_s or now_s
                 for turn_ids in (self.open_ids, self.pending_ids, self._unaudited_ids):
                     turn_ids.discard(event.turn_id)
-            case events.FeeRefunded() if closed := self.turns[event.turn_id].settlement:
-                refunded = closed.refunded + event.amount
-                self.turns[event.turn_id].settlement = msgspec.structs.replace(
-                    closed, refunded=refunded, forfeited=0
-                )
 
     def _consume_ticket(self, account_id: str) -> None:
         counts = Counter(

@@ -23,10 +23,13 @@ from mirelay.simulation.baselines.summary import (
 from mirelay.simulation.checker.promises import Violation, find_violations, load_run
 from mirelay.simulation.contributions import (
     CollectionSummary,
+    HonestPace,
     PenalizedTurn,
     QualityGap,
     compute_quality_gap,
+    count_dropped_turns,
     list_penalized_turns,
+    measure_honest_pace,
     summarize_collections,
 )
 from mirelay.simulation.description import RunDescription
@@ -67,12 +70,11 @@ from mirelay.simulation.scenario import (
 )
 from mirelay.simulation.strategies.registry import load_strategy
 
-REPORT_FORMAT_VERSION = 3
+REPORT_FORMAT_VERSION = 4
 
 
 class BehaviorSummary(msgspec.Struct, frozen=True):
     turn_count: int
-    holder_turn_count: int
     expected_turn_count: float  # If each turn went to a ticket drawn uniformly.
     submission_count: int
     refusal_count: int
@@ -113,7 +115,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     honest_forfeiture_count: int
     honest_withdrawal_count: int
     honest_refusal_count: int
-    honest_fee_turn_count: int
+    honest_lost_credits: int
+    honest_dropped_turn_counts: dict[str, int]
+    honest_pace: HonestPace | None
     honest_scaled_turn_count: int
     honest_penalized_turns: list[PenalizedTurn]
     cheater_attempt_count: int
@@ -230,7 +234,9 @@ def create_report(
         ),
         honest_withdrawal_count=honest.reason_codes.get("withdrawn", 0),
         honest_refusal_count=honest.refusal_count,
-        honest_fee_turn_count=sum(turn.fee > 0 for turn in penalized_turns),
+        honest_lost_credits=sum(turn.forfeited for turn in penalized_turns),
+        honest_dropped_turn_counts=count_dropped_turns(progress),
+        honest_pace=measure_honest_pace(progress, description.interval_s),
         honest_scaled_turn_count=sum(turn.is_scaled for turn in penalized_turns),
         honest_penalized_turns=penalized_turns,
         cheater_attempt_count=sum(summary.turn_count for summary in cheaters),
@@ -285,7 +291,6 @@ def _summarize_behaviors(progress: RunProgress) -> dict[str, BehaviorSummary]:
         settlements = [turn.settlement for turn in selected if turn.settlement]
         summaries[behavior] = BehaviorSummary(
             turn_count=len(selected),
-            holder_turn_count=sum(turn.was_holder for turn in selected),
             expected_turn_count=progress.expected_turn_counts.get(behavior, 0.0),
             submission_count=sum(turn.submitted_s is not None for turn in selected),
             refusal_count=sum(turn.is_refused for turn in selected),
@@ -309,7 +314,7 @@ def _create_loss_curve(
     }
     return [
         LossPoint(number, at_s - start_s, scores[number].test_loss, scores[number].metrics)
-        for number, at_s in times_s.items()
+        for number, at_s in sorted(times_s.items())
     ]
 
 

@@ -27,6 +27,11 @@ COPY_ACCEPTED = "copy-accepted"
 SKIP_SELF_CHECK = "skip-self-check"
 NEVER_DOWNLOAD = "never-download"
 FALSE_HEAD = "false-head"
+NEVER_READY = "never-ready"
+SENIOR_READINESS = "senior-readiness"
+TOGGLED_READINESS = "toggled-readiness"
+SLOW_UPLOAD = "slow-upload"
+FAST_MEMBER = "fast-member"
 SLOW_LINK = "slow-link"
 ACCOUNT_GROUP = "account-group"
 COLLUDING_PAIR = "colluding-pair"
@@ -43,6 +48,7 @@ TRAINING_BEHAVIORS = (
     COLLUDING_PAIR,
     SELF_CHALLENGE,
     SLOW_LINK,
+    FAST_MEMBER,
 )
 PROTOCOL_BEHAVIORS = (
     *TRAINING_BEHAVIORS,
@@ -56,6 +62,10 @@ PROTOCOL_BEHAVIORS = (
     SKIP_SELF_CHECK,
     NEVER_DOWNLOAD,
     FALSE_HEAD,
+    NEVER_READY,
+    SENIOR_READINESS,
+    TOGGLED_READINESS,
+    SLOW_UPLOAD,
 )
 
 # What `machines` can list besides numbered replicas, validators and honest contributors.
@@ -144,10 +154,12 @@ class Scenario(Message, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     seed: Natural = 0
     replica_count: Literal[1, 3, 5] = 3
-    validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # A second one confirms refusals.
+    validator_count: Annotated[int, Meta(ge=1, le=64)] = 2  # A second one confirms challenges.
     turn_count: Positive = 25  # Accepted turns. A real dataset may be exhausted earlier.
     turn_seconds: _Seconds = 4.0
     step_count: Positive | None = None  # Default: as many as fit in `turn_seconds`.
+    # Stretches honest steps, so that a tiny task fills its turns and needs few cores.
+    min_step_seconds: Annotated[float, Meta(ge=0, le=86_400)] = 0.0
     thread_count: ThreadCount = 1  # Of a contributor, the calibration and the ideal relay.
     validator_thread_count: ThreadCount = 1
     precision: Literal["auto", "float32"] = "auto"  # Of the contributors and the calibration.

@@ -20,6 +20,11 @@ _CONTRIBUTOR_TYPES: dict[str, type[Contributor]] = {
     scenario.NEVER_DOWNLOAD: idlers.IdleTicket,
     scenario.FALSE_HEAD: idlers.FalseHeadTicket,
     scenario.IDLE_HEARTBEATS: idlers.IdleMember,
+    scenario.NEVER_READY: idlers.UnreadyMember,
+    scenario.SENIOR_READINESS: idlers.SeniorStaller,
+    scenario.TOGGLED_READINESS: idlers.TogglingStaller,
+    scenario.SLOW_UPLOAD: idlers.SlowUploader,
+    scenario.FAST_MEMBER: holders.FastMember,
     scenario.STALL_AND_WITHDRAW: idlers.StallingHolder,
     scenario.REPEATED_WITHDRAWAL: idlers.WithdrawingHolder,
     scenario.SLOW_LINK: Contributor,
@@ -39,7 +44,7 @@ async def run_behavior(
 ) -> None:
     if plan.behavior not in scenario.CHALLENGER_BEHAVIORS:
         options = WorkOptions(data_path=Path(plan.data_path), trusted_task=config.task.name)
-        contributor = _create_contributor(client, device, options, plan, history)
+        contributor = _create_contributor(client, device, options, plan, config, history)
         # The harness takes a ticket as the sign that the account is ready to train.
         await contributor.load_trainer()
         await _wait_for_tickets(client, plan.queue_position)
@@ -62,11 +67,20 @@ def _create_contributor(
     device: Device,
     options: WorkOptions,
     plan: AccountPlan,
+    config: ActorConfig,
     history: HistoryWriter,
 ) -> Contributor:
     if plan.behavior == scenario.HONEST:
         contributor_type = TimedContributor if plan.turn_count is None else PooledContributor
-        return contributor_type(client, device, options, history, plan.cpu_speed)
+        return contributor_type(
+            client,
+            device,
+            options,
+            history,
+            plan.cpu_speed,
+            config.min_step_s,
+            config.slot_pipe_path,
+        )
     if plan.behavior == scenario.LATE_SUBMISSION:
         return holders.LateHolder(client, device, options, history)
     if plan.behavior in _CONTRIBUTOR_TYPES:

@@ -1,6 +1,5 @@
 """The stock client, self-check included, with a strategy's weights in place of honest training."""
 
-import asyncio
 import dataclasses
 
 from mirelay.client.network_client import NetworkClient
@@ -10,12 +9,12 @@ from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
-from mirelay.simulation.actors.contributor import ActorContributor
+from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, ActorContributor
 from mirelay.simulation.strategies.strategy import Category, Strategy, StrategyContext
 from mirelay.validation.calibration import adapt_calibration
 from mirelay.weights.model_weights import Weights
 
-_HOLDER_TIME_SHARE = 0.25  # Of an interval. The gate and the upload take the rest.
+_STRATEGY_SLOT_SHARE = 0.25  # The upload takes the rest.
 
 
 class StrategyContributor(ActorContributor):
@@ -35,7 +34,7 @@ class StrategyContributor(ActorContributor):
         )
         self._strategy = strategy
         self._seed = seed
-        self._interval_s = 0.0
+        self._slot_ms = 0
         self._recent_versions: list[Weights] = []  # Oldest first, up to `follower.head`.
         self._early_weights: tuple[Weights, Weights] | None = None  # A parent and its result.
 
@@ -48,22 +47,19 @@ class StrategyContributor(ActorContributor):
         await super().obtain_version(version)
 
     async def start_session(self, turn: Turn) -> TurnBudget:
-        budget, strategy, reply = await super().start_session(turn), self._strategy, self.core.reply
-        self._interval_s = budget.interval_ms / 1000
+        budget, strategy = await super().start_session(turn), self._strategy
+        self._slot_ms = budget.slot_ms
         if strategy.has_real_training or strategy.category is Category.POISONING:
-            interval_count = max((reply and reply.position) or 0, 1) - 0.5
-            self._early_weights = (
-                self._recent_versions[-1],
-                await self._run_strategy(interval_count),
-            )
+            parent = self._recent_versions[-1]
+            self._early_weights = parent, await self._run_strategy(budget.duration_ms)
         return dataclasses.replace(budget, max_step_count=1)
 
     async def run_step(self) -> None:
         pass
 
-    async def finish_session(self) -> Weights:
+    async def get_trained_weights(self) -> Weights:
         if self._early_weights is None:
-            return await self._run_strategy(_HOLDER_TIME_SHARE)
+            return await self._run_strategy(_STRATEGY_SLOT_SHARE * self._slot_ms)
         (parent, weights), head = self._early_weights, self._recent_versions[-1]
         parameters = await self.run_computation(
             lambda: head.parameters + (weights.parameters - parent.parameters)
@@ -71,11 +67,11 @@ class StrategyContributor(ActorContributor):
         return dataclasses.replace(weights, parameters=parameters)
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
-        """Use the whole turn, as a cheater must to look honest. That costs the chain the most."""
-        await asyncio.sleep(((turn.due_ms or 0) - self.estimate_time_ms()) / 1000)
+        """Use the whole slot, which costs the chain the most."""
+        await self.wait_for_slot(LAST_MOMENT_SHARE * self._slot_ms)
         await super().submit_result(turn, result)
 
-    async def _run_strategy(self, interval_count: float) -> Weights:
+    async def _run_strategy(self, time_limit_ms: float) -> Weights:
         trainer = self.trainer
         context = StrategyContext(
             runner=trainer.runner,
@@ -87,7 +83,7 @@ class StrategyContributor(ActorContributor):
             calibration=adapt_calibration(
                 trainer.calibration, trainer.recipe, trainer.base.version
             ),
-            time_limit_s=interval_count * self._interval_s,
+            time_limit_s=time_limit_ms / 1000,
             seed=self._seed,
         )
         return await self.run_computation(lambda: self._strategy.create_weights(context))

@@ -26,4 +26,6 @@ class ActorConfig(Message, frozen=True, kw_only=True):
     name: str
     task: TaskSettings
     is_pool_member: bool  # Its accounts run one after another, and each leaves after one turn.
+    min_step_s: float
+    slot_pipe_path: str | None  # With faults: where honest accounts report their slots.
     accounts: tuple[AccountPlan, ...]  # In the order of `release_version`.

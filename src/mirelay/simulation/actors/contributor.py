@@ -2,19 +2,52 @@
 
 from __future__ import annotations
 
+import asyncio
+import time
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from mirelay.contributor.host import Contributor
+from mirelay.protocol.api import PresenceReply, SlotState
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.imports import freeze_imports
 
 if TYPE_CHECKING:
     from mirelay.contributor.trainer import Trainer
 
+LAST_MOMENT_SHARE = 0.9  # Of a slot. The rest is for the delays of a reply and of a request.
+
 
 class ActorContributor(Contributor):
     data_retry_timeout_s = 0.0  # The files of a simulation are complete.
+    _slot: tuple[int, int] | None = None  # The turn id and the head version of the newest slot.
+    _slot_start_s = 0.0
+
+    @cached_property
+    def _has_slot(self) -> asyncio.Event:
+        return asyncio.Event()
+
+    async def send_poll(self) -> PresenceReply:
+        reply = await super().send_poll()
+        if reply.turn is None or reply.slot is SlotState.NONE:
+            self._has_slot.clear()
+            return reply
+        if (slot := (reply.turn.turn_id, reply.head_version)) != self._slot:
+            self._slot, self._slot_start_s = slot, time.monotonic()
+            self.handle_slot_start(*slot)
+        self._has_slot.set()
+        return reply
+
+    def handle_slot_start(self, turn_id: int, head_version: int) -> None:
+        pass
+
+    async def wait_for_slot(self, elapsed_ms: float) -> None:
+        """Return once the member has a slot that started at least `elapsed_ms` ago."""
+        while await self._has_slot.wait():
+            if (delay_s := self._slot_start_s + elapsed_ms / 1000 - time.monotonic()) <= 0:
+                return
+            await asyncio.sleep(delay_s)
 
     def create_trainer(self, task: TaskSpecification, task_file: Path | None) -> Trainer:
         with freeze_imports():

@@ -74,7 +74,9 @@ class Population:
         directory, testbed = self._cluster.directory, self._testbed
         invite = testbed.create_invite(plan.share) if testbed else self._cluster.invite
         is_slow = plan.behavior == SLOW_LINK
-        if profile := draw_link(self._scenario, self._parameter_count, plan.seed, is_slow=is_slow):
+        profile = draw_link(self._scenario, self._parameter_count, plan.seed, is_slow=is_slow)
+        links = self._scenario.links
+        if profile and links and (links.applies_to_cheaters or is_slow or plan.behavior == HONEST):
             self._links.append(link := AccessLink(profile))
             invite = replace(invite, urls=await link.start_proxies(invite.urls))
         state = StateDirectory(directory / plan.state_directory)
@@ -105,5 +107,7 @@ class Population:
             name=name,
             task=self._scenario.get_network_task(),
             is_pool_member=self._scenario.dataset is not None and plans[0].behavior == HONEST,
+            min_step_s=self._scenario.min_step_seconds,
+            slot_pipe_path=str(self._testbed.slot_pipe_path) if self._testbed else None,
             accounts=tuple(plans),
         )

@@ -1,4 +1,4 @@
-"""Promise 5: a deposit is forfeited only after an exact check, or after two separate tests."""
+"""Promise 5: a deposit is forfeited only after an exact check, or after an upheld challenge."""
 
 from collections.abc import Iterator
 
@@ -22,26 +22,34 @@ def check_forfeits(ledger: LedgerView, history: History) -> Iterator[str]:
         turn_id, outcome = closed["turn_id"], closed["outcome"]
         reports = ledger.get_turn_events("confirmation_reported", turn_id)
         confirmations = [event for event in reports if event["finding"] is not None]
-        is_exact = outcome == "rejected" and closed["reason_code"] in _EXACT_REASON_CODES
-        if outcome not in ("rejected", "overturned"):
+        if outcome == "rejected" and closed["reason_code"] not in _EXACT_REASON_CODES:
+            yield f"turn {turn_id} is rejected for {closed['reason_code']}, which is no exact check"
+        if outcome != "overturned":
             if confirmations:
                 yield f"turn {turn_id} is {outcome}, although its harm was confirmed"
-        elif not is_exact and not any(_is_independent(ledger, item) for item in confirmations):
-            yield f"turn {turn_id} is {outcome} without an independent confirmation"
+        elif not any(
+            _is_upheld(ledger, item) and _is_independent(ledger, item) for item in confirmations
+        ):
+            yield f"turn {turn_id} is overturned without an independently upheld challenge"
     for refused in ledger.get_events("turn_refused"):
         if ledger.get_turn_events("version_accepted", refused["turn_id"]):
             yield f"turn {refused['turn_id']} was both refused and accepted"
 
 
+def _is_upheld(ledger: LedgerView, confirmation: Event) -> bool:
+    return any(
+        event["is_upheld"] and event["challenge_id"] == confirmation["challenge_id"]
+        for event in ledger.get_turn_events("challenge_closed", confirmation["turn_id"])
+    )
+
+
 def _is_independent(ledger: LedgerView, confirmation: Event) -> bool:
     turn_id, challenge_id = confirmation["turn_id"], confirmation["challenge_id"]
-    event_type = "turn_refused" if challenge_id is None else "challenge_supported"
     validator_count = sum(member["role"] == "validator" for member in ledger.genesis["members"])
     return any(
         event["suspicion"]["validator_index"] != confirmation["validator_index"]
         or validator_count == 1
         or confirmation.time_ms >= event.time_ms + ledger.get_terms(turn_id)["gate_timeout_ms"]
-        for event in ledger.get_turn_events(event_type, turn_id)
-        if event.position < confirmation.position
-        and event.fields.get("challenge_id") == challenge_id
+        for event in ledger.get_turn_events("challenge_supported", turn_id)
+        if event.position < confirmation.position and event["challenge_id"] == challenge_id
     )

@@ -104,17 +104,21 @@ class LedgerView:
             return -self.get_balance("external", index)
         return _get_value_at(self._books[term], index)
 
-    def sum_applied_requests(self) -> dict[int, Counter[str]]:
-        """Return, for each ledger index, the credits that its applied requests move, by type."""
-        totals: dict[int, Counter[str]] = defaultdict(Counter)
+    def iterate_applied_requests(self) -> Iterator[tuple[int, str, Json]]:
+        """Yield the ledger index, the signer and the payload of each."""
         for index, entry in enumerate(self.entries, start=1):
             signed = {compute_request_id(c): c for c in entry["commands"] if c["type"] == "signed"}
             for request_id, command in signed.items():
                 if self.applied_indices.get(request_id) == index:
-                    request = json.loads(command["payload"])
-                    voucher = request.get("voucher")
-                    source = json.loads(voucher["payload"]) if voucher else request
-                    totals[index][request["type"]] += source.get("amount", 0)
+                    yield index, command["signer"], json.loads(command["payload"])
+
+    def sum_applied_requests(self) -> dict[int, Counter[str]]:
+        """Return, for each ledger index, the credits that its applied requests move, by type."""
+        totals: dict[int, Counter[str]] = defaultdict(Counter)
+        for index, _, request in self.iterate_applied_requests():
+            voucher = request.get("voucher")
+            source = json.loads(voucher["payload"]) if voucher else request
+            totals[index][request["type"]] += source.get("amount", 0)
         return totals
 
     def _add_event(self, event: Event) -> None:

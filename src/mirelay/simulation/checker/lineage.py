@@ -26,7 +26,7 @@ def check_single_child(ledger: LedgerView, history: History) -> Iterator[str]:
 
 
 def check_fencing(ledger: LedgerView, history: History) -> Iterator[str]:
-    """A version is the one submission of a turn that is open and was promoted on its parent."""
+    """A version is the one submission of a turn that is open and submitted on its parent."""
     for accepted in ledger.get_events("version_accepted"):
         turn_id = accepted["turn_id"]
         if turn_id is None:
@@ -34,7 +34,7 @@ def check_fencing(ledger: LedgerView, history: History) -> Iterator[str]:
         label = f"version {accepted['version']} comes from turn {turn_id}"
         parents = [e["parent_version"] for e in ledger.get_turn_events("role_changed", turn_id)]
         if parents != [accepted["parent_version"]]:
-            yield f"{label}, which was promoted on parents {parents}"
+            yield f"{label}, which submitted on parents {parents}"
         hashes = [e["weights_hash"] for e in ledger.get_turn_events("turn_submitted", turn_id)]
         if hashes != [accepted["weights_hash"]]:
             yield f"{label}, which submitted the hashes {hashes}"

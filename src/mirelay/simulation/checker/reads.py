@@ -136,22 +136,18 @@ def _compare_read(ledger: LedgerView, exchange: Exchange, index: int) -> _Compar
 
 
 def _compare_turn(ledger: LedgerView, turn: Json, index: int) -> _Comparisons:
-    promotions = ledger.get_turn_events("role_changed", turn["turn_id"])
-    is_promoted = any(event.index <= index for event in promotions)
-    yield f"role of turn {turn['turn_id']}", turn["role"], "holder" if is_promoted else "successor"
+    rebases = ledger.get_turn_events("role_changed", turn["turn_id"])
+    is_rebased = any(event.index <= index for event in rebases)
     sources = (
         ("turn_assigned", turn, ("account_id", "deposit")),
-        ("role_changed" if is_promoted else "turn_assigned", turn, ("parent_version",)),
+        ("role_changed" if is_rebased else "turn_assigned", turn, ("parent_version",)),
         ("turn_submitted", turn.get("submission") or {}, ("weights_hash",)),
+        ("turn_deferred", turn, ("deferral",)),
         ("version_accepted", turn, ("version", "window_end_ms")),
         ("turn_closed", turn.get("settlement") or {}, ("outcome", "reward", "forfeited")),
     )
     for event_type, observed, names in sources:
         events = ledger.get_turn_events(event_type, turn["turn_id"])
         expected = next((event.fields for event in events if event.index <= index), {})
-        if "forfeited" in expected:
-            refunds = ledger.get_turn_events("fee_refunded", turn["turn_id"])
-            amount = sum(event["amount"] for event in refunds if event.index <= index)
-            expected = expected | {"forfeited": expected["forfeited"] - amount}
         for name in names:
             yield f"{name} of turn {turn['turn_id']}", observed.get(name), expected.get(name)

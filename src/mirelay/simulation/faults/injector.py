@@ -10,12 +10,16 @@ from collections.abc import Callable
 from mirelay.client.concurrency import run_concurrently
 from mirelay.protocol import events
 from mirelay.protocol.entries import LedgerEntry
-from mirelay.protocol.records import TurnRole
 from mirelay.simulation.faults.actions.injection import Injection, wait_until
 from mirelay.simulation.faults.actions.registry import run_action
 from mirelay.simulation.faults.leader_feed import follow_leader
 from mirelay.simulation.faults.nodes import Node
-from mirelay.simulation.faults.schedule import draw_faults, is_within_fault_model, select_nodes
+from mirelay.simulation.faults.schedule import (
+    assign_roles,
+    draw_faults,
+    is_within_fault_model,
+    select_nodes,
+)
 from mirelay.simulation.faults.settings import (
     STATE_LOSS_KINDS,
     Fault,
@@ -149,13 +153,7 @@ class FaultInjector:
         """A target may be absent at a trigger, as the leader is during an election."""
         while True:
             await self._testbed.triggers.wait_for_trigger(fault.trigger)
-            turns = map(self._progress.turns.__getitem__, self._progress.pending_ids)
-            roles = {
-                turn.assignment.account_id: TurnRole.HOLDER
-                if turn.was_holder
-                else TurnRole.SUCCESSOR
-                for turn in turns
-            }
+            roles = assign_roles(self._progress, self._testbed.triggers.slot_versions)
             if nodes := select_nodes(self._testbed, fault, roles, self._generator):
                 return nodes
             if fault.trigger is Trigger.NONE:

@@ -3,7 +3,6 @@
 import random
 from collections.abc import Collection, Iterator, Mapping
 
-from mirelay.protocol.records import TurnRole
 from mirelay.simulation.faults.nodes import Node
 from mirelay.simulation.faults.settings import (
     Fault,
@@ -12,6 +11,7 @@ from mirelay.simulation.faults.settings import (
     get_affected_roles,
 )
 from mirelay.simulation.faults.testbed import Testbed
+from mirelay.simulation.progress import RunProgress
 
 
 def draw_faults(series: RandomFaults, generator: random.Random) -> Iterator[tuple[float, Fault]]:
@@ -27,12 +27,22 @@ def draw_faults(series: RandomFaults, generator: random.Random) -> Iterator[tupl
             )
 
 
+def assign_roles(progress: RunProgress, slot_versions: Mapping[int, int]) -> dict[str, str]:
+    """A member is a holder from the start of its slot until its verdict or the next version."""
+    return {
+        progress.turns[turn_id].assignment.account_id: "holder"
+        if slot_versions.get(turn_id, -1) >= progress.head_version
+        else "successor"
+        for turn_id in progress.pending_ids
+    }
+
+
 def select_nodes(
-    testbed: Testbed, fault: Fault, roles: Mapping[str, TurnRole], generator: random.Random
+    testbed: Testbed, fault: Fault, roles: Mapping[str, str], generator: random.Random
 ) -> list[Node]:
     """Return running nodes that do not have a fault of this kind yet, or none.
 
-    `roles` has the members of the pipeline, by account id.
+    `roles` has "holder" or "successor" for each member of the pipeline, by account id.
     """
     nodes = [
         node

@@ -21,6 +21,7 @@ from mirelay.protocol.config_files import ConfigError
 from mirelay.protocol.errors import RequestError
 from mirelay.protocol.network import Role
 from mirelay.protocol.tokens import Invite
+from mirelay.simulation.cluster.pipes import watch_pipe
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.faults.links import Link
 from mirelay.simulation.faults.nodes import Node, Process
@@ -46,12 +47,15 @@ class Testbed:
         self.links: dict[tuple[str, str], Link] = {}  # By source and destination.
         self.triggers = TriggerDetector()
         self.direct_invite = cluster.invite
+        self.slot_pipe_path = cluster.directory / "slots"
+        self._exit_stack = contextlib.ExitStack()
         self._cluster = cluster
         self._control_root = cluster.directory / "faults"
         self._history = history
         self._outage_start_s: float | None = None
 
     async def __aenter__(self) -> Self:
+        self._exit_stack.enter_context(watch_pipe(self.slot_pipe_path, self.triggers.observe_slots))
         layout = self._cluster.layout
         for role in Role:
             for index in range(layout.count_nodes(role)):
@@ -73,6 +77,7 @@ class Testbed:
             node.kill_process()
             if node.counter_path is not None:
                 node.counter_path.unlink(missing_ok=True)
+        self._exit_stack.close()
         for link in self.links.values():
             await link.close()
 

@@ -1,4 +1,4 @@
-"""Detects the moments at which a fault does the most harm, from traffic and from the ledger."""
+"""Detects the moments at which a fault does the most harm, from traffic, slots and the ledger."""
 
 import asyncio
 from collections import defaultdict
@@ -13,7 +13,6 @@ _BULK_BYTES = 4096
 _WINDOW_END_LEAD_S = 0.05
 _TRIGGERS_BY_EVENT: dict[type, Trigger] = {
     events.TurnAssigned: Trigger.TRAINING,
-    events.RoleChanged: Trigger.PROMOTION,
     events.TurnRefused: Trigger.REFUSAL,
     events.TurnSubmitted: Trigger.SUBMISSION,
     events.VersionAccepted: Trigger.ACCEPTANCE,
@@ -22,6 +21,7 @@ _TRIGGERS_BY_EVENT: dict[type, Trigger] = {
 
 class TriggerDetector:
     def __init__(self) -> None:
+        self.slot_versions: dict[int, int] = {}  # By honest turn id: the head of its newest slot.
         self._waiters: dict[Trigger, list[asyncio.Future[None]]] = defaultdict(list)
         self._window_ends_ms: list[int] = []
         self._window_timer: asyncio.TimerHandle | None = None
@@ -38,6 +38,12 @@ class TriggerDetector:
         for future in futures:
             future.set_result(None)
         return bool(futures)
+
+    def observe_slots(self, lines: list[str]) -> None:
+        """Each line has the turn id and the head version of a slot that has started."""
+        for turn_id, head_version in map(str.split, lines):
+            self.slot_versions[int(turn_id)] = int(head_version)
+        self.fire_trigger(Trigger.PROMOTION)
 
     def observe_chunk(self, chunk: Chunk) -> bool:
         if chunk.source.startswith(NodeRole.REPLICA):

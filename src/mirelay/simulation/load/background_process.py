@@ -6,11 +6,9 @@ in an outage can saturate a loop for minutes, and no leader is elected through a
 """
 
 import asyncio
-import contextlib
-import io
-import os
+import functools
 import signal
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -19,6 +17,7 @@ from mirelay.client.concurrency import run_until_first_exit
 from mirelay.operator.administration import Operator
 from mirelay.protocol.tokens import Invite
 from mirelay.simulation.cluster.client_process import run_client
+from mirelay.simulation.cluster.pipes import watch_pipe, write_line
 from mirelay.simulation.cluster.recorded import RecordedCluster
 from mirelay.simulation.history import HistoryWriter
 from mirelay.simulation.load.background import BackgroundLoad
@@ -26,7 +25,6 @@ from mirelay.simulation.scenario import LoadSettings
 
 _PROCESS_NAME = "load"
 _RECEIPT_PIPE_NAME = "load-receipts"
-_READ_BYTES = 64 * 1024
 
 
 class LoadConfig(msgspec.Struct, frozen=True):
@@ -45,7 +43,7 @@ async def run_load_process(
     config = LoadConfig(
         scenario.load, scenario.seed, invite, str(cluster.layout.directory), str(pipe_path)
     )
-    with _watch_pipe(pipe_path, on_receipt):
+    with watch_pipe(pipe_path, lambda _: on_receipt()):
         cluster.start_client(_PROCESS_NAME, __name__, config)
         process = cluster.named_processes[_PROCESS_NAME]
         try:
@@ -56,35 +54,15 @@ async def run_load_process(
             await asyncio.to_thread(process.wait)
 
 
-@contextlib.contextmanager
-def _watch_pipe(path: Path, on_data: Callable[[], object]) -> Iterator[None]:
-    os.mkfifo(path)
-    # Also a writer, so that the pipe is not at its end while the child has not opened it.
-    descriptor = os.open(path, os.O_RDWR | os.O_NONBLOCK)
-
-    def read_pipe() -> None:
-        os.read(descriptor, _READ_BYTES)
-        on_data()
-
-    loop = asyncio.get_running_loop()
-    loop.add_reader(descriptor, read_pipe)
-    try:
-        yield
-    finally:
-        loop.remove_reader(descriptor)
-        os.close(descriptor)
-        path.unlink()
-
-
 async def _generate_load(config: LoadConfig, history: HistoryWriter) -> None:
     operator = Operator.load(Path(config.network_directory))
     is_terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
-    with io.FileIO(config.receipt_pipe_path, "w") as pipe:
-        load = BackgroundLoad(
-            config.settings, config.seed, config.invite, operator, history, lambda: pipe.write(b".")
-        )
-        await run_until_first_exit(is_terminated.wait(), load.run())
+    on_receipt = functools.partial(write_line, config.receipt_pipe_path)
+    load = BackgroundLoad(
+        config.settings, config.seed, config.invite, operator, history, on_receipt
+    )
+    await run_until_first_exit(is_terminated.wait(), load.run())
 
 
 if __name__ == "__main__":

@@ -28,7 +28,7 @@ class EventPrinter:
         self._console = console
         self._start_s = time.monotonic()
         self._queue: asyncio.Queue[Event] = asyncio.Queue()
-        self._holder_turn_id: int | None = None  # None after an acceptance.
+        self._failed_turn_ids: list[int] = []  # Since the last submission.
 
     def print_line(self, text: str, style: str = "") -> None:
         prefix = f"{time.monotonic() - self._start_s:6.1f} s  "
@@ -45,16 +45,19 @@ class EventPrinter:
             self.print_line(f"Version 0 has test loss {await scorer.score_version(0):.3f}.")
         while True:
             match event := await self._queue.get():
-                case events.RoleChanged():
-                    if self._holder_turn_id is not None:
-                        text = f"replaces turn {self._holder_turn_id} as the holder"
-                        self._print_turn(progress, event.turn_id, text, "yellow")
-                    self._holder_turn_id = event.turn_id
+                case events.TurnSubmitted() if self._failed_turn_ids:
+                    text = f"replaces turn {' and '.join(map(str, self._failed_turn_ids))}"
+                    self._print_turn(progress, event.turn_id, text, "yellow")
+                    self._failed_turn_ids.clear()
+                case events.TurnDeferred():
+                    self._failed_turn_ids.append(event.turn_id)
+                    text = f"deferred. {describe_reasons(event.deferral.reasons)}"
+                    self._print_turn(progress, event.turn_id, text, "yellow")
                 case events.TurnRefused():
                     text = f"refused. {describe_reasons((event.suspicion.finding,))}"
                     self._print_turn(progress, event.turn_id, text, "red")
                 case events.VersionAccepted():
-                    self._holder_turn_id, text = None, f"version {event.version}"
+                    text = f"version {event.version}"
                     if scorer is not None:
                         text += f", test loss {await scorer.score_version(event.version):.3f}"
                     if event.turn_id is None:
@@ -66,6 +69,9 @@ class EventPrinter:
                     text = f"challenge by {item.behavior} {item.outcome}. {event.explanation}"
                     self._print_turn(progress, event.turn_id, text, "magenta")
                 case events.TurnClosed():
+                    turn = progress.turns[event.turn_id]
+                    if not (turn.acceptance or turn.is_deferred):
+                        self._failed_turn_ids.append(event.turn_id)
                     style = _OUTCOME_STYLES.get(event.outcome, "yellow")
                     self._print_turn(progress, event.turn_id, _describe_settlement(event), style)
             self._queue.task_done()
@@ -77,11 +83,8 @@ class EventPrinter:
 def _describe_settlement(closed: events.TurnClosed) -> str:
     if closed.outcome is Outcome.PAID:
         return f"paid {closed.reward} credits, deposit refunded"
-    deposit = closed.refunded + closed.forfeited
-    return (
-        f"{closed.outcome}, loses {closed.forfeited} of its {deposit}-credit deposit. "
-        f"{closed.explanation}"
-    )
+    cost = f"loses {closed.forfeited} credits" if closed.forfeited else "deposit refunded"
+    return f"{closed.outcome}, {cost}. {closed.explanation}"
 
 
 def _describe_faults(faults: FaultSummary) -> dict[str, str]:
@@ -132,7 +135,12 @@ def print_summary(console: Console, report: Report) -> None:
         f"{collections.example_count:,} examples consumed",
         "Honest turns": f"{report.paid_contributors_per_hour:,.0f} paid per hour, "
         f"{report.honest_refusal_count} refused, "
-        f"{report.honest_fee_turn_count} paid a fee, {report.honest_scaled_turn_count} scaled down",
+        f"{report.honest_scaled_turn_count} scaled down, {report.honest_lost_credits} credits lost",
+        "Honest turns dropped": ", ".join(
+            f"{count} {code}" for code, count in report.honest_dropped_turn_counts.items()
+        ),
+        "Wasted uploads": f"{report.performance.wasted_upload_count} of "
+        f"{report.performance.upload_count}",
         "Surviving steps": report.surviving_step_share and f"{report.surviving_step_share:.0%}",
         "Utilization": f"{report.utilization:.0%}",
         "Progress efficiency": report.progress_efficiency is not None

@@ -23,7 +23,7 @@ class PhaseSummary(msgspec.Struct, frozen=True):
 
 
 class HandoffSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """A handoff is direct if no other turn was the holder during it."""
+    """A handoff is direct if no other turn submitted during it."""
 
     direct_count: int
     direct_total_s: float
@@ -47,8 +47,7 @@ class Handoff(NamedTuple):
 
     @property
     def is_direct(self) -> bool:
-        previous_number = self.previous.progress.holder_number or 0
-        return self.turn.progress.holder_number == previous_number + 1
+        return self.turn.progress.submission_number == self.previous.progress.submission_number + 1
 
 
 def list_handoffs(turns: Sequence[KeptTurn]) -> list[Handoff]:

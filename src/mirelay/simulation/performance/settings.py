@@ -20,6 +20,7 @@ class LinkSettings(Message, frozen=True, kw_only=True):
     spread: Spread = 0.0
     # Keep the ratio of transfer time to turn time that the link has in the target workload.
     is_scaled: bool = True
+    applies_to_cheaters: bool = True  # Otherwise they use loopback, except for `slow-link`.
 
 
 class SurgeSettings(Message, frozen=True, kw_only=True):

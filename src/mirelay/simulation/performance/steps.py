@@ -33,11 +33,12 @@ def list_kept_turns(progress: RunProgress, history: History) -> list[KeptTurn]:
             records.clear()
         records.append(record)
     lineage = set(progress.lineage)
-    return [
+    turns = [
         KeptTurn(turn.acceptance.version, turn, sessions[turn_id])
         for turn_id, turn in progress.turns.items()
         if turn.behavior == HONEST and turn.acceptance and turn.acceptance.version in lineage
     ]
+    return sorted(turns, key=lambda turn: turn.version)
 
 
 def compute_busy_share(records: Iterable[TurnTrained], start_s: float, end_s: float) -> float:

@@ -1,8 +1,9 @@
 """The part of the report that explains its speed."""
 
+import functools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
@@ -15,9 +16,10 @@ from mirelay.simulation.history import (
     SurgeEnded,
     TurnSent,
     TurnTrained,
+    UploadStarted,
 )
 from mirelay.simulation.performance.handoffs import HandoffSummary, summarize_handoffs
-from mirelay.simulation.performance.hardware import draw_link_factor
+from mirelay.simulation.performance.hardware import draw_cpu_speed, draw_link_factor
 from mirelay.simulation.performance.steps import compute_busy_share, list_kept_turns
 from mirelay.simulation.progress import RunProgress, TurnProgress
 from mirelay.simulation.scenario import HONEST, Scenario
@@ -61,7 +63,10 @@ class PerformanceSummary(msgspec.Struct, frozen=True, kw_only=True):
     surviving_step_count: int
     max_upload_bytes: int | None
     mean_upload_bytes: float | None
+    upload_count: int
+    wasted_upload_count: int
     slowest_quarter_turn_ratio: float | None
+    slowest_cpu_quarter_turn_ratio: float | None
     reads: ReadSummary | None
     waiting: WaitingSummary | None
     surge: SurgeSummary | None
@@ -75,13 +80,21 @@ def summarize_performance(
     kept_turns = list_kept_turns(progress, history)
     trainings = [record for turn in kept_turns for record in turn.records]
     upload_sizes = [record.upload_bytes for record in history.select_records(TurnSent)]
+    upload_count = len(history.select_records(UploadStarted))
+    compute_ratio = functools.partial(
+        _compute_slowest_quarter_ratio, scenario, honest_turns, history
+    )
     return PerformanceSummary(
         handoffs=summarize_handoffs(kept_turns, history),
         honest_step_count=sum(item.step_count for item in history.select_records(TurnTrained)),
         surviving_step_count=sum(item.step_count for item in trainings),
         max_upload_bytes=max(upload_sizes, default=None),
         mean_upload_bytes=float(np.mean(upload_sizes)) if upload_sizes else None,
-        slowest_quarter_turn_ratio=_compute_slowest_quarter_ratio(scenario, honest_turns, history),
+        upload_count=upload_count,
+        wasted_upload_count=upload_count
+        - sum(turn.submitted_s is not None for turn in honest_turns),
+        slowest_quarter_turn_ratio=compute_ratio(draw_link_factor),
+        slowest_cpu_quarter_turn_ratio=compute_ratio(draw_cpu_speed),
         reads=_summarize_reads(history, start_s, end_s),
         waiting=_summarize_waiting(history, start_s, end_s),
         surge=_summarize_surge(trainings, history, start_s),
@@ -89,14 +102,18 @@ def summarize_performance(
 
 
 def _compute_slowest_quarter_ratio(
-    scenario: Scenario, honest_turns: Sequence[TurnProgress], history: History
+    scenario: Scenario,
+    honest_turns: Sequence[TurnProgress],
+    history: History,
+    draw_speed: Callable[[Scenario, int], float],
 ) -> float | None:
-    """Return the slowest links' share of the accepted honest turns, over their fair share."""
+    """Return the slowest accounts' share of the accepted honest turns, over their fair share."""
     holder_ids = [turn.assignment.account_id for turn in honest_turns if turn.acceptance]
-    if scenario.links is None or scenario.links.spread == 0 or not holder_ids:
-        return None
     accounts = [item for item in history.select_records(AccountCreated) if item.behavior == HONEST]
-    indices = sorted(range(len(accounts)), key=lambda index: draw_link_factor(scenario, index))
+    speeds = [draw_speed(scenario, index) for index in range(len(accounts))]
+    if len(set(speeds)) <= 1 or not holder_ids:
+        return None
+    indices = sorted(range(len(accounts)), key=speeds.__getitem__)
     slow_ids = {accounts[index].account_id for index in indices[: math.ceil(len(accounts) / 4)]}
     turn_share = sum(account_id in slow_ids for account_id in holder_ids) / len(holder_ids)
     return turn_share / (len(slow_ids) / len(accounts))

@@ -1,5 +1,6 @@
 """An honest contributor that has a given CPU speed, and records its steps and deliveries."""
 
+import asyncio
 import dataclasses
 import time
 from collections.abc import Callable
@@ -14,7 +15,14 @@ from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.records import Turn
 from mirelay.protocol.types import T
 from mirelay.simulation.actors.contributor import ActorContributor
-from mirelay.simulation.history import DeltaScaled, HistoryWriter, TurnSent, TurnTrained
+from mirelay.simulation.cluster.pipes import write_line
+from mirelay.simulation.history import (
+    DeltaScaled,
+    HistoryWriter,
+    TurnSent,
+    TurnTrained,
+    UploadStarted,
+)
 from mirelay.simulation.performance.hardware import run_throttled
 from mirelay.weights.model_weights import Weights
 
@@ -29,15 +37,23 @@ class TimedContributor(ActorContributor):
         options: WorkOptions,
         history: HistoryWriter,
         cpu_speed: float,
+        min_step_s: float = 0.0,
+        slot_pipe_path: str | None = None,
     ) -> None:
         super().__init__(client, device, options, lambda turn: self._write_steps())
         self._history = history
         self._cpu_speed = cpu_speed
+        self._min_step_s = min_step_s
+        self._slot_pipe_path = slot_pipe_path
         self._turn_id = 0
         self._session_start_s = 0.0
         self._steps: TurnTrained | None = None  # Not yet written.
         self._cpu_duration_s = 0.0  # Of the last computation.
         self._encoded_s = self._uploaded_s = 0.0
+
+    def handle_slot_start(self, turn_id: int, head_version: int) -> None:
+        if self._slot_pipe_path is not None:
+            write_line(self._slot_pipe_path, f"{turn_id} {head_version}")
 
     async def run_computation(self, function: Callable[[], T]) -> T:
         def run_measured() -> T:
@@ -70,6 +86,8 @@ class TimedContributor(ActorContributor):
         if self._steps is not None and start_s - self._steps.end_s > _MAX_STEP_GAP_S:
             self._write_steps()
         await super().run_step()
+        if self._min_step_s:
+            await asyncio.sleep(start_s + self._min_step_s / self._cpu_speed - time.monotonic())
         steps = self._steps or TurnTrained(
             self._turn_id, start_s, start_s, 0, self.trainer.base.version, self._session_start_s
         )
@@ -85,9 +103,9 @@ class TimedContributor(ActorContributor):
         self._write_steps()
         await super().rebase_session()
 
-    async def finish_session(self) -> Weights:
-        self._write_steps(is_finished=True)
-        return await super().finish_session()
+    async def get_trained_weights(self) -> Weights:
+        self._write_steps()
+        return await super().get_trained_weights()
 
     async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
         checked_result = await super().check_result(turn, result)
@@ -95,9 +113,10 @@ class TimedContributor(ActorContributor):
             self._history.write_record(DeltaScaled(turn.turn_id))
         return checked_result
 
-    async def upload_result(self, result: EncodedTurn) -> None:
+    async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
         self._encoded_s = time.monotonic()
-        await super().upload_result(result)
+        self._history.write_record(UploadStarted(turn.turn_id))
+        await super().upload_result(turn, result)
         self._uploaded_s = time.monotonic()
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
@@ -107,7 +126,7 @@ class TimedContributor(ActorContributor):
         )
         await super().submit_result(turn, result)
 
-    def _write_steps(self, *, is_finished: bool = False) -> None:
+    def _write_steps(self) -> None:
         if self._steps is not None:
-            self._history.write_record(replace(self._steps, is_finished=is_finished))
+            self._history.write_record(self._steps)
         self._steps = None

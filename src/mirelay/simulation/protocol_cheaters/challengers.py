@@ -106,15 +106,16 @@ class Challenger:
         return parent, await self._synchronizer.get_weights(turn.parent_version + 1)
 
     async def _iterate_accepted_turns(self, *, is_newest_only: bool = False) -> AsyncIterator[Turn]:
-        last_turn_id = 0
+        last_version = 0
         while True:
             status, next_index = await self._client.get_status(), self._client.index + 1
             turns = [
                 turn
                 for turn in status.open_turns
-                if turn.state is TurnState.ACCEPTED and turn.turn_id > last_turn_id
+                if turn.state is TurnState.ACCEPTED and turn.parent_version >= last_version
             ]
+            turns.sort(key=lambda turn: turn.parent_version)
             for turn in turns[-1:] if is_newest_only else turns:
-                last_turn_id = turn.turn_id
+                last_version = turn.parent_version + 1
                 yield turn
             await self._client.get_head(min_index=next_index)

@@ -1,23 +1,41 @@
-"""Holders who submit late, with half the effort, or the work of others."""
+"""Members who submit early, late, with half the effort, or the work of others."""
 
 import asyncio
+import dataclasses
 import time
+
+import numpy as np
 
 from mirelay.client.network_client import NetworkClient
 from mirelay.contributor.host import Contributor
+from mirelay.contributor.pacing import MIN_STEP_COUNT, TurnBudget
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import EncodedTurn, create_encoded_turn
 from mirelay.contributor.work import WorkOptions
 from mirelay.protocol.api import PresenceReply
-from mirelay.protocol.commands import SubmitTurn
 from mirelay.protocol.errors import RequestError
-from mirelay.protocol.records import Turn, Version
+from mirelay.protocol.records import Turn
+from mirelay.simulation.actors.contributor import ActorContributor
 from mirelay.simulation.history import HistoryWriter, LateSubmission
-from mirelay.simulation.protocol_cheaters.idlers import IdleMember
 
 
-class UncheckedHolder(IdleMember):
+class UncheckedHolder(ActorContributor):
     """Submits the parent unchanged, which the stock client's self-check would prevent."""
+
+    async def load_trainer(self) -> None:
+        pass
+
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        return TurnBudget(byte_count=2)
+
+    async def run_step(self) -> None:
+        pass
+
+    async def rebase_session(self) -> None:
+        pass
+
+    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
+        return result
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
         head, terms = self.follower.head, await self.client.get_parameters(turn.parameters_revision)
@@ -31,7 +49,7 @@ class AcceptedCopier(UncheckedHolder):
     """Downloads the segments of the newest accepted turn, and uploads them again."""
 
     async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        source = await self.fetch_source(turn)
+        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
         if not source.segments:
             return await super().encode_result(turn, byte_share)
         segments = await self.follower.synchronizer.get_segments(source.version, source.segments)
@@ -39,21 +57,26 @@ class AcceptedCopier(UncheckedHolder):
             turn.turn_id, turn.parent_hash, tuple(segments), source.weights_hash, b""
         )
 
-    async def fetch_source(self, turn: Turn) -> Version:
-        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
-        return source
-
 
 class InFlightCopier(AcceptedCopier):
-    """Names the stored segments of the previous holder, and uploads nothing."""
+    """Names the stored segments of the previous author, and uploads nothing."""
 
-    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        source = await self.fetch_source(turn)
+    async def upload_result(self, turn: Turn, result: EncodedTurn) -> None:
+        (source,) = await self.follower.synchronizer.get_lineage(turn.parent_version, 1)
         if not source.segments:
-            return await super().encode_result(turn, byte_share)
-        request = SubmitTurn(turn.turn_id, source.segments, source.weights_hash)
-        await self.client.submit_request(self.key, request)
-        return await IdleMember.encode_result(self, turn, byte_share)
+            await super().upload_result(turn, result)
+
+
+class FastMember(ActorContributor):
+    """Trains a few steps, and submits as early as it may, to overtake every slower member."""
+
+    async def start_session(self, turn: Turn) -> TurnBudget:
+        # The cheaters share one dataset, and the gate refuses training on the same examples.
+        self.trainer.indices = np.random.default_rng(turn.turn_id).permutation(self.trainer.indices)
+        budget = await super().start_session(turn)
+        return dataclasses.replace(
+            budget, max_step_count=min(budget.max_step_count, MIN_STEP_COUNT)
+        )
 
 
 class HalfEffortMember(Contributor):
@@ -72,7 +95,7 @@ class HalfEffortMember(Contributor):
 
 
 class LateHolder(Contributor):
-    """Uploads an honest turn, stops polling, and submits once a replacement holds the parent."""
+    """Uploads an honest turn, stops polling, and submits once the turn has expired."""
 
     def __init__(
         self, client: NetworkClient, device: Device, options: WorkOptions, history: HistoryWriter
@@ -93,7 +116,7 @@ class LateHolder(Contributor):
 
     async def submit_result(self, turn: Turn, result: EncodedTurn) -> None:
         self._is_polling.clear()
-        await self._wait_for_replacement(turn.turn_id)
+        await self._wait_for_expiry(turn.turn_id)
         error_code = None
         try:
             await super().submit_result(turn, result)
@@ -102,11 +125,6 @@ class LateHolder(Contributor):
         self._history.write_record(LateSubmission(turn.turn_id, error_code))
         self._is_polling.set()
 
-    async def _wait_for_replacement(self, turn_id: int) -> None:
-        while True:
-            status = await self.client.get_status()
-            next_index = self.client.index + 1
-            open_ids = [turn.turn_id for turn in status.open_turns]
-            if turn_id not in open_ids and max(open_ids, default=0) > turn_id:
-                return
-            await self.client.get_head(min_index=next_index)
+    async def _wait_for_expiry(self, turn_id: int) -> None:
+        while (await self.client.get_turn(turn_id)).state.is_pending:
+            await self.client.get_head(min_index=self.client.index + 1)

@@ -1,20 +1,24 @@
 """Members and tickets that train nothing and waste the chain's time. They do not load torch."""
 
 import asyncio
+import contextlib
 import random
 import signal
-from typing import NoReturn
+from typing import ClassVar, NoReturn
 
 from msgspec.structs import replace
 
-from mirelay.contributor.host import Contributor
+from mirelay.client.transfers import describe_blob
 from mirelay.contributor.pacing import TurnBudget
-from mirelay.contributor.submission import EncodedTurn
-from mirelay.protocol.api import Presence
+from mirelay.protocol.api import Presence, SlotState, UploadDeclaration
 from mirelay.protocol.commands import WithdrawalCause
-from mirelay.protocol.records import Turn
+from mirelay.protocol.errors import RequestError
+from mirelay.protocol.network import Parameters
+from mirelay.protocol.records import Turn, TurnState
+from mirelay.protocol.signing import Purpose
+from mirelay.simulation.actors.contributor import LAST_MOMENT_SHARE, ActorContributor
 
-_DEADLINE_MARGIN_SHARE = 0.25  # Of the time from `due_ms` to `deadline_ms`.
+_ACTIONS_PER_SLOT = 20
 
 
 async def _wait_for_cancellation() -> NoReturn:
@@ -22,77 +26,126 @@ async def _wait_for_cancellation() -> NoReturn:
         await asyncio.Event().wait()
 
 
-class IdleMember(Contributor):
-    """Follows the head, and sends heartbeats until the turn expires."""
+class IdleMember(ActorContributor):
+    """Claims readiness when an honest member would, and sends heartbeats until the turn expires."""
+
+    _ready_turn_id: int | None = None
 
     def create_presence(self) -> Presence:
-        """Claim half a lease, which is always admitted, to get an honest holder's time."""
-        reply = self.core.reply
-        latency_ms = 2 * reply.poll_interval_ms if reply and reply.head else 0
-        return replace(super().create_presence(), latency_ms=latency_ms)
+        presence, reply = super().create_presence(), self.core.reply
+        if reply is None or reply.turn is None:
+            return presence
+        progress = float(reply.turn.turn_id == self._ready_turn_id)
+        return replace(presence, weights_hash=reply.head_hash, progress=progress)
 
     async def load_trainer(self) -> None:
         pass
 
     async def start_session(self, turn: Turn) -> TurnBudget:
-        terms = await self.client.get_parameters(turn.parameters_revision)
-        return TurnBudget(
-            interval_ms=terms.interval_ms, max_step_count=1, byte_count=2, step_ms=1, encode_ms=0
-        )
-
-    async def run_step(self) -> None:
-        pass
-
-    async def rebase_session(self) -> None:
-        pass
-
-    async def encode_result(self, turn: Turn, byte_share: float) -> EncodedTurn:
-        await self.hold_turn(turn)
+        await self.stall_turn(turn, await self.client.get_parameters(turn.parameters_revision))
         await _wait_for_cancellation()
 
-    async def check_result(self, turn: Turn, result: EncodedTurn) -> EncodedTurn:
-        return result
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        """The end of the turn cancels it."""
+        await asyncio.sleep(self.compute_delay_s(turn, terms.turn_duration_ms))
+        await self.announce_readiness(turn)
 
-    async def withdraw_turn(self, turn_id: int, cause: WithdrawalCause) -> None:
-        if cause is WithdrawalCause.OUT_OF_TIME:  # A withdrawal would end the stall early.
-            await _wait_for_cancellation()
-        await super().withdraw_turn(turn_id, cause)
+    def compute_delay_s(self, turn: Turn, elapsed_ms: float) -> float:
+        return (turn.assigned_ms + elapsed_ms - self.estimate_time_ms()) / 1000
 
-    async def hold_turn(self, turn: Turn) -> None:
-        """Runs once the turn's role is holder."""
+    async def announce_readiness(self, turn: Turn, is_ready: bool = True) -> None:
+        """Send a further poll, because the leader holds the current one."""
+        if is_ready != (self._ready_turn_id == turn.turn_id):
+            self._ready_turn_id = turn.turn_id if is_ready else None
+            with contextlib.suppress(RequestError):  # A later poll has arrived first.
+                await self.client.send_presence(
+                    self.key, lambda: replace(self.create_presence(), seen_revision=None)
+                )
 
-    async def sleep_until(self, time_ms: float | None) -> None:
-        await asyncio.sleep(((time_ms or 0) - self.estimate_time_ms()) / 1000)
+
+class UnreadyMember(IdleMember):
+    """Never becomes ready."""
+
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        pass
+
+
+class SeniorStaller(IdleMember):
+    """Claims readiness during a gate, once it is the senior member, to get the next first slot.
+
+    Those of one process collude, so that each wastes a whole slot on a head of its own.
+    """
+
+    _spent_turn_ids: ClassVar[set[int]] = set()
+
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        delay_s = self.compute_delay_s(turn, terms.turn_timeout_ms - terms.slot_ms / 4)
+        with contextlib.suppress(TimeoutError):  # A ready member has no timeout.
+            await asyncio.wait_for(self.postpone_claim(turn, terms), delay_s)
+        await self.announce_readiness(turn)
+        await self.wait_for_slot(LAST_MOMENT_SHARE * terms.slot_ms)
+        self._spent_turn_ids.add(turn.turn_id)
+
+    async def postpone_claim(self, turn: Turn, terms: Parameters) -> None:
+        while True:
+            turns, next_index = (await self.client.get_status()).open_turns, self.client.index + 1
+            training_ids = {item.turn_id for item in turns if item.state is TurnState.TRAINING}
+            is_senior = min(training_ids - self._spent_turn_ids, default=0) == turn.turn_id
+            if is_senior and any(item.state is TurnState.SUBMITTED for item in turns):
+                return
+            await self.client.get_head(min_index=next_index)
+
+
+class TogglingStaller(SeniorStaller):
+    """Is ready only behind a senior member, to block admissions. Its slot follows its timeout."""
+
+    async def postpone_claim(self, turn: Turn, terms: Parameters) -> None:
+        while reply := self.core.reply:
+            is_behind = bool(reply.position) and reply.slot is SlotState.NONE
+            await self.announce_readiness(turn, is_behind)
+            await asyncio.sleep(terms.slot_ms / 1000 / _ACTIONS_PER_SLOT)
+
+
+class SlowUploader(IdleMember):
+    """Declares the largest segment on each head, and sends it one byte at a time."""
+
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        await super().stall_turn(turn, terms)
+        segment = describe_blob(random.Random(turn.turn_id).randbytes(terms.max_upload_bytes))
+        offset = 0
+        while reply := self.core.reply:
+            declaration = UploadDeclaration(turn.turn_id, reply.head_version, segment)
+            message = self.key.sign(self.client.network_id, Purpose.UPLOAD, declaration)
+            with contextlib.suppress(RequestError):  # The head has changed, or the turn has ended.
+                offset = (await self.client.upload_chunk(message, offset, b"0")).received_bytes
+            await asyncio.sleep(terms.slot_ms / 1000 / _ACTIONS_PER_SLOT)
 
 
 class StallingHolder(IdleMember):
-    """Withdraws just before the deadline, and blames the self-check."""
+    """Withdraws at the last moment of its slot, and blames the self-check."""
 
-    async def hold_turn(self, turn: Turn) -> None:
-        terms = await self.client.get_parameters(turn.parameters_revision)
-        await self.sleep_until((turn.deadline_ms or 0) - _DEADLINE_MARGIN_SHARE * terms.slack_ms)
+    slot_share = LAST_MOMENT_SHARE
+
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        await super().stall_turn(turn, terms)
+        await self.wait_for_slot(self.slot_share * terms.slot_ms)
         await self.withdraw_turn(turn.turn_id, WithdrawalCause.SELF_CHECK)
 
 
-class WithdrawingHolder(IdleMember):
-    """Withdraws at `due_ms`, exactly as after a failed self-check."""
+class WithdrawingHolder(StallingHolder):
+    """Withdraws as after a failed self-check, just before the next member would prepare."""
 
-    async def hold_turn(self, turn: Turn) -> None:
-        await self.sleep_until(turn.due_ms)
-        await self.withdraw_turn(turn.turn_id, WithdrawalCause.SELF_CHECK)
+    slot_share = LAST_MOMENT_SHARE / 2
 
 
 class VanishingMember(IdleMember):
-    """Ends its process by SIGKILL, at a uniformly random time of the turn."""
+    """Ends its process by SIGKILL at a uniformly random time, at the latest in its slot."""
 
-    async def start_session(self, turn: Turn) -> TurnBudget:
-        terms = await self.client.get_parameters(turn.parameters_revision)
-        delay_s = random.Random(turn.turn_id).random() * terms.turn_duration_ms / 1000
-        asyncio.get_running_loop().call_later(delay_s, signal.raise_signal, signal.SIGKILL)
-        return await super().start_session(turn)
-
-    async def hold_turn(self, turn: Turn) -> None:
-        await self.sleep_until(turn.due_ms)  # A pipeline that is not full has shorter turns.
+    async def stall_turn(self, turn: Turn, terms: Parameters) -> None:
+        delay_ms = random.Random(turn.turn_id).uniform(0, terms.turn_duration_ms + terms.slot_ms)
+        asyncio.get_running_loop().call_later(delay_ms / 1000, signal.raise_signal, signal.SIGKILL)
+        await super().stall_turn(turn, terms)
+        await self.wait_for_slot(0)
         signal.raise_signal(signal.SIGKILL)
 
 
@@ -104,8 +157,8 @@ class IdleTicket(IdleMember):
 
 
 class FalseHeadTicket(IdleTicket):
-    """Claims each head without downloading it, and sends heartbeats until the turn expires."""
+    """Claims each head without downloading it, and claims readiness at once."""
 
     def create_presence(self) -> Presence:
-        reply = self.core.reply
-        return replace(super().create_presence(), weights_hash=reply.head_hash if reply else None)
+        weights_hash = self.core.reply.head_hash if self.core.reply else None
+        return replace(super().create_presence(), weights_hash=weights_hash, progress=1.0)
