@@ -119,7 +119,8 @@ class _Builder:
         if decision is None:
             self.commit_commands(commands.ExpireTurn(turn_id, ()))
             return
-        self.send_request(HOLDER, commands.SubmitTurn(turn_id, (BLOB,), str(turn_id) * 64))
+        parent = self.state.head.version, self.state.head.weights_hash
+        self.send_request(HOLDER, commands.SubmitTurn(turn_id, *parent, (BLOB,), str(turn_id) * 64))
         subject_hash = compute_subject_hash(self.state.turns[turn_id])
         self.send_request(
             VALIDATOR, commands.ReportGate(turn_id, subject_hash, GATE_FINDINGS[decision])
@@ -129,7 +130,7 @@ class _Builder:
 
 
 def create_sample_run():
-    """Turn 1 is challenged and paid, 2 is rejected, 3 expires, and 4 is paid."""
+    """Turn 1 is challenged and paid, 2 is rejected, 3 expires and is deferred, and 4 is paid."""
     builder = _Builder()
     builder.send_request(OPERATOR, commands.FundPool(1000))
     for key in (HOLDER, CHALLENGER):

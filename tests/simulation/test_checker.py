@@ -3,9 +3,7 @@
 import pytest
 
 from mirelay.simulation.checker.promises import CHECKS_BY_PROMISE, find_violations
-from mirelay.simulation.faults.settings import FaultKind, get_affected_roles
 from mirelay.simulation.history import (
-    AccountCreated,
     FaultInjected,
     MajorityOutage,
     Outage,
@@ -67,7 +65,7 @@ def remove_entry(run):
     del run.entries[3]
 
 
-@expect_violation("check_forfeits", "turn 2 is rejected without an independent confirmation")
+@expect_violation("check_forfeits", "turn 2 is rejected for harm, which is no exact check")
 def forfeit_on_one_statistical_test(run):
     for event in run.find_events("turn_closed"):
         event["reason_code"] = event["reason_code"].replace("norm_too_large", "harm")
@@ -83,7 +81,7 @@ def accept_expired_turn(run):
     run.find_events("version_accepted")[1]["turn_id"] = 3
 
 
-@expect_violation("check_fencing", "promoted on parents [0]")
+@expect_violation("check_fencing", "submitted on parents [0]")
 def accept_turn_on_old_parent(run):
     run.find_events("role_changed", turn_id=4)[0]["parent_version"] = 0
 
@@ -123,9 +121,9 @@ def read_uncommitted_acceptance(run):
     run.find_exchanges("/v1/turns/1")[0].response["version"] = 1
 
 
-@expect_violation("check_prefix_reads", "role of turn 1")
-def read_outdated_role(run):
-    run.find_exchanges("/v1/turns/1")[0].response["role"] = "successor"
+@expect_violation("check_prefix_reads", "deferral of turn 3")
+def read_turn_without_its_deferral(run):
+    run.find_exchanges("/v1/turns/3")[-1].response["deferral"] = None
 
 
 @expect_violation("check_prefix_reads", "final ledger ends")
@@ -206,19 +204,41 @@ def count_time_in_a_partition_without_majority(run):
     run.records.append(MajorityOutage(10.0, 13.0))
 
 
-def add_fault_during_expiry(run, name, account_ids, kind="pause", has_fired=True):
-    end_s = run.find_entry(run.find_events("turn_closed", turn_id=3)[0])["time_ms"] / 1000
-    run.records.append(
-        FaultInjected(
-            kind, name, "none", (name,), account_ids, end_s - 1, end_s, has_fired, False, ()
-        )
-    )
+@expect_violation("check_outcome_amounts", "turn 3 closed as abandoned with forfeited=1")
+def charge_abandoned_turn(run):
+    run.find_events("turn_closed", turn_id=3)[0].update(forfeited=1, refunded=399)
 
 
-@expect_violation("check_outage_costs", "turn 3 cost its honest holder 10 credits")
-def charge_for_an_outage(run):
-    run.records.append(AccountCreated(HOLDER.public_key, "honest"))
-    add_fault_during_expiry(run, "replica-0", {})
+@expect_violation("check_outcome_amounts", "turn 2 closed as voided with forfeited=400")
+def charge_voided_turn(run):
+    run.find_events("turn_closed", turn_id=2)[0]["outcome"] = "voided"
+
+
+@expect_violation("check_forfeits", "turn 1 is overturned without")
+def overturn_after_dismissed_challenge(run):
+    run.find_events("turn_closed", turn_id=1)[0]["outcome"] = "overturned"
+
+
+@expect_violation("check_deferred_deposits", "returned 399 of 400")
+def return_part_of_deferred_deposit(run):
+    charge_abandoned_turn(run)
+
+
+@expect_violation("check_deferred_deposits", "before release_ms")
+def return_deferred_deposit_early(run):
+    run.find_events("turn_deferred")[0]["deferral"]["release_ms"] += 1
+
+
+@expect_violation("check_deferred_deposits", "is delayed by 999 ms")
+def shorten_deferral(run):
+    run.find_events("turn_deferred")[0]["deferral"]["release_ms"] -= 1
+
+
+@expect_violation("check_deferred_deposits", "was not locked")
+def transfer_deferred_deposit_early(run):
+    (transfer,) = run.find_events("transfer", source="deposit:3")
+    remove_event(run, transfer)
+    run.find_entry(run.find_events("turn_deferred")[0])["events"].append(transfer)
 
 
 @expect_violation("check_ledger_time", "decreases")
@@ -312,19 +332,40 @@ def record_payout_batch_twice(run):
     run.entries[-1]["events"] += [event, event]
 
 
-@expect_violation("check_roles", "submitted in the role successor")
-def submit_as_successor(run):
-    run.find_events("role_changed", turn_id=4)[0]["type"] = "unknown"
+@expect_violation("check_transitions", "turn 4 is training, so turn_submitted cannot follow")
+def submit_without_recorded_parent(run):
+    remove_event(run, run.find_events("role_changed", turn_id=4)[0])
 
 
-@expect_violation("check_roles", "promoted with parent_version=9")
-def promote_on_another_parent(run):
+@expect_violation("check_transitions", "turn 3 is deferred, so paid cannot follow")
+def pay_deferred_turn(run):
+    run.find_events("turn_closed", turn_id=3)[0]["outcome"] = "paid"
+
+
+@expect_violation("check_transitions", "turns [2, 4] await the gate")
+def submit_during_gate(run):
+    remove_event(run, run.find_events("turn_closed", turn_id=2)[0])
+
+
+@expect_violation("check_transitions", "turns [2, 3] are pending with pipeline_depth=1")
+def exceed_member_limit(run):
+    submit_during_gate(run)
+    run.entries[0]["events"][0]["genesis"]["parameters"]["pipeline_depth"] = 1
+
+
+@expect_violation("check_signed_parents", "turn 4 got parent_version=9")
+def record_another_parent(run):
     run.find_events("role_changed", turn_id=4)[0]["parent_version"] = 9
 
 
-@expect_violation("check_roles", "turn 3 got the role holder")
-def promote_out_of_order(run):
-    insert_early_event(run, "role_changed", turn_id=3, role="holder", parent_version=0)
+@expect_violation("check_signed_parents", "turn 4 signed the parent (1, '1111")
+def submit_for_other_weights_of_the_parent(run):
+    run.find_events("version_accepted")[0]["weights_hash"] = "f" * 64
+
+
+@expect_violation("check_signed_parents", "turn 4 signed the parent None")
+def submit_for_another_account(run):
+    run.find_events("turn_assigned", turn_id=4)[0]["account_id"] = "e" * 64
 
 
 def test_correct_run_has_no_violation():
@@ -352,17 +393,6 @@ def test_concurrent_reads_and_minority_outages_are_not_violations():
     run.replace_record(run.find_exchanges("/v1/head")[0], received_s=1000.0)
     run.records += [Outage(0, "kill", 5.0, 15.0), Outage(1, "kill", 15.0, 25.0)]
     assert find_violations(*run.create_views()) == []
-
-
-@pytest.mark.parametrize("has_fired", [True, False])
-@pytest.mark.parametrize("kind", [kind for kind in FaultKind if get_affected_roles(kind, "holder")])
-def test_only_a_fault_that_disables_the_holder_excuses_a_fee(kind, has_fired):
-    run = create_sample_run()
-    charge_for_an_outage(run)
-    add_fault_during_expiry(run, "honest-0", {"honest-0": HOLDER.public_key}, kind, has_fired)
-    tolerated_kinds = ("wrong_clock", "corrupt_blob", "corrupt_snapshot", "partial_partition")
-    expected = [] if has_fired and kind not in tolerated_kinds else ["check_outage_costs"]
-    assert [violation.check for violation in find_violations(*run.create_views())] == expected
 
 
 @pytest.mark.parametrize("kill_delay_s", [0.01, 9])

@@ -6,7 +6,7 @@ from rich.console import Console
 
 from mirelay.client.concurrency import run_until_first_exit
 from mirelay.protocol import events
-from mirelay.protocol.records import Outcome, TurnRole
+from mirelay.protocol.records import Outcome
 from mirelay.simulation.observers.event_printer import EventPrinter
 from mirelay.simulation.progress import RunProgress
 
@@ -17,17 +17,13 @@ def create_assignment(turn_id):
 
 @pytest.mark.parametrize("has_successor", [False, True])
 async def test_replacement_of_an_abandoned_turn_is_named(has_successor):
-    closure = events.TurnClosed(1, Outcome.ABANDONED, "lease_expired", 0, 300, 100, reasons=())
+    closure = events.TurnClosed(1, Outcome.ABANDONED, "lease_expired", 0, 400, 0, reasons=())
     second = create_assignment(2)
-    promotion = events.RoleChanged(2, TurnRole.HOLDER, 0, 1000, 2000)
-    later_events = [second, closure, promotion] if has_successor else [closure, second, promotion]
+    submission = events.TurnSubmitted(2, (), "hash")
+    later_events = [second, closure, submission] if has_successor else [closure, second, submission]
     output, progress = io.StringIO(), RunProgress({"account": "honest"})
     printer = EventPrinter(Console(file=output))
-    for event in (
-        create_assignment(1),
-        events.RoleChanged(1, TurnRole.HOLDER, 0, 0, 0),
-        *later_events,
-    ):
+    for event in (create_assignment(1), *later_events):
         progress.apply_event(event, 0.0)
         printer.add_event(event)
     scorer = AsyncMock(score_version=AsyncMock(return_value=1.0))

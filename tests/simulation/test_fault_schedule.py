@@ -1,3 +1,4 @@
+import asyncio
 import itertools
 import random
 from collections import Counter
@@ -6,8 +7,12 @@ from unittest.mock import Mock
 
 import pytest
 
-from mirelay.simulation.faults.schedule import draw_faults, is_within_fault_model
+from mirelay.protocol import events
+from mirelay.simulation.cluster.pipes import watch_pipe, write_line
+from mirelay.simulation.faults.schedule import assign_roles, draw_faults, is_within_fault_model
 from mirelay.simulation.faults.settings import FaultKind, NodeRole, RandomFaults, Trigger
+from mirelay.simulation.faults.triggers import TriggerDetector
+from mirelay.simulation.progress import RunProgress
 
 SERIES = RandomFaults(
     count=1,
@@ -28,6 +33,18 @@ def test_draws_depend_only_on_the_seed():
 def test_draws_cover_every_applicable_combination_equally():
     counts = Counter((fault.kind, fault.target) for _, fault in take_draws(1))
     assert counts == {("kill", "leader"): 10, ("kill", "holder"): 10, ("corrupt_log", "leader"): 10}
+
+
+async def test_slot_fires_the_promotion_trigger_and_makes_a_holder_until_the_next_version(tmp_path):
+    triggers, progress = TriggerDetector(), RunProgress(dict.fromkeys("ab", "honest"))
+    for turn_id, account_id in enumerate("ab", start=1):
+        progress.apply_event(events.TurnAssigned(turn_id, account_id, 0, "", 400, 0), 0)
+    with watch_pipe(path := tmp_path / "slots", triggers.observe_slots):
+        asyncio.get_running_loop().call_soon(write_line, path, "2 0")
+        await triggers.wait_for_trigger(Trigger.PROMOTION)
+    assert assign_roles(progress, triggers.slot_versions) == {"a": "successor", "b": "holder"}
+    progress.apply_event(events.VersionAccepted(1, 0, "", 1, 0, reasons=()), 1)
+    assert assign_roles(progress, triggers.slot_versions) == {"b": "successor"}
 
 
 @pytest.mark.parametrize(

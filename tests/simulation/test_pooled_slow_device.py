@@ -1,4 +1,4 @@
-"""A pool's process serves the next account if its device cannot meet the deadline."""
+"""A pool's process serves the next account if its device cannot become ready in time."""
 
 import pytest
 

@@ -8,6 +8,15 @@ from mirelay.simulation.protocol_cheaters.challengers import Challenger
 from tests.contributor.network import BALANCE, open_device, run_in_background, run_network
 from tests.support.waiting import wait_until
 
+STALLER_REASON_CODES = {
+    idlers.FalseHeadTicket: "no_submission",
+    idlers.SlowUploader: "no_submission",
+    idlers.SeniorStaller: "no_submission",
+    idlers.TogglingStaller: "no_submission",
+    idlers.UnreadyMember: "not_ready",
+    idlers.StallingHolder: "withdrawn_self_check",
+}
+
 
 async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp_path):
     async with run_network(tmp_path, window_ms=600_000) as network:
@@ -40,8 +49,8 @@ async def test_copiers_and_a_spammer_lose_money_and_the_honest_turn_does_not(tmp
     assert progress.expected_turn_counts == {"honest": 1, "copier": 2}
 
 
-async def test_hostile_tickets_pay_for_a_stall_and_an_idle_ticket_blocks_nobody(tmp_path):
-    terms = {"turn_duration_ms": 400, "turn_timeout_ms": 500}
+async def test_stallers_use_their_whole_time_and_an_idle_ticket_blocks_nobody(tmp_path):
+    terms = {"turn_duration_ms": 400, "turn_timeout_ms": 2000, "slot_ms": 2000}
     async with run_network(tmp_path, **terms) as network:
         idle_state, options = await network.create_account("idle"), network.create_options()
         async with (
@@ -49,11 +58,14 @@ async def test_hostile_tickets_pay_for_a_stall_and_an_idle_ticket_blocks_nobody(
             run_in_background(idlers.IdleTicket(client, device, options).run()),
         ):
             await wait_until(lambda: network.get_account(idle_state), lambda item: item.ticket)
-            for member_type in (idlers.FalseHeadTicket, idlers.IdleMember):
+            for member_type, reason_code in STALLER_REASON_CODES.items():
                 state = await network.create_account(member_type.__name__)
                 (turn,) = await network.contribute(state, options, member_type)
                 assert (turn.settlement.outcome, turn.submission) == (Outcome.ABANDONED, None)
-                assert turn.settlement.time_ms >= turn.deadline_ms
-                assert turn.settlement.forfeited > 0
-                assert any(state.weights_directory.glob("*")) == (member_type is idlers.IdleMember)
+                (entry, *_) = await client.get_ledger(turn.settlement.ledger_index)
+                (closed,) = (item for item in entry.events if isinstance(item, events.TurnClosed))
+                assert (closed.reasons[0].code, closed.forfeited) == (reason_code, 0)
+                assert turn.settlement.time_ms - turn.assigned_ms >= 0.9 * terms["slot_ms"]
+                has_weights = any(state.weights_directory.glob("*"))
+                assert has_weights == (member_type is not idlers.FalseHeadTicket)
             assert not (await network.get_account(idle_state)).turn_ids

@@ -5,9 +5,14 @@ import pytest
 from mirelay.protocol import events
 from mirelay.protocol.api import Books
 from mirelay.protocol.reasons import Reason
-from mirelay.protocol.records import Outcome, Suspicion, TurnRole
+from mirelay.protocol.records import Outcome, Suspicion
 from mirelay.simulation.baselines.summary import ProgressTarget
-from mirelay.simulation.contributions import PenalizedTurn, QualityGap
+from mirelay.simulation.contributions import (
+    HonestPace,
+    PenalizedTurn,
+    QualityGap,
+    measure_honest_pace,
+)
 from mirelay.simulation.description import RunDescription
 from mirelay.simulation.history import (
     CollectionServed,
@@ -18,6 +23,7 @@ from mirelay.simulation.history import (
     ResourcesSampled,
     TurnSent,
     TurnTrained,
+    UploadStarted,
     VersionScored,
 )
 from mirelay.simulation.performance.steps import compute_busy_share
@@ -30,7 +36,6 @@ def run_turn(progress, behavior, start_s, outcome, *, reward=0, forfeited=0):
     turn_id, parent = len(progress.turns) + 1, progress.head_version
     assignment = events.TurnAssigned(turn_id, behavior, parent, "", 400, 0)
     progress.apply_event(assignment, start_s)
-    progress.apply_event(events.RoleChanged(turn_id, TurnRole.HOLDER, parent, 0, 0), start_s)
     if outcome is not Outcome.ABANDONED:
         progress.apply_event(events.TurnSubmitted(turn_id, (), ""), start_s + 8)
     if outcome is Outcome.PAID:
@@ -106,7 +111,14 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
     scores = [VersionScored(index, 4.0 - index, {"accuracy": index / 8}) for index in range(4)]
     pooled = PooledInterval(1, 10, 0.25, {"accuracy": 0.5})
     served = [CollectionServed(0, is_refused=False), CollectionServed(1, is_refused=True)]
-    records = [*trainings, *scores, DeltaScaled(3), pooled, *served]
+    records = [
+        *trainings,
+        *scores,
+        *map(UploadStarted, (1, 2, 3, 3)),
+        DeltaScaled(3),
+        pooled,
+        *served,
+    ]
     # The validators start up before the first assignment.
     records[:0] = [
         ResourcesSampled("a", time_s, {}, {"validator": cpu_s}, 1, 0)
@@ -124,11 +136,13 @@ def test_report_measures_quality_pay_and_the_penalties_of_honest_turns():
     assert report.final_metrics == report.loss_curve[-1].metrics == {"accuracy": 0.375}
     assert report.quality_gap == QualityGap(-0.75, {"accuracy": 0.125})
     assert report.honest_penalized_turns == [
-        PenalizedTurn(2, "honest", True, "abandoned", "withdrawn", 10, False, False),
-        PenalizedTurn(3, "honest", True, "paid", "code", 0, False, True),
+        PenalizedTurn(2, "honest", "abandoned", "withdrawn", 10, False, False),
+        PenalizedTurn(3, "honest", "paid", "code", 0, False, True),
     ]
     assert report.validator_cpu_share == 2 / 8
-    assert (report.honest_fee_turn_count, report.honest_scaled_turn_count) == (1, 1)
+    assert (report.honest_lost_credits, report.honest_scaled_turn_count) == (10, 1)
+    assert report.honest_dropped_turn_counts == {"withdrawn": 1}
+    assert (report.performance.upload_count, report.performance.wasted_upload_count) == (4, 2)
     # Pooled training has all collections, so a run that ended earlier is not comparable with it.
     assert (
         create_report(description, progress, create_history(records[:-1]), books).quality_gap
@@ -148,12 +162,32 @@ def test_refusal_ends_a_turn_and_counts_even_if_it_is_free():
         progress.apply_event(event, time_s)
     description, history = RunDescription(Scenario(), 1, 10, 1.0), History([VersionScored(0, 1.0)])
     report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
-    assert (report.elapsed_s, report.honest_refusal_count, report.honest_fee_turn_count) == (
-        1,
-        1,
-        0,
-    )
+    assert (report.elapsed_s, report.honest_refusal_count, report.honest_lost_credits) == (1, 1, 0)
     assert [turn.is_refused for turn in report.honest_penalized_turns] == [True]
+
+
+def test_turns_that_end_out_of_order_are_measured_in_the_order_of_their_versions():
+    progress = RunProgress({"honest": "honest"})
+    for turn_id in (1, 2):
+        progress.apply_event(events.TurnAssigned(turn_id, "honest", 0, "", 400, 0), 10)
+    for version, turn_id, time_s in ((1, 2, 13), (2, 1, 18)):
+        progress.apply_event(events.TurnSubmitted(turn_id, (), ""), time_s)
+        progress.apply_event(
+            events.VersionAccepted(version, version - 1, "", turn_id, 0, reasons=()), time_s
+        )
+    records = [TurnTrained(2, 10, 12, 1), TurnTrained(1, 14, 17, 1, version=1)]
+    history = create_history([*records, *(VersionScored(index, 1.0) for index in range(3))])
+    description = RunDescription(Scenario(), 1, 10, 1.0)
+    report = create_report(description, progress, history, Books(0, 0, 0, 0, 0, 0, 0))
+    assert (report.handoff_gap_max_s, report.version_gap_max_intervals) == (2, 5)
+
+
+def test_honest_pace_omits_the_ends_of_a_run_and_the_versions_of_cheaters():
+    progress = RunProgress({name: name for name in ("honest", "scaled")})
+    for start_s in (0, *range(100, 260, 20), 300):
+        run_turn(progress, "honest", start_s, Outcome.PAID)
+        run_turn(progress, "scaled", start_s + 5, Outcome.PAID)
+    assert measure_honest_pace(progress, 10) == HonestPace(0.5, 0.5, 10)
 
 
 def test_overlapping_intervals_count_once():

@@ -2,15 +2,21 @@
 
 import contextlib
 
-from mirelay.simulation.history import DeltaScaled, History, HistoryWriter, TurnTrained
+from mirelay.simulation.history import (
+    DeltaScaled,
+    History,
+    HistoryWriter,
+    TurnTrained,
+    UploadStarted,
+)
 from mirelay.simulation.performance.timed_contributor import TimedContributor
 from tests.contributor.network import open_device, run_network
 
 
 class OversteppingContributor(TimedContributor):
-    async def finish_session(self):
+    async def get_trained_weights(self):
         self.step_count = self.trainer.session.step_count
-        weights = await super().finish_session()
+        weights = await super().get_trained_weights()
         delta = weights.parameters - self.trainer.base.weights.parameters
         factor = 2.8 * self.trainer.calibration.norm_range.high / float(delta @ delta) ** 0.5
         weights.parameters += (factor - 1) * delta
@@ -31,4 +37,4 @@ async def test_steps_and_a_delta_that_the_self_check_scales_down_are_recorded(tm
     assert history.select_records(DeltaScaled) == [DeltaScaled(1)]
     records = history.select_records(TurnTrained)
     assert sum(record.step_count for record in records) == contributor.step_count > 0
-    assert [record.is_finished for record in records] == [False] * (len(records) - 1) + [True]
+    assert set(history.select_records(UploadStarted)) == {UploadStarted(1)}
