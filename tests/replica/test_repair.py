@@ -132,7 +132,7 @@ async def test_prefetched_upload_is_kept_while_the_leader_lists_it(host):
 
 @pytest.mark.parametrize("leader_id", [1, None])
 async def test_fetch_leaves_a_silent_leader_at_its_election_timeout(host, monkeypatch, leader_id):
-    monkeypatch.setattr(fetcher, "_FETCH_TIMEOUT", aiohttp.ClientTimeout())
+    monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 3600)
     connections = []
     silent_server = await asyncio.start_server(lambda _, w: connections.append(w), "127.0.0.1", 0)
     async with silent_server:
@@ -151,7 +151,7 @@ async def test_fetch_leaves_a_slow_leader_and_returns_only_if_needed(
     host, monkeypatch, has_other_copy
 ):
     monkeypatch.setattr(fetcher, "_INITIAL_TIME_SLICE_S", 0.02)
-    monkeypatch.setattr(fetcher, "_FETCH_TIMEOUT", aiohttp.ClientTimeout())
+    monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 3600)
     data = bytes(range(50)) * (10_000 if has_other_copy else 1)
 
     async def serve_slowly(request):
@@ -173,6 +173,30 @@ async def test_fetch_leaves_a_slow_leader_and_returns_only_if_needed(
         host.held_blobs = [blob]
         await host.run_until(lambda: host.inventory.is_stored(blob))
     assert (sum(host.fetched_sizes), failed_blobs) == (len(data), [])
+
+
+async def test_slow_link_keeps_what_it_transfers(host, monkeypatch):
+    """Bodies share one queue, and each needs longer than the initial timeout."""
+    monkeypatch.setattr(fetcher, "_READ_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(fetcher, "_INITIAL_TIME_SLICE_S", 0.2)
+    link, requests = asyncio.Lock(), []
+
+    async def serve_through_link(request):
+        requests.append(request)
+        await (response := web.StreamResponse()).prepare(request)
+        async with link:
+            await asyncio.sleep(0.3)
+        await response.write(host.peer_blobs[request.match_info["hash"]])
+        return response
+
+    app = web.Application()
+    app.router.add_get("/v1/blobs/{hash}", serve_through_link)
+    async with TestServer(app) as server:
+        host.peers = PeerDirectory(0, [Peer(""), Peer(str(server.make_url("")))])
+        blobs = [host.add_peer_blob(bytes([number])) for number in range(8)]
+        host.inventory.add_names(1, blobs)
+        await host.run_until(lambda: not host.inventory.missing_count or len(requests) > 16)
+    assert not host.inventory.missing_count
 
 
 async def test_full_disk_is_reported_and_the_blob_arrives_once_space_returns(host, monkeypatch):

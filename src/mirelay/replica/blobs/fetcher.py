@@ -1,11 +1,12 @@
 """Fetches from peers the blobs that the log names, and the uploads that it may soon name."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import aiohttp
 import msgspec
@@ -21,12 +22,15 @@ from mirelay.replica.runtime import ReplicaRuntime, get_monotonic_ms
 from mirelay.storage.blobs import BlobHashMismatchError, BlobStore, PartialOffsetError
 
 _FETCH_CONCURRENCY = 4  # For each of the two queues.
-_FETCH_TIMEOUT = aiohttp.ClientTimeout(connect=2, sock_read=3)
+_CONNECT_TIMEOUT_S = 2.0
+_READ_TIMEOUT_S = 3.0
 _FETCH_RETRY_DELAY_S = 0.2
 _LEADER_CHECK_INTERVAL_S = 0.05
 # A download that falls behind this rate by more than the time slice continues at the next peer.
 _EXPECTED_BYTES_PER_S = 1_000_000
 _INITIAL_TIME_SLICE_S = 3.0
+_SLOWDOWN_STEP = 4
+_MAX_SLOWDOWN = 16
 _PEER_ERRORS = (
     aiohttp.ClientError,
     TimeoutError,
@@ -40,7 +44,7 @@ _logger = logging.getLogger(__name__)
 
 
 class _SlowPeerError(Exception):
-    """The peer has the blob, but has used up its time slice."""
+    """The peer has the blob, but has stalled or used up its time slice."""
 
 
 class BlobFetcher:
@@ -59,6 +63,9 @@ class BlobFetcher:
         self._archive = archive
         self._fetching_hashes: set[str] = set()
         self._leader_uploads: Uploads = ()
+        # It multiplies the timeouts and the time slice, and divides the concurrency, because each
+        # abandoned download wastes the bytes in flight (journal/bug-U17-*.md).
+        self._slowdown = 1
 
     @property
     def fetch_error(self) -> str | None:
@@ -77,14 +84,20 @@ class BlobFetcher:
             # The blobs of new entries have their own workers, so they never wait for a repair.
             for list_blobs in (lambda: core.held_blobs, lambda: core.inventory.missing_blobs):
                 queue: deque[BlobReference] = deque()
-                for _ in range(_FETCH_CONCURRENCY):
-                    tasks.create_task(self._fetch_queued_blobs(queue, list_blobs))
+                for index in range(_FETCH_CONCURRENCY):
+                    tasks.create_task(self._fetch_queued_blobs(index, queue, list_blobs))
 
     async def _fetch_queued_blobs(
-        self, queue: deque[BlobReference], list_blobs: Callable[[], list[BlobReference]]
+        self,
+        worker_index: int,
+        queue: deque[BlobReference],
+        list_blobs: Callable[[], list[BlobReference]],
     ) -> None:
         """The queue is refilled only when it is empty, so a failing blob starves no other."""
         while True:
+            if worker_index * self._slowdown >= _FETCH_CONCURRENCY:
+                await asyncio.sleep(_FETCH_RETRY_DELAY_S)
+                continue
             if not queue:
                 await self._runtime.are_blobs_needed.wait()
                 queue.extend(filter(self._should_repair, list_blobs()))
@@ -166,14 +179,11 @@ class BlobFetcher:
         """Return False if no peer supplies `blob`. A failure of the local disk raises OSError."""
         if await asyncio.to_thread(verify_file, self._store, blob.hash):
             return True
-        time_slice_s = _INITIAL_TIME_SLICE_S
         while True:
-            try:
-                return await self._fetch_from_peers(blob, time_slice_s)
-            except _SlowPeerError:
-                time_slice_s *= 2  # If no peer is faster, each change wastes the bytes in flight.
+            with contextlib.suppress(_SlowPeerError):
+                return await self._fetch_from_peers(blob)
 
-    async def _fetch_from_peers(self, blob: BlobReference, time_slice_s: float) -> bool:
+    async def _fetch_from_peers(self, blob: BlobReference) -> bool:
         """Ask each peer once. Raise `_SlowPeerError` if only a slow one can supply `blob`."""
         has_slow_peer = False
         peer_ids = self._core.peers.peer_ids
@@ -184,7 +194,7 @@ class BlobFetcher:
         for peer_id in peer_ids:
             url = self._core.peers.get_peer(peer_id).internal_url
             try:
-                await self._download_blob(url, blob, time_slice_s)
+                await self._download_blob(url, blob)
             except _SlowPeerError:
                 has_slow_peer = True
             except RequestError as error:
@@ -204,22 +214,42 @@ class BlobFetcher:
             raise _SlowPeerError
         return False
 
-    async def _download_blob(self, url: str, blob: BlobReference, time_slice_s: float) -> None:
-        deadline_s = time.monotonic() + time_slice_s
-        offset = self._store.get_partial_size(blob.hash)
+    async def _download_blob(self, url: str, blob: BlobReference) -> None:
+        slowdown, start_time = self._slowdown, time.monotonic()
+        time_slice_s, excess_s = slowdown * _INITIAL_TIME_SLICE_S, 0.0
+        offset = start_offset = self._store.get_partial_size(blob.hash)
         if offset < blob.size_bytes:
             async with self._session.get(
                 f"{url}/v1/blobs/{blob.hash}",
                 headers={"Range": f"bytes={offset}-{blob.size_bytes - 1}"},
-                timeout=_FETCH_TIMEOUT,
+                timeout=aiohttp.ClientTimeout(
+                    connect=slowdown * _CONNECT_TIMEOUT_S, sock_read=slowdown * _READ_TIMEOUT_S
+                ),
             ) as response:
                 if not response.ok:
                     raise RequestError.from_body(_ERROR_DECODER.decode(await response.read()))
-                async for chunk in iterate_blocks(response):
-                    await asyncio.to_thread(self._store.append_partial, blob.hash, offset, chunk)
-                    offset += len(chunk)
-                    self._core.node.record_fetched_bytes(len(chunk))
-                    deadline_s += len(chunk) / _EXPECTED_BYTES_PER_S
-                    if offset < blob.size_bytes and time.monotonic() > deadline_s:
-                        raise _SlowPeerError
+                with self._abort_on_timeout(response, slowdown):
+                    async for chunk in iterate_blocks(response):
+                        await asyncio.to_thread(
+                            self._store.append_partial, blob.hash, offset, chunk
+                        )
+                        offset += len(chunk)
+                        self._core.node.record_fetched_bytes(len(chunk))
+                        expected_s = (offset - start_offset) / _EXPECTED_BYTES_PER_S
+                        excess_s = time.monotonic() - start_time - expected_s
+                        if offset < blob.size_bytes and excess_s > time_slice_s:
+                            raise TimeoutError
+            if excess_s < time_slice_s / _SLOWDOWN_STEP**2:  # More downloads share a shorter slice.
+                self._slowdown = max(slowdown // _SLOWDOWN_STEP, 1)
         await asyncio.to_thread(self._store.commit_partial, blob.hash)
+
+    @contextlib.contextmanager
+    def _abort_on_timeout(self, response: aiohttp.ClientResponse, slowdown: int) -> Iterator[None]:
+        """Only a timeout within a body shows a slow link. A paused peer sends no headers."""
+        try:
+            yield
+        except TimeoutError as error:
+            self._slowdown = max(self._slowdown, min(slowdown * _SLOWDOWN_STEP, _MAX_SLOWDOWN))
+            if response.connection and response.connection.transport:
+                response.connection.transport.abort()  # A TLS shutdown would receive the rest.
+            raise _SlowPeerError from error
