@@ -1,0 +1,185 @@
+"""A small version of every benchmark that the documentation names runs to its end."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+import safetensors.torch
+import torch
+
+from tests.smoke.datasets import ROOT_DIRECTORY, create_text
+from tests.smoke.processes import read_output, run_python, run_with_constants, start_python
+from tests.smoke.scenarios import SCENARIO_PATHS, TURN_COUNT, shrink_scenario
+from tests.tasks.photo_files import write_photos
+
+PHOTO_SCENARIO = "scenarios/real/classification.toml"
+TEXT_SCENARIO = "scenarios/real/text.toml"
+SERVING_PORT = 20900  # The benchmark also uses the next one. Both are below the ephemeral range.
+covered_names = set()
+
+
+def cover_benchmarks(*names):
+    covered_names.update(names)
+    return lambda test: test
+
+
+def test_every_documented_scenario_and_benchmark_has_a_run():
+    patterns = ("README.md", "docs/**/*.md", "examples/**/*.md")
+    text = "\n".join(path.read_text() for item in patterns for path in ROOT_DIRECTORY.glob(item))
+    benchmark_names = set(re.findall(r"\bbenchmarks[./](\w+)", text))
+    scenario_paths = set(re.findall(r"\bscenarios/[\w/-]+\.toml", text))
+    assert benchmark_names and scenario_paths
+    assert benchmark_names - covered_names == set()
+    assert scenario_paths - set(SCENARIO_PATHS) == set()
+
+
+@cover_benchmarks("learning_speed", "peers", "real_table")
+def test_learning_speed(tmp_path):
+    """The peers' bounds are computed. The frameworks themselves are not installed."""
+    directory = tmp_path / "classification-1"
+    output = run_with_constants(
+        "benchmarks.learning_speed",
+        *shrink_scenario(PHOTO_SCENARIO, tmp_path, replica_count=1, validator_count=1),
+        *(directory, "--seed=1", "--stages", "pooled", "depth-1", "peers"),
+        RATE_FACTORS=(8,),
+        VARIANT_TURN_COUNT=2,
+        PEER_GRID={"flare": [(1, 1)], "flower": [(1, 1)]},
+    )
+    assert re.findall(r"exit code (\S+)", output) == ["0", "0"]
+    assert len((directory / "peers.jsonl").read_text().splitlines()) == 2
+    assert "| Violations, all runs | 0 |" in run_python("-m", "benchmarks.real_table", directory)
+
+
+@cover_benchmarks("promise_check")
+def test_promise_check_records_a_paid_turn(tmp_path):
+    """Only the start: the phases of a whole run exceed the budget at any `--seconds`."""
+    history_path = tmp_path / "run/history-1.jsonl"
+    with start_python("-m", "benchmarks.promise_check", "run", history_path.parent) as process:
+        while not (history_path.exists() and b"checks_passed" in history_path.read_bytes()):
+            assert process.poll() is None
+            time.sleep(1)
+
+
+@cover_benchmarks("serving")
+def test_serving(tmp_path):
+    command, directory = ("-m", "benchmarks.serving"), tmp_path / "network"
+    run_python(*command, "create-network", directory, "127.0.0.1", f"--port={SERVING_PORT}")
+    run_python(*command, "register-accounts", directory, "--ticket-count=610")
+    schedule = (directory, time.time() + 30, "downloads:5:4")
+    roles = [
+        ("run-replica", "--replica-id=0", "--interface=lo"),
+        ("run-crowd", "--replica-id=0", "--online-count=610"),
+        ("run-holders",),
+        ("run-validator",),
+    ]
+    with contextlib.ExitStack() as stack:
+        replica, *clients = (
+            stack.enter_context(start_python(*command, *role, *schedule)) for role in roles
+        )
+        crowd_output, holder_output, validator_output = map(read_output, clients)
+        assert " 0 violations" in crowd_output
+        assert " 0 violations" in holder_output
+        assert "versions a minute" in validator_output
+        assert "Mbit/s" in replica.stdout.readline()
+
+
+@cover_benchmarks("memory_growth")
+def test_memory_growth(tmp_path):
+    arguments = shrink_scenario("scenarios/memory.toml", tmp_path, turn_count=40)
+    output = run_python("-m", "benchmarks.memory_growth", *arguments)
+    assert re.search(r"^\| replica-0 \| \d+", output, re.MULTILINE)
+
+
+@cover_benchmarks("gate", "gate_report")
+def test_gate(tmp_path):
+    arguments = shrink_scenario("scenarios/custom/mlp.toml", tmp_path)
+    arguments += [f"--turn-count={TURN_COUNT}", "--chains", "honest", "mix"]
+    arguments += [f"--probe-interval={TURN_COUNT}", "--probes", "full-turn", "noise"]
+    (path := tmp_path / "chains.jsonl").write_text(run_python("benchmarks/gate.py", *arguments))
+    assert "`noise`" in run_python("benchmarks/gate_report.py", path)
+
+
+@cover_benchmarks("overlapped_chain", "overlapped_report")
+def test_overlapped_chain(tmp_path):
+    command = ["benchmarks/overlapped_chain.py", *shrink_scenario(TEXT_SCENARIO, tmp_path)]
+    lines = [run_python(*command, item) for item in ("--mode=ideal", "--recipe=epoch_limit=3")]
+    (path := tmp_path / "runs.jsonl").write_text("".join(lines))
+    assert "epoch_limit=3" in run_python("benchmarks/overlapped_report.py", path)
+
+
+@cover_benchmarks("real_tuning")
+@pytest.mark.parametrize("baseline", ["reference", "pooled"])
+def test_real_tuning(baseline, tmp_path):
+    path, _, data_path = shrink_scenario(TEXT_SCENARIO, tmp_path)
+    output = run_python("benchmarks/real_tuning.py", baseline, path, f"dataset.path='{data_path}'")
+    assert json.loads(output)["curve"][-1]["test_loss"] > 0
+
+
+@cover_benchmarks("real_data")
+def test_real_data_prepares_photos_and_the_backbone(tmp_path):
+    for part in ("train", "test"):
+        write_photos(tmp_path / part / "cat", [0])
+    source_path = tmp_path / "model.safetensors"
+    names = ("blocks.0.bias", "blocks.11.bias", "norm.bias")
+    safetensors.torch.save_file({name: torch.zeros(1) for name in names}, source_path)
+
+    run_python("benchmarks/real_data.py", "photos", tmp_path, tmp_path)
+    run_python("benchmarks/real_data.py", "backbone", source_path, tmp_path)
+
+    assert len(list(tmp_path.glob("photos/cat/*.jpg"))) == 2
+    tensors = safetensors.torch.load_file(tmp_path / "backbone.safetensors")
+    assert tensors.keys() == {"blocks.0.bias", "norm.bias"}
+
+
+@pytest.mark.skipif(not shutil.which("dpkg-deb"), reason="needs dpkg-deb")
+def test_real_data_prepares_text(tmp_path):
+    (control_directory := tmp_path / "package/DEBIAN").mkdir(0o755, parents=True)
+    (control_directory / "control").write_text("Package: git-doc\nVersion: 1\nArchitecture: all\n")
+    (tmp_path / "package/manual.txt").write_text(create_text(0, 100))
+    subprocess.run(["dpkg-deb", "--build", tmp_path / "package", tmp_path], check=True)
+    output = run_python("benchmarks/real_data.py", "text", tmp_path, tmp_path)
+    assert re.search(r"text.pack: \d{3} examples", output)
+
+
+@cover_benchmarks("triggers")
+def test_triggers():
+    output = run_with_constants(
+        "triggers", "--variant=tiny", "--seed=0", ATTACKED_VERSIONS=(0,), FORGERY_STEP_COUNT=2
+    )
+    assert "| Real backdoor, temperature=1 | 1 |" in output
+
+
+@cover_benchmarks("forgery_search")
+def test_forgery_search():
+    output = run_with_constants(
+        "forgery_search", "--variant=tiny", "--seed=0", SCREENED_CLASS_COUNT=1
+    )
+    assert {json.loads(line)["attack"] for line in output.splitlines()} == {"backdoor", "forgery"}
+
+
+@cover_benchmarks("ledger_growth")
+def test_ledger_growth():
+    constants = {"RESTART_COUNT": 1, "DOWNLOAD_COUNT": 2, "WARM_UP_TURN_COUNT": 5}
+    output = run_with_constants("benchmarks.ledger_growth", "--turn-count=5", "30:20", **constants)
+    assert "| 30 | 20 |" in output
+
+
+@cover_benchmarks("operator_commands")
+def test_operator_commands():
+    output = run_python("-m", "benchmarks.operator_commands", "--parameter-count=10000")
+    assert "The export has" in output
+
+
+@cover_benchmarks("pipeline")
+def test_pipeline():
+    output = run_python("-m", "benchmarks.pipeline", "new-half-liar", "--hour-count=1")
+    assert re.search(r"paid_per_hour=[1-9]", output)
+
+
+@cover_benchmarks("step")
+def test_step():
+    assert "GFLOP/s" in run_python("benchmarks/step.py", "classification", "--retain-memory")
