@@ -84,8 +84,8 @@ def _list_disclosures(report: ReadinessReport) -> list[str]:
         "or less.",
         *list_privacy_notices(report.task_name),
         "Signed messages with your account id, a random device id, the client version, hashes of "
-        "weights, your progress, and whether you can take a turn. Your turns, "
-        "credits and payout references are public. The operator also sees your IP address, and "
+        "weights, your progress, and whether you can take a turn. Your turns and "
+        "credits are public. The operator also sees your IP address, and "
         "the versions of Python and of its HTTP library. Each turn sends random bytes to measure "
         "the upload.",
         "Never a file, thumbnail, label, file name or metadata. This check sent only requests "

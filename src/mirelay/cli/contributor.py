@@ -16,18 +16,28 @@ from mirelay.protocol.types import MAX_INTEGER
 @add_work_options
 @end_on_interrupt()
 def check(
-    data: Path, task: str | None, directory: StateDirectory, as_json: bool, **limits: Any
+    data: Path,
+    include: tuple[str, ...],
+    exclude: tuple[str, ...],
+    reset_selection: bool,
+    task: str | None,
+    directory: StateDirectory,
+    as_json: bool,
+    **limits: Any,
 ) -> None:
     """Find out whether this machine, its link and DATA will do, with a practice turn.
 
     Nothing is submitted, and no voucher or deposit is needed. The exit code is 1 if they will not.
     """
     from mirelay.cli.check_text import format_report
+    from mirelay.cli.data_selection import store_patterns
     from mirelay.cli.sessions import Session, create_limits
 
     with directory.lock_device() as device:
         session = Session(device, data, task, create_limits(**limits))
-        session.prepare_data(run_command(session.verify_check(), is_final=False))
+        specification = run_command(session.verify_check(), is_final=False)
+        store_patterns(directory, specification, data, include, exclude, reset_selection)
+        session.prepare_data(specification)
         report = run_command(session.run_check())
     print_result(report, as_json, format_report(report))
     if not report.has_passed:
@@ -52,6 +62,9 @@ def contribute(
     once: bool,
     allow_battery: bool,
     max_deposit: int | None,
+    include: tuple[str, ...],
+    exclude: tuple[str, ...],
+    reset_selection: bool,
     task: str | None,
     directory: StateDirectory,
     as_json: bool,
@@ -62,6 +75,7 @@ def contribute(
     DATA never leaves this machine. Ctrl-C keeps the ticket and the downloads. With --json, each
     receipt is one line.
     """
+    from mirelay.cli.data_selection import store_patterns
     from mirelay.cli.sessions import Session, create_limits
     from mirelay.contributor.host import NoPendingTurnError
     from mirelay.contributor.work import MIN_EXAMPLE_COUNT
@@ -83,6 +97,7 @@ def contribute(
                 session.verify_contribution(max_deposit, can_resume_turn=can_resume_turn),
                 is_final=False,
             )
+            store_patterns(directory, specification, data, include, exclude, reset_selection)
             session.prepare_data(specification, MIN_EXAMPLE_COUNT)
             session.verify_data(specification)
             if run_command(take_turns(session), is_final=False):

@@ -57,7 +57,7 @@ def index_with_progress(
         index = update_index(
             path, photo_options, report_progress, is_contributed=is_contributed, checks_pages=True
         )
-    lines = [f"{_format_path(path)} has {len(index.photo_hashes):,} usable photos."]
+    lines = [f"{format_path(path)} has {len(index.photo_hashes):,} usable photos."]
     if class_names := photo_options.get_class_names():
         counts = Counter(index.labels)
         items = (f"{name} {counts[label]:,}" for label, name in enumerate(class_names))
@@ -84,10 +84,10 @@ def _report_skipped_text(directory: Path) -> None:
 def _write_report(skipped_paths: Sequence["SkippedPath"], report_path: Path) -> list[str]:
     """Return the lines of its summary."""
     lines = list(_summarize_skipped_paths(skipped_paths))
-    report = "".join(f"{_format_path(item.path)}: {item.reason}\n" for item in skipped_paths)
+    report = "".join(f"{format_path(item.path)}: {item.reason}\n" for item in skipped_paths)
     write_file_atomically(report_path, report.encode(), mode=0o600)
     if len(skipped_paths) > _MAX_LISTED_PATH_COUNT:
-        lines.append(f"All skipped paths are listed in {_format_path(report_path)}")
+        lines.append(f"All skipped paths are listed in {format_path(report_path)}")
     return lines
 
 
@@ -99,12 +99,12 @@ def _summarize_skipped_paths(
         paths_by_reason.setdefault(item.reason, []).append(item.path)
     for reason, paths in paths_by_reason.items():
         yield f"Skipped {len(paths):,} ({reason}):"
-        yield from (f"  {_format_path(path)}" for path in paths[:max_count])
+        yield from (f"  {format_path(path)}" for path in paths[:max_count])
         if len(paths) > max_count:
             yield f"  and {len(paths) - max_count:,} more"
 
 
-def _format_path(path: Path | bytes) -> str:
+def format_path(path: Path | bytes) -> str:
     """Escape control characters and undecodable bytes, which a terminal could interpret."""
     text = os.fsdecode(path)
     return text if text.isprintable() else repr(text)

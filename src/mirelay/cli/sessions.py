@@ -12,6 +12,7 @@ import msgspec
 
 from mirelay.cli.activities import CheckActivity, ContributorActivity
 from mirelay.cli.contributor_text import format_turn, wrap_text
+from mirelay.cli.data_selection import confirm_selection
 from mirelay.cli.indexing import index_with_progress
 from mirelay.cli.privacy_text import list_privacy_notices
 from mirelay.cli.progress import ActivityDisplay
@@ -129,7 +130,10 @@ class Session:
         if self._has_pending_turn:  # Its lease is running, and the trainer loads the index too.
             return
         options = msgspec.json.decode(task.options_json)
-        index_with_progress(task.name, options, self._data, min_photo_count, is_contributed=True)
+        with confirm_selection(self._device.directory, task, self._data).activate():
+            index_with_progress(
+                task.name, options, self._data, min_photo_count, is_contributed=True
+            )
 
     def verify_data(self, task: TaskSpecification) -> None:
         if not self._has_pending_turn:  # Otherwise its lease is running.

@@ -41,6 +41,24 @@ def add_work_options(command: _Command) -> _Command:
     decorators: list[Callable[[_Command], _Command]] = [
         click.argument("data", type=click.Path(exists=True, path_type=Path)),
         click.option(
+            "--include",
+            multiple=True,
+            metavar="PATTERN",
+            help="Use only the matching files and directories of DATA. An exact name also selects "
+            "one that looks private, such as Screenshots. Repeatable, and stored.",
+        ),
+        click.option(
+            "--exclude",
+            multiple=True,
+            metavar="PATTERN",
+            help="Never use the matching files and directories of DATA. Repeatable, and stored.",
+        ),
+        click.option(
+            "--reset-selection",
+            is_flag=True,
+            help="First delete the stored patterns and confirmed directories of DATA.",
+        ),
+        click.option(
             "--threads",
             type=click.IntRange(1),
             metavar="COUNT",

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from mirelay.contributor.examples import UsedExamples
+from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import StateDirectory
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.pinning import find_trusted_task_file
@@ -48,7 +49,8 @@ def _check_data(
     try:
         from mirelay.contributor.trainer import Trainer
 
-        trainer, examples = Trainer(task, task_file, data_path), UsedExamples(directory)
+        selection, examples = load_selection(directory, data_path), UsedExamples(directory)
+        trainer = Trainer(task, task_file, data_path, selection=selection)
         used_ids, pending_ids = examples.ids, examples.read_latest_ids()
         copied_ids = trainer.pack_copied_ids(used_ids, pending_ids, directory.signatures_path)
         trainer.select_examples(used_ids, np.frombuffer(copied_ids, "<u8"))

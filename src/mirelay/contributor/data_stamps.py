@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from mirelay.protocol.network import TaskSpecification
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
-from mirelay.tasks.photos.scanning import scan_directory
+from mirelay.tasks.photos.scanning import PhotoFile, scan_directory
 from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.text.files import TEXT_SUFFIXES
 
@@ -53,12 +53,7 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
     """Return a hash for each file that the task may read. It changes with its path or content."""
     if data_path.is_dir():
         if has_example_stamps(task):
-            class_names = msgspec.json.decode(task.options_json).get("class_names", ())
-            scan = scan_directory(data_path, class_names, is_contributed=True)
-            files = scan.files
-            if task.name == TEXT_TASK_NAME:
-                files = [item for item in files if _has_text_suffix(item.path)]
-            return frozenset(map(hash, files))
+            return frozenset(map(hash, list_data_files(task, data_path)))
         stamps = set[int]()
         for parent, identity, names in _walk_directories(data_path):
             stamps |= _read_stamps(Path(parent, name) for name in names)
@@ -66,6 +61,13 @@ def read_data_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]
                 stamps.add(hash((parent, identity, os.path.realpath(parent))))
         return frozenset(stamps)
     return _read_stamps([data_path])
+
+
+def list_data_files(task: TaskSpecification, directory: Path) -> list[PhotoFile]:
+    """Return the files that a built-in task may read, under the active `DataSelection`."""
+    class_names = msgspec.json.decode(task.options_json).get("class_names", ())
+    files = scan_directory(directory, class_names, is_contributed=True).files
+    return [item for item in files if task.name != TEXT_TASK_NAME or _has_text_suffix(item.path)]
 
 
 def read_directory_stamps(task: TaskSpecification, data_path: Path) -> frozenset[int]:

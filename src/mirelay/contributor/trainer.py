@@ -41,6 +41,7 @@ from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.recipe import RecipeSettings
 from mirelay.tasks.recipe_training import run_recipe_step, start_recipe_session
 from mirelay.tasks.runner import ModelRunner
+from mirelay.tasks.selection import DataSelection
 from mirelay.tasks.session import TrainingSession
 from mirelay.tasks.task import Dataset, ExampleIds, Indices
 from mirelay.tasks.threads import limit_default_threads
@@ -87,6 +88,7 @@ class Trainer:
         task_file: Path | None,
         data_path: Path,
         ignores_new_files: bool = False,
+        selection: DataSelection | None = None,
     ) -> None:
         limit_default_threads()
         retain_freed_memory()
@@ -94,19 +96,22 @@ class Trainer:
         self.runner = ModelRunner(load_pinned_task(task, task_file))
         self._task = task
         self._data_path = data_path
+        self._selection = selection or DataSelection()
         self._bits_per_parameter = 0.0
         self.data_stamps = frozenset()
         self.load_dataset(self.read_data_stamps(), ignores_new_files)
 
     def read_data_stamps(self) -> frozenset[int]:
-        return read_data_stamps(self._task, self._data_path)
+        with self._selection.activate():
+            return read_data_stamps(self._task, self._data_path)
 
     def load_dataset(self, data_stamps: frozenset[int], ignores_new_files: bool = False) -> None:
         """Read `data_stamps` before this call, so that no change is missed."""
         previous_fingerprint = None
         while True:
             directory_stamps = read_directory_stamps(self._task, self._data_path)
-            dataset = self._read_dataset(data_stamps, ignores_new_files)
+            with self._selection.activate():
+                dataset = self._read_dataset(data_stamps, ignores_new_files)
             fingerprint = dataset.compute_fingerprint()
             # A task's own temporary files, such as a database's journal, change no fingerprint.
             self.has_unscanned_files = fingerprint != previous_fingerprint and (

@@ -26,6 +26,7 @@ from mirelay.contributor.data_stamps import (
 from mirelay.contributor.examples import UsedExamples
 from mirelay.contributor.following import Follower
 from mirelay.contributor.pacing import TurnBudget
+from mirelay.contributor.selections import load_selection
 from mirelay.contributor.state import Device
 from mirelay.contributor.submission import SelfCheckError
 from mirelay.contributor.work import InsufficientDataError, TurnTerms, WorkOptions, fetch_terms
@@ -278,4 +279,5 @@ class Worker:
         # Imported here, because torch takes hundreds of megabytes and a wait can last for days.
         from mirelay.contributor.trainer import Trainer
 
-        return Trainer(task, task_file, self.options.data_path, ignores_new_files=self.has_turn)
+        selection = load_selection(self.device.directory, self.options.data_path)
+        return Trainer(task, task_file, self.options.data_path, self.has_turn, selection)

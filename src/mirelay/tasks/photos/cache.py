@@ -223,6 +223,11 @@ class ThumbnailCache:
                 "DELETE FROM thumbnails WHERE photo_hash NOT IN "
                 "(SELECT photo_hash FROM files WHERE photo_hash NOT NULL)"
             )
+        # The old pages exist until a checkpoint. It must not wait for another dataset's snapshot.
+        self._connection.executescript(
+            "PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE);"
+            f"PRAGMA busy_timeout = {1000 * _BUSY_TIMEOUT_S};"
+        )
 
     def begin_snapshot(self) -> None:
         """From the next read on, changes by other processes are invisible to this object."""

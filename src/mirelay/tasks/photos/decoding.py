@@ -81,6 +81,13 @@ class SkipReason(enum.StrEnum):
     LIBRARY = "a program's library, which can hold deleted, hidden and other people's photos"
     VERSION_HISTORY = "a backup's version history, which can hold deleted photos"
     PROGRAM_DATA = "a program's thumbnails, previews, cache or data"
+    PRIVATE_NAME = (
+        "named like screenshots, messages, scans or personal documents; "
+        "`--include '*' --include NAME` adds one"
+    )
+    EXCLUDED = "matches --exclude"
+    NOT_INCLUDED = "matches no --include"
+    UNCONFIRMED = "its directory is not confirmed; run `mirelay check DATA` on a terminal"
     EMPTY = "empty"
     DAMAGED = "truncated or damaged, or an unsupported variant of its format"
     TOO_LARGE = f"over {MAX_PIXEL_COUNT // 10**6} megapixels or {MAX_FILE_BYTES >> 20} MiB"

@@ -1,4 +1,4 @@
-"""Lists the files of a photo directory, without opening any photo."""
+"""Lists the files of a data directory, without opening any example."""
 
 import functools
 import os
@@ -12,6 +12,7 @@ from mirelay.tasks.photos.exclusions import find_exclusion
 from mirelay.tasks.photos.hidden_files import is_marked_hidden
 from mirelay.tasks.photos.options import normalize_class_name
 from mirelay.tasks.photos.sidecars import SidecarExclusions
+from mirelay.tasks.selection import DataSelection, active_selection
 from mirelay.tasks.task import TaskError
 
 # git-annex and DVC replace each file of a working tree with a link into these directories.
@@ -48,6 +49,7 @@ def scan_directory(
     Links to directories are not followed, because they can form a loop, or lead to photos that the
     user did not select. `directory` is selected explicitly, so it is entered under any name. So are
     the class directories, unless `is_contributed`, because only the operator chose their names.
+    The active `DataSelection` applies. Without one, `is_contributed` selects the default one.
     A library is refused, because its paths do not show what was deleted.
     `uses_earlier_rules` reproduces a committed secret dataset, from before two exclusions existed.
     """
@@ -89,6 +91,7 @@ class _Scanner:
         self._has_classes = has_classes
         self._is_contributed = is_contributed
         self._uses_earlier_rules = uses_earlier_rules
+        self._selection = active_selection.get(DataSelection() if is_contributed else None)
         self._load_sidecars = functools.cache(SidecarExclusions)
 
     def scan_tree(self, top_level_entry: os.DirEntry[bytes], label: int) -> None:
@@ -97,11 +100,16 @@ class _Scanner:
             entry, path = stack.pop()
             absolute_path = self._root / os.fsdecode(path)
             try:
-                if entry.is_dir(follow_symlinks=False):
-                    if not (reason := self._find_directory_exclusion(absolute_path)):
-                        children = reversed(_list_entries(entry.path))
-                        stack.extend((child, path + b"/" + child.name) for child in children)
-                elif not (reason := self._find_entry_exclusion(entry, absolute_path)):
+                if is_directory := entry.is_dir(follow_symlinks=False):
+                    reason = self._find_directory_exclusion(absolute_path)
+                else:
+                    reason = self._find_entry_exclusion(entry, absolute_path)
+                if self._selection and not reason:
+                    reason = self._selection.find_exclusion(self._root, path, is_directory)
+                if is_directory and not reason:
+                    children = reversed(_list_entries(entry.path))
+                    stack.extend((child, path + b"/" + child.name) for child in children)
+                elif not reason:
                     # Editors can preserve the size and modification time, but not the change time.
                     status = entry.stat()
                     stamp = f"{status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
@@ -136,7 +144,12 @@ class _Scanner:
             is_selected = link.is_relative_to(directory) or directory.name == class_name
             if not is_selected and (reason := self._find_directory_reason(directory)):
                 return reason
-        return self._find_file_exclusion(target)
+        if (reason := self._find_file_exclusion(target)) or self._selection is None:
+            return reason
+        path = Path(os.path.relpath(target, self._root)) if target.drive == link.drive else target
+        return self._selection.find_name_exclusion(
+            self._root, os.fsencode(path.as_posix()), is_directory=False
+        )
 
     def _find_file_exclusion(self, path: Path) -> SkipReason | None:
         if path.name.startswith("."):
