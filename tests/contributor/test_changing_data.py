@@ -60,14 +60,14 @@ async def test_copies_are_released_with_the_turn_that_used_their_originals(tmp_p
 async def test_each_call_follows_the_photo_directory(tmp_path, create_worker):
     worker = create_worker(root := tmp_path / "photos")
     write_photos(root / "cat/kept", [0, 1])
-    write_photos(root / "cat/private", [2, 3, 4])
+    write_photos(root / "cat/moved", [2, 3, 4])
 
     async def list_labels():
         await worker.load_trainer()
         return sorted(worker.trainer.dataset.labels[worker.trainer.indices])
 
     assert await list_labels() == [0] * 5
-    (root / "cat/private").rename(root / "Trash")
+    (root / "cat/moved").rename(root / "Trash")
     assert await list_labels() == [0, 0]
     (root / "cat").rename(root / "dog")
     assert await list_labels() == [1, 1]
