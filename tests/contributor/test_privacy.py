@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from PIL import Image, PngImagePlugin
 
 from mirelay.cli.sessions import Session
-from mirelay.contributor.account import withdraw_credits
 from mirelay.contributor.requirements import Limits
 from mirelay.tasks.photos.dataset import PhotoDataset, write_pack
 from mirelay.tasks.photos.index import update_index
@@ -166,9 +165,9 @@ async def test_client_sends_nothing_of_the_photos(tmp_path, monkeypatch, sent_pl
         assert len(segments) >= sum(item.size_bytes for item in turn.submission.segments)
         assert any(decompress_frames(segments))
 
-        # Deliberate leaks: a path in a signed request, and compressed content in an upload.
+        # Deliberate leaks: a path in base64, and compressed content.
         path = min(directory.rglob("*.png"))
-        await withdraw_credits(state, 1, base64.b64encode(bytes(path)).decode())
+        await network.client.send_upload_probe(0, base64.b64encode(bytes(path)))
         assert find_leaks(sent_plaintext, secrets) == {"directory", "album", "file"}
         contents = [item.read_bytes() for item in directory.rglob("*.*")]
         contents += [Image.open(path).tobytes(), *(secret for _, secret in secrets[-3:])]
