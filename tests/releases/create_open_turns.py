@@ -69,7 +69,7 @@ class _HistoryBuilder:
         payee, path = self.contributors["paid"], self.network.directory / "payouts-1.csv"
         await payee.send_request(commands.WithdrawCredits(100, "in batch 1"))
         batch = await export_payouts(self.network.operator, 1)
-        path.write_bytes(encode_payments(1, batch.payments))
+        path.write_bytes(encode_payments(self.network.invite.network_id, batch.payments))
         await payee.send_request(commands.WithdrawCredits(50, "in no batch"))
 
     async def add_unpaid_outcomes(self):
@@ -111,7 +111,7 @@ class _HistoryBuilder:
         contributors = self.contributors.items()
         account_ids = {name: item.account_id for name, item in contributors}
         paths = ["/v1/head", "/v1/status"]
-        paths += [f"/v1/{name}?start=0" for name in ("versions", "withdrawals", "payouts")]
+        paths += [f"/v1/{name}?start=0" for name in ("versions", "withdrawals")]
         paths += [f"/v1/turns/{turn_id}" for turn_id in self.turn_ids.values()]
         for account_id in account_ids.values():
             paths += [f"/v1/accounts/{account_id}", f"/v1/accounts/{account_id}/statement"]

@@ -4,13 +4,13 @@ import asyncio
 import json
 from pathlib import Path
 
-import msgspec
 import pytest
 
 from mirelay.client.exports import export_ledger
 from mirelay.client.synchronizer import WeightsSynchronizer
 from mirelay.ledger.verification import verify_ledger
 from mirelay.operator.layout import NetworkLayout
+from mirelay.operator.payouts import export_payouts
 from tests.releases.test_stored_data import (
     extract_archive,
     list_entry_hashes,
@@ -37,22 +37,6 @@ def expected(directory):
     return json.loads((directory / "expected.json").read_text())
 
 
-async def fetch_responses(client, expected):
-    responses = {
-        "/v1/head": await client.get_head(),
-        "/v1/status": await client.get_status(),
-        "/v1/versions?start=0": await client.get_versions(0),
-        "/v1/withdrawals?start=0": await client.get_withdrawals(0),
-        "/v1/payouts?start=0": await client.get_payout_batches(0),
-    }
-    for turn_id in expected["turn_ids"].values():
-        responses[f"/v1/turns/{turn_id}"] = await client.get_turn(turn_id)
-    for account_id in expected["account_ids"].values():
-        responses[f"/v1/accounts/{account_id}"] = await client.get_account(account_id)
-        responses[f"/v1/accounts/{account_id}/statement"] = await client.get_statement(account_id)
-    return json.loads(msgspec.json.encode(responses))
-
-
 def assert_preserved(stored, actual, path=""):
     """`actual` may have additional fields, but no additional list items."""
     if isinstance(stored, dict):
@@ -75,7 +59,12 @@ async def test_api_returns_what_the_release_returned(directory, expected):
             stored[path].pop(name, None)
     async with start_stored_network(directory) as network:
         await network.client.get_head(min_index=len(lines))
-        assert_preserved(stored, await fetch_responses(network.client, expected))
+        # This route was removed. The stored batch must still count as paid.
+        assert len(stored.pop("/v1/payouts?start=0")) == 1
+        batch = await export_payouts(network.operator, 2, [directory / "payouts-1.csv"])
+        assert [payment.amount for payment in batch.payments] == [50]
+        for path, response in stored.items():
+            assert_preserved(response, await network.client._read(path, object), path)
         synchronizer = WeightsSynchronizer(network.client, directory / "cache")
         for version in stored["/v1/versions?start=0"]:
             weights = await synchronizer.get_weights(version["version"])
