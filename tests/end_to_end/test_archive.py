@@ -56,8 +56,8 @@ class InProcessReplicas:
             restore_backup(backup_directory, self.configs[index])
         self.start_replica(index)
 
-    def start_replica(self, index):
-        self.tasks[index] = asyncio.create_task(run_replica(self.configs[index]))
+    def start_replica(self, index, **options):
+        self.tasks[index] = asyncio.create_task(run_replica(self.configs[index], **options))
 
 
 @pytest.fixture

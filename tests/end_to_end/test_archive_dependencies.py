@@ -90,7 +90,7 @@ async def test_only_log_resumes_without_the_entry_that_archived_its_versions(
         hard_state = HardState(hard_state.term, commit_index=last_index, release_index=last_index)
         install_database(build_database(path, hard_state, prefix), path)
         for replica_id in range(3):
-            replicas.start_replica(replica_id)
+            replicas.start_replica(replica_id, is_loss_accepted=replica_id == 0)
         for replica_id in range(3):
             await wait_for_state(network, replica_id, RecoveryState.CURRENT)
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
