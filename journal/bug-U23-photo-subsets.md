@@ -17,7 +17,7 @@ files, and the 18 benchmarks that the manual names, as processes on generated da
 - **Scenarios are shrunk by one table of limits,** and not copied, so a new file is covered without an edit. Benchmarks get small
   options, or patched constants where they have none.
 - **No other scenario or benchmark crashed.**
-- **Cost.** The tests' durations add up to about 43 minutes on busy cores, and the longest is 192 s. Sixteen workers should
+- **Cost.** The tests' durations add up to about 40 minutes on busy cores, and the longest is 192 s. Sixteen workers should
   therefore need 3 to 4 minutes, which was not measured.
 
 Most of the work was data that the calibration accepts. It requires that turns still improve the model after the warm-up.
