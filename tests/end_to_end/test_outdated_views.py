@@ -34,6 +34,7 @@ async def test_commands_fail_on_a_minority(start_network, tmp_path):
         ("statement", *account),
         ("ledger", "export", "-o", tmp_path / "refused", "--invite", invite),
         ("model", "export", "-o", tmp_path / "refused", "--invite", invite),
+        ("model", "export", "--version", 0, "-o", tmp_path / "refused", "--invite", invite),
         ("ledger", "export", "-o", tmp_path / "written", *account),
     ]
     results = await asyncio.gather(*(run_mirelay_process(*command) for command in commands))

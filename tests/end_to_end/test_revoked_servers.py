@@ -12,8 +12,9 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import find_restored_urls
 from mirelay.operator.replacement import replace_replica
 from mirelay.protocol.api import ReplicaStatus
-from mirelay.protocol.errors import RequestError
+from mirelay.protocol.commands import SetPaused
 from mirelay.protocol.network import Role
+from mirelay.protocol.records import Receipt
 from mirelay.protocol.tls_contexts import create_public_server_context
 from mirelay.protocol.types import encode_canonical_json
 from tests.end_to_end.test_revocation import load_replica_config, serve_revoked_certificate
@@ -39,23 +40,41 @@ async def test_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
             await client.get_replica_status(2)
 
 
-@pytest.mark.xfail(strict=True, raises=RequestError, reason="F20: no current replica is reachable")
-async def test_isolated_newcomer_refuses_a_revoked_certificate(start_network, tmp_path):
+async def test_isolated_newcomer_gets_no_receipt_or_turn_from_a_revoked_server(
+    start_network, tmp_path
+):
     network = await start_network(3)
-    old_config = await revoke_replica(network, tmp_path / "new")
-    description = await network.client.get_network()
+    config, paths = await revoke_replica(network, tmp_path / "new"), []
     for index in (0, 1):
         network.cluster.kill_node(Role.REPLICA, index)
-    async with (
-        serve_revoked_certificate(old_config, old_config.port, description),
-        NetworkClient(network.operator.invite) as client,
-    ):
+
+    async def answer_as_leader(request):
+        paths.append(request.path)
+        status = ReplicaStatus(2, True, True, 2, 1, 1, 1)
+        answer = status if request.path == "/v1/replica" else Receipt("0" * 64, 1)
+        return web.Response(body=encode_canonical_json(answer))
+
+    server = RawTestServer(answer_as_leader, host="127.0.0.1", port=config.port)
+    await server.start_server(
+        ssl=create_public_server_context(config.certificate_file, config.tls_key_file)
+    )
+    key = network.operator.key
+    async with server, NetworkClient(network.operator.invite, timeout_s=1) as client:
+        with pytest.raises(NetworkUnavailableError, match="No majority"):
+            await client.submit_request(key, SetPaused(True))
+        with pytest.raises(NetworkUnavailableError, match="No majority"):
+            await client.send_presence(key, pytest.fail)
+        assert set(paths) == {"/v1/replica"} and not client.has_majority_contact
+        for index in (0, 1):
+            network.cluster.start_node(Role.REPLICA, index)
+        assert (await client.submit_request(key, SetPaused(True), timeout_s=30)).ledger_index > 1
         with pytest.raises(NetworkUnavailableError, match="0 of replica 2 is revoked"):
             await client.get_replica_status(2)
+        assert "/v1/requests" not in paths and client.has_majority_contact
 
 
 async def test_isolated_newcomer_reads_from_an_unrevoked_minority(start_network):
-    """The same invite and certificate as in the expected failure, but without a replacement."""
+    """The same invite and certificate as above, but without a replacement."""
     network = await start_network(3)
     head = await network.client.get_head()
     await wait_until(
@@ -65,6 +84,7 @@ async def test_isolated_newcomer_reads_from_an_unrevoked_minority(start_network)
         network.cluster.kill_node(Role.REPLICA, index)
     async with NetworkClient(network.operator.invite) as client:
         assert (await client.get_head()).weights_hash == head.weights_hash
+        assert not client.has_majority_contact
 
 
 async def test_one_certificate_cannot_answer_for_other_replicas(start_network):

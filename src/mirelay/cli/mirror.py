@@ -61,8 +61,7 @@ def publish_head(store: str, invite: str, is_following: bool, as_json: bool) -> 
     async def run_publisher() -> dict[str, int]:
         async with NetworkClient(decode_invite(invite)) as client:
             publisher = Publisher(client, ObjectStore(store))
-            if not is_following:
-                await confirm_current_view(client, DEFAULT_TIMEOUT_S)
+            await confirm_current_view(client, DEFAULT_TIMEOUT_S)
             version = await publisher.publish_head()
             while is_following:
                 await asyncio.sleep(_POLL_INTERVAL_S)

@@ -83,7 +83,11 @@ def export_weights(
     async def download_model() -> ModelExport:
         nonlocal view_error
         async with create_reading_client(directory, invite) as client:
-            if version is None or version > (await client.get_status()).version:
+            if (
+                version is None
+                or not client.has_majority_contact
+                or version > (await client.get_status()).version
+            ):
                 view_error = await confirm_export_view(client, invite)
             if version is not None:
                 return await export_model(client, output, version)

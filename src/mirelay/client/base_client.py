@@ -32,6 +32,7 @@ from mirelay.client.upload_router import UploadRouter
 from mirelay.client.verification import verify_genesis
 from mirelay.protocol.api import (
     NetworkDescription,
+    ReplicaStatus,
 )
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.lenient_json import LenientDecoder
@@ -59,6 +60,7 @@ class BaseClient:
     entry that the client saw causes `HistoryDivergedError`. `checkpoint_file` extends both across
     restarts. Unless `allows_unconfirmed_start` is set, `async with` asks a majority for revoked
     certificates, and requires its confirmation if an earlier process could not complete that file.
+    Without `has_majority_contact`, reads are unconfirmed, and requests and polls for a turn wait.
     Store the argument of `on_urls_changed` as `invite.urls`, to follow replaced replicas.
     Their old certificates are refused, with `generation_file` also after a restart.
     With `is_internal`, `invite.urls` are the mutual TLS ports and `ssl_context` holds the client
@@ -87,9 +89,10 @@ class BaseClient:
         self.mirrors = MirrorSet(self.link.downlink)
         self._timeout_s = timeout_s
         self._has_checkpoint_file = checkpoint_file is not None
+        # Until a majority has answered, reads are unconfirmed: their server may have a revoked key.
         # A validator asks all replicas anyway, and plain HTTP has no certificate to revoke.
-        self._can_compare_servers = (
-            not is_internal and self.replica_count > 1 and invite.urls[0].startswith("https:")
+        self.has_majority_contact = (
+            is_internal or self.replica_count == 1 or not invite.urls[0].startswith("https:")
         )
         self._allows_unconfirmed_start = allows_unconfirmed_start
         self._membership = Membership(invite.urls, is_internal, on_urls_changed, generation_file)
@@ -152,7 +155,7 @@ class BaseClient:
 
     def record_confirmation(self) -> None:
         """Call this once `index` covers every entry that was acknowledged before this client."""
-        self._history.needs_confirmation = False
+        self._history.needs_confirmation, self.has_majority_contact = False, True
 
     @property
     def leader_id(self) -> int | None:
@@ -169,16 +172,39 @@ class BaseClient:
         """The newest generation of each replica that this client knows of."""
         return self._membership.generations
 
-    async def _check_announcements(self) -> None:
+    async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
+        return await self._call_replica(REPLICA_STATUS_CALL, replica_id)
+
+    async def require_majority_contact(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        """Wait until `has_majority_contact` is set, or raise `NetworkUnavailableError`."""
+        attempt_timeout_s = _ANNOUNCEMENT_TIMEOUT_S
+        try:
+            async with asyncio.timeout(timeout_s):
+                while not self.has_majority_contact:
+                    await asyncio.sleep(attempt_timeout_s / 16)
+                    await self._check_announcements(attempt_timeout_s)
+                    if self._membership.is_outdated:  # The majority may have other addresses.
+                        with contextlib.suppress(NetworkUnavailableError):
+                            await self.get_network()
+                    attempt_timeout_s = min(2 * attempt_timeout_s, MAX_SILENCE_TIMEOUT_S)
+        except TimeoutError:
+            raise NetworkUnavailableError(
+                f"No majority of the {self.replica_count} replicas answered with a leader in "
+                f"{timeout_s:g} s, so the reachable ones may be outdated or revoked."
+            ) from None
+
+    async def _check_announcements(self, timeout_s: float = _ANNOUNCEMENT_TIMEOUT_S) -> None:
         """Any one server may have a revoked key, so hear from a majority before trusting one."""
         current_count = 0
         tasks = [
-            asyncio.create_task(self._call_replica(REPLICA_STATUS_CALL, replica_id))
-            for replica_id in range(self.replica_count)
+            asyncio.create_task(
+                self._transport.send_attempt(REPLICA_STATUS_CALL, item, MAX_SILENCE_TIMEOUT_S)
+            )
+            for item in range(self.replica_count)
         ]
         try:
-            for task in asyncio.as_completed(tasks, timeout=_ANNOUNCEMENT_TIMEOUT_S):
-                with contextlib.suppress(NetworkUnavailableError, RequestError, TimeoutError):
+            for task in asyncio.as_completed(tasks, timeout=timeout_s):
+                with contextlib.suppress(AttemptError, RequestError, TimeoutError):
                     status = await task
                     current_count += status.is_serving and status.leader_id is not None
                 if 2 * current_count > self.replica_count:
@@ -189,6 +215,7 @@ class BaseClient:
             await asyncio.gather(*tasks, return_exceptions=True)
         if self._membership.may_lack_revocations:
             await self.learn_revocations()
+        self.has_majority_contact |= 2 * current_count > self.replica_count
 
     async def learn_revocations(self) -> int:
         """Ask every replica, since any one may have a revoked key. Return how many answered."""
@@ -300,8 +327,10 @@ class BaseClient:
             raise NetworkUnavailableError(f"Replica {replica_id} at {url}: {error}") from error
 
     async def _execute(self, call: Call[T], timeout_s: float | None = None) -> T:
-        execution = CallExecution(self._transport, self._selector, call)
-        return await execution.run(self._timeout_s if timeout_s is None else timeout_s)
+        timeout_s = self._timeout_s if timeout_s is None else timeout_s
+        if call.needs_leader and not self.has_majority_contact:
+            await self.require_majority_contact(timeout_s)
+        return await CallExecution(self._transport, self._selector, call).run(timeout_s)
 
     def _check_replacement_count(self, replacement_count: int) -> None:
         self._membership.record_announcement(replacement_count)

@@ -4,14 +4,11 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Collection
-from typing import TYPE_CHECKING
 
+from mirelay.client.base_client import BaseClient
 from mirelay.client.errors import NetworkUnavailableError
 from mirelay.protocol.api import RecoveryState, ReplicaStatus
 from mirelay.protocol.errors import RequestError
-
-if TYPE_CHECKING:
-    from mirelay.client.network_client import NetworkClient
 
 LEADER_CHANGE_TIMEOUT_S = 12.0  # An election timeout, and the replicas' two grace periods.
 _RETRY_INTERVAL_S = 0.2
@@ -22,7 +19,7 @@ class OutdatedViewError(NetworkUnavailableError):
 
 
 async def confirm_current_view(
-    client: "NetworkClient", timeout_s: float = LEADER_CHANGE_TIMEOUT_S
+    client: BaseClient, timeout_s: float = LEADER_CHANGE_TIMEOUT_S
 ) -> int:
     """Return the id of the most advanced replica, or raise `OutdatedViewError`."""
     deadline = time.monotonic() + timeout_s
@@ -43,7 +40,7 @@ async def confirm_current_view(
         await asyncio.sleep(_RETRY_INTERVAL_S)
 
 
-async def _fetch_newest_status(client: "NetworkClient") -> ReplicaStatus:
+async def _fetch_newest_status(client: BaseClient) -> ReplicaStatus:
     """If a majority follows one leader, no other has been elected since that one."""
     majority_count = client.replica_count // 2 + 1
     statuses: dict[int, ReplicaStatus] = {}

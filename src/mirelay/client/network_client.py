@@ -19,7 +19,6 @@ from mirelay.client.confirmed_reads import (
 )
 from mirelay.client.errors import InvalidResponseError, NetworkUnavailableError
 from mirelay.client.failover import (
-    REPLICA_STATUS_CALL,
     SILENCE_TIMEOUT_S,
 )
 from mirelay.client.lenient_status import LenientStatus
@@ -42,7 +41,6 @@ from mirelay.protocol.api import (
     NetworkStatus,
     Presence,
     PresenceReply,
-    ReplicaStatus,
     SchedulerStatus,
     UploadStatus,
     ValidatorProblem,
@@ -82,7 +80,7 @@ class NetworkClient(BaseClient):
             await super().__aenter__()
             stack.push_async_exit(self)
             if not self._allows_unconfirmed_start:
-                if self._can_compare_servers:
+                if not self.has_majority_contact:
                     await self._check_announcements()
                 if self.needs_confirmation:
                     await self.require_confirmation()
@@ -103,9 +101,6 @@ class NetworkClient(BaseClient):
     def checkpoint(self) -> Checkpoint | None:
         """The newest ledger entry that this client has seen."""
         return self._history.checkpoint
-
-    async def get_replica_status(self, replica_id: int) -> ReplicaStatus:
-        return await self._call_replica(REPLICA_STATUS_CALL, replica_id)
 
     async def get_replica_entry(self, replica_id: int, index: int) -> StoredEntry | None:
         """Return that replica's own entry, whichever history it belongs to."""

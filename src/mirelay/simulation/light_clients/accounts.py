@@ -64,10 +64,12 @@ class LightAccounts:
     def create_client(
         self, observer: Observer | None, urls: tuple[str, ...] = (), min_index: int = 0
     ) -> NetworkClient:
-        return NetworkClient(
+        client = NetworkClient(
             msgspec.structs.replace(self.invite, urls=urls or self.invite.urls),
             min_index=min_index,
             observer=observer,
             timeout_s=math.inf,
             allows_unconfirmed_start=True,  # The load must not grow with each client object.
         )
+        client.has_majority_contact = True
+        return client
