@@ -127,7 +127,9 @@ class Host:
             network.links[peer, name].block_count -= 1
         network.erase_disk(name)
         if name == BACKUP_REPLICA:
-            await network.run_command("backup", "restore", "backup", network.get_config_path(name))
+            await network.run_command(
+                "backup", "restore", "--keep-keys", "backup", network.get_config_path(name)
+            )
         await self._start_server(name)
 
     async def _accept_restore(self, name: str) -> None:

@@ -32,7 +32,7 @@ def get_config_path(network, replica_id):
 
 async def back_up_leader(network, backup_directory):
     config_path = get_config_path(network, await network.cluster.wait_until_serving())
-    return run_mirelay_json("backup", "create", config_path, backup_directory)
+    return run_mirelay_json("backup", "create", "--offline", config_path, backup_directory)
 
 
 async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tmp_path):
@@ -58,7 +58,13 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
 
     for replica_id in range(3):
         cluster.kill_node(Role.REPLICA, replica_id)
-    restore_arguments = ("backup", "restore", backup_directory, get_config_path(network, 0))
+    restore_arguments = (
+        "backup",
+        "restore",
+        "--keep-keys",
+        backup_directory,
+        get_config_path(network, 0),
+    )
     network.get_data_directory(0).log_path.unlink()  # Its write-ahead log remains.
     assert "may be newer than the backup" in get_error_message(*restore_arguments)
     for replica_id in range(3):
@@ -74,7 +80,7 @@ async def test_one_backup_recovers_from_the_loss_of_every_disk(start_network, tm
     assert "counts only while all replicas run" in health.stop.remedy
     assert health.replicas[1].lag.entry_count == len(entries)
     assert health.replicas[1].lag.blob_bytes == second["blob_bytes"]
-    arguments = ("backup", "create", get_config_path(network, 1), backup_directory)
+    arguments = ("backup", "create", "--offline", get_config_path(network, 1), backup_directory)
     assert "The log is empty" in get_error_message(*arguments)
     cluster.start_node(Role.REPLICA, 2)
 
@@ -123,13 +129,13 @@ async def test_single_replica_resumes_after_a_loss_only_on_request(start_network
     # SQLite takes a damaged frame for a torn write, and drops all later transactions.
     flip_bit(directory.log_path.with_name("log.sqlite-wal"))
     await require_refusal(config, "lacks the last write")
-    arguments = ("backup", "create", config_path, backup_directory)
+    arguments = ("backup", "create", "--offline", config_path, backup_directory)
     assert "lacks entries of the existing backup" in get_error_message(*arguments)
     shutil.rmtree(directory.root)
     await require_refusal(config, "is empty")
 
     shutil.rmtree(directory.root)
-    run_mirelay_json("backup", "restore", backup_directory, config_path)
+    run_mirelay_json("backup", "restore", "--keep-keys", backup_directory, config_path)
     with closing(sqlite3.connect(directory.log_path)) as connection, connection:
         connection.execute("UPDATE entries SET data = zeroblob(9) WHERE id = ?", (last_index,))
     await require_refusal(config, f"salvaged.*after index {last_index - 1} may be lost")

@@ -26,12 +26,12 @@ async def restore_older_then_newer_backup(network, tmp_path, funding_count=3):
     await back_up_network(network)
     receipts = [await network.operator.fund_pool(777) for _ in range(funding_count)]
     config_path = cluster.layout.get_config_path(Role.REPLICA, await cluster.wait_until_serving())
-    run_mirelay_json("backup", "create", config_path, tmp_path / "newer")
+    run_mirelay_json("backup", "create", "--offline", config_path, tmp_path / "newer")
     await restore_network(network)
     cluster.kill_node(Role.REPLICA, 0)
     shutil.rmtree(network.get_data_directory(0).root)
     config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
-    run_mirelay_json("backup", "restore", tmp_path / "newer", config_path)
+    run_mirelay_json("backup", "restore", "--keep-keys", tmp_path / "newer", config_path)
     cluster.start_node(Role.REPLICA, 0)
     await wait_until(
         lambda: fetch_replica_health(network.client, [0]),
@@ -79,12 +79,12 @@ async def test_newer_backup_that_replaced_the_leader_is_named_and_ends_no_replic
     await replace_replica(network.operator, 0, tmp_path / "successor", {})
     cluster.kill_node(Role.REPLICA, 0)
     await network.operator.fund_pool(777)
-    run_mirelay_json("backup", "create", config_paths[1], tmp_path / "newer")
+    run_mirelay_json("backup", "create", "--offline", config_paths[1], tmp_path / "newer")
     cluster.start_node(Role.REPLICA, 0)  # `restore_network` kills every replica.
     await restore_network(network)
     cluster.kill_node(Role.REPLICA, 1)
     shutil.rmtree(network.get_data_directory(1).root)
-    run_mirelay_json("backup", "restore", tmp_path / "newer", config_paths[1])
+    run_mirelay_json("backup", "restore", "--keep-keys", tmp_path / "newer", config_paths[1])
     cluster.start_node(Role.REPLICA, 1)
     async with NetworkClient(network.invite, timeout_s=TIMEOUT_S) as client:
         await wait_until(lambda: fetch_replica_health(client, [1]), lambda items: items[0].status)

@@ -1,53 +1,86 @@
-"""`accept-restore` revokes the keys of a validator whose replacement the ledger has lost (F853)."""
+"""A restore makes no revoked key valid again (F853)."""
 
-from unittest import mock
+import asyncio
+import shutil
 
 import pytest
 
-from mirelay.client.errors import NetworkUnavailableError
 from mirelay.client.network_client import NetworkClient
+from mirelay.operator.administration import Operator
+from mirelay.operator.replacement import replace_replica
+from mirelay.protocol.commands import ReportGate
+from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.network import Role
+from mirelay.protocol.reasons import Reason
+from mirelay.storage.keys import load_key
 from tests.end_to_end.test_replacement import replace_stub_validator
-from tests.end_to_end.test_restore_limits import is_poll_accepted
-from tests.end_to_end.test_revocation import copy_operator
+from tests.end_to_end.test_revocation import poll_as_validator
+from tests.support.commands import run_mirelay_process
 from tests.support.restores import back_up_network, restore_network
 
 
-async def replace_first_validator(operator, directory):
-    await replace_stub_validator(operator, 0, directory, directory.parent / "secret_data.txt")
-    return directory
+async def require_revoked_validator(invite, directory):
+    with pytest.raises(RequestError) as error:
+        await poll_as_validator(directory)
+    assert error.value.code is ErrorCode.MEMBER_REPLACED
+    report = ReportGate(1, "0" * 64, Reason("no_benefit"))
+    async with NetworkClient(invite) as client:
+        await client.get_network()
+        with pytest.raises(RequestError) as error:
+            await client.submit_request(load_key(directory / "signing-key.json"), report)
+    assert error.value.code is ErrorCode.UNAUTHORIZED
 
 
-@pytest.mark.parametrize("evidence", ["operator_directory", "successor_certificate"])
-async def test_revoked_validator_stays_revoked_after_a_restore(start_network, tmp_path, evidence):
+@pytest.mark.parametrize("has_validator_directory", [True, False])
+async def test_old_operator_directory_keeps_a_validator_revoked(
+    start_network, tmp_path, has_validator_directory
+):
     network = await start_network(1)
-    revoked_directory = network.cluster.layout.get_node_directory(Role.VALIDATOR, 0)
+    layout, secret_path = network.cluster.layout, tmp_path / "secret_data.txt"
+    directory = layout.get_node_directory(Role.VALIDATOR, 0)
     await back_up_network(network)
-    operator = network.operator if evidence == "operator_directory" else copy_operator(network)
-    lost_directory = await replace_first_validator(network.operator, tmp_path / "lost")
-    await restore_network(network)
-    if evidence == "successor_certificate":
-        assert not await is_poll_accepted(lost_directory)
-    await operator.accept_restore()
-    assert not await is_poll_accepted(revoked_directory)
-    assert not await is_poll_accepted(lost_directory)
+    (shutil.copytree if has_validator_directory else shutil.move)(directory, tmp_path / "revoked")
+    other_operator = Operator.load(shutil.copytree(layout.operator_directory, tmp_path / "other"))
+    await replace_stub_validator(other_operator, 0, tmp_path / "lost", secret_path)
+    await restore_network(network, should_reissue_keys=True)
+    for _ in range(2):
+        for name in ("revoked", "lost"):
+            await require_revoked_validator(network.invite, tmp_path / name)
+        await network.operator.accept_restore()
+    if not has_validator_directory:
+        await replace_stub_validator(network.operator, 0, directory, secret_path)
+    await poll_as_validator(directory)
 
-    new_directory = await replace_first_validator(operator, tmp_path / "new")
-    await operator.accept_restore()
-    assert await is_poll_accepted(new_directory)
 
-
-async def test_only_a_committed_and_lost_replacement_revokes_a_validator(start_network, tmp_path):
-    network = await start_network(1)
-    await network.validator.stop_polling()
-    directory = await replace_first_validator(network.operator, tmp_path / "in-backup")
+async def test_revoked_replica_stays_revoked_after_a_restore(start_network, tmp_path):
+    network = await start_network(3)
+    cluster = network.cluster
     await back_up_network(network)
-    error = NetworkUnavailableError("No reply")
-    with (
-        mock.patch.object(NetworkClient, "submit_request", side_effect=error),
-        pytest.raises(NetworkUnavailableError),
-    ):
-        await replace_first_validator(network.operator, tmp_path / "uncommitted")
-    await restore_network(network)
+    cluster.kill_node(Role.REPLICA, 2)
+    shutil.copytree(cluster.layout.get_node_directory(Role.REPLICA, 2), tmp_path / "revoked")
+    successor = await replace_replica(network.operator, 2, tmp_path / "new", {})
+    await restore_network(network, should_reissue_keys=True)
+    cluster.kill_node(Role.REPLICA, 2)
+    exit_code, _, error_text = await asyncio.wait_for(
+        run_mirelay_process("replica", tmp_path / "revoked/config.toml"), 30
+    )
+    assert exit_code == 1 and "was replaced" in error_text
     await network.operator.accept_restore()
-    assert await is_poll_accepted(directory)
+    async with network.operator.connect() as client:
+        members = (await client.get_network()).members
+        await client.get_head()  # It verifies the signature with the reissued key.
+    assert min(member.generation for member in members) > successor.generation
+
+
+async def test_restore_requires_reissued_keys_of_all_replicas(start_network, tmp_path):
+    network = await start_network(3)
+    layout = network.cluster.layout
+    await back_up_network(network)
+    config_path = layout.get_config_path(Role.REPLICA, 0)
+    result = await run_mirelay_process("backup", "restore", tmp_path / "backup", config_path)
+    assert result[0] == 1 and "reissue-keys" in result[2]
+    config_text = config_path.read_text()
+    layout.get_config_path(Role.REPLICA, 2).unlink()
+    result = await run_mirelay_process("network", "reissue-keys", "-d", layout.directory)
+    assert result[0] == 1 and "replica-2/config.toml" in result[2]
+    assert config_path.read_text() == config_text

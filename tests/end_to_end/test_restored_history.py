@@ -34,7 +34,7 @@ async def test_restored_history_is_refused_until_it_is_accepted(start_network, t
     config_path = cluster.layout.get_config_path(Role.REPLICA, 0)
     await network.validator.stop_polling()
     await join_network(state, network.invite, operator.issue_voucher(1000))
-    run_mirelay_json("backup", "create", config_path, tmp_path / "backup")
+    run_mirelay_json("backup", "create", "--offline", config_path, tmp_path / "backup")
     unaffected_state = StateDirectory(shutil.copytree(state.path, tmp_path / "unaffected"))
     index_only_state = StateDirectory(shutil.copytree(state.path, tmp_path / "index-only"))
 
@@ -49,7 +49,7 @@ async def test_restored_history_is_refused_until_it_is_accepted(start_network, t
 
     cluster.kill_node(Role.REPLICA, 0)
     shutil.rmtree(network.get_data_directory(0).root)
-    run_mirelay_json("backup", "restore", tmp_path / "backup", config_path)
+    run_mirelay_json("backup", "restore", "--keep-keys", tmp_path / "backup", config_path)
     cluster.start_node(Role.REPLICA, 0)
     await cluster.wait_until_serving()
 

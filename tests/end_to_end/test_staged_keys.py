@@ -1,36 +1,55 @@
-"""The keys in the staging directory of a killed replacement (F925)."""
+"""Any later operator command deletes the secrets that a killed one has left (F925)."""
 
-import shutil
-from unittest import mock
+import asyncio
+import signal
+import sys
 
 import pytest
 
-from mirelay.client.network_client import NetworkClient
 from mirelay.operator.layout import SIGNING_KEY_FILE
-from mirelay.operator.replacement import replace_replica
-from mirelay.protocol.network import Role
-from mirelay.storage.keys import load_key
+from mirelay.storage.directories import stage_directory
+from tests.support.commands import run_mirelay_json
 
-_OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="F925: nothing records the first output path"
+_PREFIX = """
+import asyncio, os, sys
+from pathlib import Path
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator import administration, initialization, replacement
+from mirelay.storage import directories
+operator, output = administration.Operator.load(Path(sys.argv[1])), Path(sys.argv[2])
+def kill_process(*arguments): os.kill(os.getpid(), 9)
+def write_and_kill(context):
+    with context as directory:
+        (directory / "signing-key.json").touch()
+        kill_process()
+NetworkClient.submit_request = kill_process
+"""
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "asyncio.run(replacement.replace_replica(operator, 2, output, {}))",
+        "write_and_kill(initialization._stage_network(output))",
+        "write_and_kill(directories.create_temporary_directory(operator.directory))",
+    ],
+    ids=["replace", "init", "secret copy"],
 )
+async def test_unrelated_command_deletes_the_secrets(start_network, tmp_path, statement):
+    directory = (await start_network(3)).operator.directory
+    expected_paths = set(tmp_path.rglob(SIGNING_KEY_FILE))
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", _PREFIX + statement, directory, tmp_path / "[out]" / "new*"
+    )
+    assert await process.wait() == -signal.SIGKILL
+    assert set(tmp_path.rglob(SIGNING_KEY_FILE)) > expected_paths
+    run_mirelay_json("network", "voucher", 1, "--directory", directory)
+    assert set(tmp_path.rglob(SIGNING_KEY_FILE)) == expected_paths
 
 
-@pytest.mark.parametrize("output_name", ["first", pytest.param("second", marks=_OPEN_BUG)])
-async def test_repetition_leaves_one_copy_of_the_key(start_network, tmp_path, output_name):
-    network, directory = await start_network(3), tmp_path / "outputs"
-
-    def save_killed_state(*arguments):
-        shutil.copytree(directory, tmp_path / "killed")
-        raise InterruptedError
-
-    with (
-        mock.patch.object(NetworkClient, "submit_request", side_effect=save_killed_state),
-        pytest.raises(InterruptedError),
-    ):
-        await replace_replica(network.operator, 2, directory / "first", {})
-    shutil.copytree(tmp_path / "killed", directory, dirs_exist_ok=True)
-    member = await replace_replica(network.operator, 2, directory / output_name, {})
-    network.cluster.kill_node(Role.REPLICA, 2)  # Otherwise it can exit with 1 before the teardown.
-    keys = [load_key(path).public_key for path in directory.rglob(SIGNING_KEY_FILE)]
-    assert keys.count(member.public_key) == 1
+async def test_running_command_keeps_its_staging_directory(start_network, tmp_path):
+    directory = (await start_network(1)).operator.directory
+    with stage_directory(tmp_path / "new", record_directory=directory) as staging_directory:
+        (staging_directory / "key").touch()
+        run_mirelay_json("network", "voucher", 1, "--directory", directory)
+    assert (tmp_path / "new/key").exists()

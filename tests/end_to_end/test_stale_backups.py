@@ -1,4 +1,4 @@
-"""`backup create` reports a source replica that does not follow the ledger (F926)."""
+"""`backup create` exits with 1 unless a majority confirms the backup (F926, U8)."""
 
 import shutil
 
@@ -11,10 +11,10 @@ from tests.support.commands import run_mirelay_process
 from tests.support.waiting import wait_until
 
 
-async def run_backup(config_path, backup_directory):
+async def run_backup(config_path, backup_directory, *options):
     """Return the exit code and standard error. The backup must exist in every case."""
     exit_code, _, error_text = await run_mirelay_process(
-        "backup", "create", config_path, backup_directory
+        "backup", "create", config_path, backup_directory, *options
     )
     assert verify_backup(backup_directory).last_index > 1
     return exit_code, error_text
@@ -25,7 +25,7 @@ async def test_backup_of_a_conflicting_history_exits_with_1(start_network, tmp_p
     await restore_older_then_newer_backup(network, tmp_path)
     config_path = network.cluster.layout.get_config_path(Role.REPLICA, 0)
     exit_code, error_text = await run_backup(config_path, tmp_path / "stale")
-    assert exit_code == 1 and "different histories" in error_text
+    assert exit_code == 1 and "another history" in error_text
 
 
 async def test_backup_of_a_replaced_replica_exits_with_1(start_network, tmp_path):
@@ -43,7 +43,7 @@ async def test_backup_of_a_replaced_replica_exits_with_1(start_network, tmp_path
     assert exit_code == 1 and "was replaced by generation" in error_text
 
 
-async def test_backup_of_a_stopped_or_recovering_replica_warns(start_network, tmp_path):
+async def test_backup_of_a_stopped_or_recovering_replica_exits_with_1(start_network, tmp_path):
     network = await start_network(3)
     cluster = network.cluster
     leader_id = await cluster.wait_until_serving()
@@ -57,17 +57,18 @@ async def test_backup_of_a_stopped_or_recovering_replica_warns(start_network, tm
     for replica_id in range(3):
         cluster.kill_node(Role.REPLICA, replica_id)
     exit_code, error_text = await run_backup(config_path, tmp_path / "stopped")
-    assert exit_code == 0 and "does not answer" in error_text
+    assert exit_code == 1 and "no majority confirms" in error_text
+    assert await run_backup(config_path, tmp_path / "offline", "--offline") == (0, "")
 
     shutil.rmtree(network.get_data_directory(leader_id).root)
-    await run_mirelay_process("backup", "restore", tmp_path / "current", config_path)
+    await run_mirelay_process("backup", "restore", "--keep-keys", tmp_path / "current", config_path)
     cluster.start_node(Role.REPLICA, leader_id)
     await wait_until(
         lambda: fetch_replica_health(network.client, [leader_id]),
         lambda replicas: replicas[0].status,
     )
     exit_code, error_text = await run_backup(config_path, tmp_path / "recovering")
-    assert exit_code == 0 and "is recovering" in error_text
+    assert exit_code == 1 and "is recovering" in error_text
 
 
 async def test_backup_of_a_moved_replica_exits_with_1(start_network, tmp_path):

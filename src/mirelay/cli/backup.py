@@ -1,6 +1,6 @@
 """The `backup` commands, for operators."""
 
-import logging
+import time
 from pathlib import Path
 
 import click
@@ -10,14 +10,15 @@ from mirelay.cli.common import json_option, print_result
 from mirelay.operator.backup import (
     BackupError,
     BackupSummary,
+    create_backup,
     restore_backup,
     verify_backup,
 )
-from mirelay.operator.backup_source import create_checked_backup
+from mirelay.operator.backup_source import create_confirmed_backup
 from mirelay.protocol.config_files import load_config
 from mirelay.protocol.node_config import ReplicaConfig
 
-_logger = logging.getLogger(__name__)
+_MAX_KEY_AGE_S = 24 * 3600
 
 _config_argument = click.argument(
     "config", type=click.Path(exists=True, dir_okay=False, path_type=Path)
@@ -33,21 +34,20 @@ def backup() -> None:
 @backup.command("create")
 @_config_argument
 @_directory_argument
+@click.option(
+    "--offline",
+    "is_offline",
+    is_flag=True,
+    help="Ask no replica. The backup may then lack committed entries.",
+)
 @json_option
-def create_replica_backup(config: Path, directory: Path, as_json: bool) -> None:
-    """Back up the replica CONFIG, which may be running. An existing DIRECTORY is updated."""
-    replica_config = load_config(config, ReplicaConfig)
-    summary, problem = create_checked_backup(replica_config, directory)
-    if problem is not None:
-        text = (
-            f"Replica {replica_config.index} {problem.description}. {directory} has its "
-            f"{summary.last_index} entries, but may lack committed ones. Check `mirelay network "
-            "status`, and back up a current replica."
-        )
-        if problem.is_permanent:
-            raise BackupError(text)
-        _logger.warning("%s", text)
-    _print_summary("Backed up", summary, as_json)
+def create_replica_backup(config: Path, directory: Path, is_offline: bool, as_json: bool) -> None:
+    """Back up the running replica CONFIG. An existing DIRECTORY is updated.
+
+    The exit code is 1 unless a majority of the replicas confirms that the backup is current.
+    """
+    create = create_backup if is_offline else create_confirmed_backup
+    _print_summary("Backed up", create(load_config(config, ReplicaConfig), directory), as_json)
 
 
 @backup.command("verify")
@@ -61,11 +61,26 @@ def verify_replica_backup(directory: Path, as_json: bool) -> None:
 @backup.command("restore")
 @_directory_argument
 @_config_argument
+@click.option(
+    "--keep-keys",
+    "should_keep_keys",
+    is_flag=True,
+    help="Do not require `mirelay network reissue-keys`. Unless the other replicas still have the "
+    "ledger, every key that was revoked after the backup becomes valid again.",
+)
 @json_option
-def restore_replica_backup(directory: Path, config: Path, as_json: bool) -> None:
+def restore_replica_backup(
+    directory: Path, config: Path, should_keep_keys: bool, as_json: bool
+) -> None:
     """Copy the backup in DIRECTORY to the empty data directory of the replica CONFIG."""
-    summary = restore_backup(directory, load_config(config, ReplicaConfig))
-    _print_summary("Restored", summary, as_json)
+    replica_config = load_config(config, ReplicaConfig)
+    if not should_keep_keys and time.time() - (replica_config.key_epoch or 0) > _MAX_KEY_AGE_S:
+        raise BackupError(
+            f"The backup may lack revocations, and the keys of {config} were not reissued in the "
+            "last 24 hours. Stop all replicas and validators, and run `mirelay network "
+            "reissue-keys` first. If the other replicas still have the ledger, add --keep-keys."
+        )
+    _print_summary("Restored", restore_backup(directory, replica_config), as_json)
 
 
 def _print_summary(action: str, summary: BackupSummary, as_json: bool) -> None:

@@ -16,7 +16,8 @@ class _Replacement(NamedTuple):
 class PeerDirectory:
     """The newest known generation and address of each replica."""
 
-    def __init__(self, replica_id: int, peers: Sequence[Peer]) -> None:
+    def __init__(self, replica_id: int, peers: Sequence[Peer], key_epoch: int = 0) -> None:
+        self.key_epoch = key_epoch  # Lower generations are revoked, even if the ledger names them.
         self.replica_id = replica_id
         self.own_peer = peers[replica_id]  # This process, also after it has been replaced.
         self._peers = list(peers)

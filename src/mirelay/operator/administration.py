@@ -19,6 +19,7 @@ from mirelay.client.generation_file import GenerationFile
 from mirelay.client.network_client import NetworkClient
 from mirelay.client.restores import Restore, detect_restore, find_restored_urls
 from mirelay.operator.health import fetch_replica_health
+from mirelay.operator.key_epochs import commit_reissued_keys, reissue_member_keys
 from mirelay.operator.layout import (
     CA_KEY_FILE,
     CONFIG_FILE,
@@ -28,10 +29,10 @@ from mirelay.operator.layout import (
     SIGNING_KEY_FILE,
     TASK_FILE,
     OperatorConfig,
+    get_initialization_record_directory,
     load_invite,
     save_invite,
 )
-from mirelay.operator.lost_revocations import repeat_lost_revocations
 from mirelay.operator.minimum_turn import (
     check_minimum_turn,
     extend_turn_timeout,
@@ -66,7 +67,7 @@ from mirelay.protocol.commands import (
 )
 from mirelay.protocol.config_files import ConfigError, check_keys, load_config
 from mirelay.protocol.errors import ErrorCode, RequestError
-from mirelay.protocol.network import Parameters, RecipeRecord
+from mirelay.protocol.network import Member, Parameters, RecipeRecord
 from mirelay.protocol.records import Archive, Receipt
 from mirelay.protocol.rules_versions import (
     MAX_RULES_VERSION,
@@ -78,7 +79,8 @@ from mirelay.protocol.tls import Credentials
 from mirelay.protocol.tokens import Invite
 from mirelay.protocol.types import HASH_PATTERN, Identifier, Message, T, encode_canonical_json
 from mirelay.protocol.vouchers import VoucherToken
-from mirelay.storage.files import write_file_atomically
+from mirelay.storage.directories import remove_abandoned_directories
+from mirelay.storage.files import lock_directory, write_file_atomically
 from mirelay.storage.keys import load_key
 
 _INITIAL_FUNDING_REFERENCE = "initial-funding"
@@ -130,6 +132,8 @@ class Operator:
             raise ConfigError(
                 f"{directory} has no {INVITE_FILE}; expected the directory of `network init`"
             )
+        for parent in (directory, get_initialization_record_directory()):
+            remove_abandoned_directories(parent)
         config = load_config(directory / CONFIG_FILE, OperatorConfig)
         key = load_key(directory / SIGNING_KEY_FILE)
         return cls(directory, load_invite(directory), key, config)
@@ -193,6 +197,19 @@ class Operator:
             await client.get_network(min_index=max(indexes, default=0))
             yield client
 
+    def reissue_keys(self) -> dict[Path, Member]:
+        """Offline. Give new keys to the members whose directories are beside this one."""
+        with lock_directory(self.directory):
+            members = reissue_member_keys(
+                self.directory.absolute().parent,
+                self.directory,
+                self.invite,
+                self.load_authority(),
+                self.config.certificate_lifetime,
+            )
+            self.save_urls(tuple(member.url for member in members.values() if member.url))
+        return members
+
     async def accept_restore(self) -> Restore | None:
         """Return None if the ledger contains the checkpoint of this directory."""
         earlier_urls = self.generation_file.earlier_urls.load_urls()
@@ -212,7 +229,7 @@ class Operator:
         async with self.create_client(uses_checkpoint=False) as client:
             if (await client.get_status()).rules_version >= 3:
                 await client.submit_request(self.key, AcceptRestore())
-                await repeat_lost_revocations(client, self.key, self.directory)
+                await commit_reissued_keys(client, self.key, self.directory)
             else:
                 write_file_atomically(self.directory / RESTORE_MARKER_FILE, b"")
 

@@ -177,6 +177,18 @@ def verify_backup(backup_directory: Path) -> BackupSummary:
         return content.create_summary(blobs, 0)
 
 
+def read_entry_hash(backup_directory: Path, index: int) -> str | None:
+    """Return the hash of the backup's ledger entry `index`, or None if its log is shorter."""
+    log_path = DataDirectory(backup_directory).log_path
+    with _open_backup(backup_directory), read_log(log_path) as (_, entries):
+        genesis_entry = next(entries)
+        reader = EntryReader(lambda start, stop: [genesis_entry])
+        ledger_entry = read_genesis_entry(genesis_entry)
+        for entry in itertools.islice(entries, index - GENESIS_INDEX):
+            ledger_entry = reader.read_entry(entry, ledger_entry)
+    return ledger_entry.hash if ledger_entry.index == index else None
+
+
 def restore_backup(backup_directory: Path, config: ReplicaConfig) -> BackupSummary:
     """Fill a data directory that has no log. The replica then starts as one with an old disk."""
     backup, target = DataDirectory(backup_directory), DataDirectory(config.data_directory)

@@ -1,70 +1,59 @@
-"""Whether the source of a backup follows the ledger (journal/bug-F926-silent-stale-backup.md)."""
+"""Whether a majority confirms that a backup is current (journal/bug-U8-unconfirmed-backup.md)."""
 
-import http.client
+import asyncio
 import time
-from contextlib import closing
-from dataclasses import dataclass
 from pathlib import Path
+from typing import cast
 
-import msgspec
-
-from mirelay.operator.backup import BackupSummary, create_backup
-from mirelay.operator.health import ReplicaHealth
-from mirelay.protocol.api import ReplicaStatus
+from mirelay.client.confirmed_reads import LEADER_CHANGE_TIMEOUT_S, confirm_current_view
+from mirelay.client.errors import HistoryDivergedError, NetworkUnavailableError
+from mirelay.client.network_client import NetworkClient
+from mirelay.operator.backup import BackupError, BackupSummary, create_backup, read_entry_hash
+from mirelay.protocol.checkpoints import Checkpoint
+from mirelay.protocol.errors import RequestError
 from mirelay.protocol.node_config import ReplicaConfig
 from mirelay.protocol.tls_contexts import create_client_context
+from mirelay.protocol.tokens import Invite
 
-_STATUS_TIMEOUT_S = 5.0
-_LOG_WRITE_DELAY_S = 5.0  # A replica can apply a committed entry before its own disk has it.
-_LOOPBACK_HOSTS = {"": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::": "::1"}  # By wildcard address.
-
-
-@dataclass(frozen=True)
-class SourceProblem:
-    description: str  # A predicate of the replica.
-    is_permanent: bool = False  # Whether its log stays behind until the operator acts.
+_RETRY_DELAYS_S = (0.5, 5.0)  # A majority can commit an entry before this disk has it.
+_REMEDY = (
+    "Check `mirelay network status`, and back up a current replica. "
+    "To copy a stopped or outdated one on purpose, add --offline."
+)
 
 
-def create_checked_backup(
-    config: ReplicaConfig, backup_directory: Path
-) -> tuple[BackupSummary, SourceProblem | None]:
-    # First, because the problem can end, and the log can grow, during the copy.
-    problem, applied_index = _inspect_source(config)
-    summary = create_backup(config, backup_directory)
-    if summary.last_index < applied_index:
-        time.sleep(_LOG_WRITE_DELAY_S)
-        summary = create_backup(config, backup_directory)
-    if summary.last_index < applied_index:
-        problem = SourceProblem(
-            f"has applied {applied_index} entries, so it runs from another data directory than "
-            f"{config.data_directory}, or its disk is stalled",
-            is_permanent=True,
-        )
-    return summary, problem
-
-
-def _inspect_source(config: ReplicaConfig) -> tuple[SourceProblem | None, int]:
-    """Return the replica's problem, and the index that its log must reach, or 0."""
+def create_confirmed_backup(config: ReplicaConfig, backup_directory: Path) -> BackupSummary:
+    """Write the backup, and raise `BackupError` unless it has every entry committed before."""
     try:
-        status = _fetch_local_status(config)
-    except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
-        return SourceProblem(f"does not answer ({error})"), 0
-    if status.replica_id != config.index:
-        return SourceProblem(f"does not answer (replica {status.replica_id} has its port)"), 0
-    if status.has_history_conflict:
-        return SourceProblem("and the leader have different histories", is_permanent=True), 0
-    if (generation := status.replica_generations.get(config.index, 0)) > config.generation:
-        return SourceProblem(f"was replaced by generation {generation}", is_permanent=True), 0
-    description = ReplicaHealth(config.index, status).problem
-    return SourceProblem(description) if description else None, status.applied_index
+        checkpoint = asyncio.run(_fetch_confirmed_checkpoint(config))
+    except (NetworkUnavailableError, RequestError, HistoryDivergedError) as error:
+        summary = create_backup(config, backup_directory)
+        raise BackupError(
+            f"{backup_directory} has the {summary.last_index} entries of replica {config.index}, "
+            f"but no majority confirms that they are current. {error.__cause__ or error} {_REMEDY}"
+        ) from error
+    summary = create_backup(config, backup_directory)
+    for delay_s in _RETRY_DELAYS_S:
+        if summary.last_index < checkpoint.ledger_index:
+            time.sleep(delay_s)
+            summary = create_backup(config, backup_directory)
+    if read_entry_hash(backup_directory, checkpoint.ledger_index) != checkpoint.ledger_hash:
+        raise BackupError(
+            f"{backup_directory} has the {summary.last_index} entries of {config.data_directory}, "
+            f"which lack the majority's entry {checkpoint.ledger_index}. Replica {config.index} is "
+            f"stopped, lags, runs from another data directory, or has another history. {_REMEDY}"
+        )
+    return summary
 
 
-def _fetch_local_status(config: ReplicaConfig) -> ReplicaStatus:
-    context = create_client_context(config.ca_file.read_text("ascii"))
-    context.check_hostname = False  # The certificate names the public host, not `config.host`.
-    host = _LOOPBACK_HOSTS.get(config.host, config.host)
-    with closing(
-        http.client.HTTPSConnection(host, config.port, timeout=_STATUS_TIMEOUT_S, context=context)
-    ) as connection:
-        connection.request("GET", "/v1/replica")
-        return msgspec.json.decode(connection.getresponse().read(), type=ReplicaStatus)
+async def _fetch_confirmed_checkpoint(config: ReplicaConfig) -> Checkpoint:
+    ca_pem = config.ca_file.read_text(encoding="utf-8-sig")
+    async with NetworkClient(
+        Invite(config.network_id, ca_pem, tuple(peer.internal_url for peer in config.replicas)),
+        ssl_context=create_client_context(ca_pem, config.certificate_file, config.tls_key_file),
+        timeout_s=LEADER_CHANGE_TIMEOUT_S,
+        is_internal=True,
+    ) as client:
+        await client.get_network()  # `config` lacks the addresses of later replacements.
+        await confirm_current_view(client)
+        return cast(Checkpoint, client.checkpoint)

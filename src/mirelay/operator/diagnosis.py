@@ -116,8 +116,11 @@ def _check_replicas(health: NetworkHealth, wall_time_s: float) -> Iterator[Findi
         if replica.status is not None:
             yield from _check_certificate(name, replica.status.certificate_expiry_s, wall_time_s)
             if replica.status.is_replacement_lost:
-                cause = f"{name}'s replacement is not in the ledger, so its old keys are valid."
-                remedy = f"Repeat `mirelay network replace replica {replica.replica_id}`."
+                cause = f"{name}'s replacement is not in the ledger, which names its old keys."
+                remedy = (
+                    "After `reissue-keys`, run `mirelay network accept-restore`. Otherwise repeat "
+                    f"`mirelay network replace replica {replica.replica_id}`."
+                )
                 yield Finding("replacement_lost", False, cause, remedy)
             if health.network is not None:
                 yield from _check_disk(name, replica.status.free_disk_bytes, health.network)

@@ -1,7 +1,9 @@
 """Creates a network: its authority, keys, genesis record and one directory per process."""
 
+import os
 import tempfile
 from collections.abc import Callable, Mapping
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from blake3 import blake3
@@ -16,7 +18,11 @@ from mirelay.operator.initial_model import (
     load_model,
     load_specified_task,
 )
-from mirelay.operator.layout import NetworkLayout, OperatorConfig
+from mirelay.operator.layout import (
+    NetworkLayout,
+    OperatorConfig,
+    get_initialization_record_directory,
+)
 from mirelay.operator.minimum_turn import fit_default_timeout, save_minimum_turn_ms
 from mirelay.operator.node_files import NodeWriter
 from mirelay.operator.parameter_rules import (
@@ -72,7 +78,7 @@ def initialize_network(
 ) -> InitialModel:
     """Run `calibrate_model`, then `write_network`, after checking that both can start."""
     with (
-        stage_directory(output_directory) as staging_directory,
+        _stage_network(output_directory) as staging_directory,
         tempfile.TemporaryDirectory(dir=staging_directory) as input_directory,
         stage_inputs(specification) as specification,
     ):
@@ -100,9 +106,17 @@ def write_network(
     `output_directory` must be missing or empty. It appears complete or not at all.
     """
     specification.check_data_paths()
-    with stage_directory(output_directory) as staging_directory:
+    with _stage_network(output_directory) as staging_directory:
         _write_directories(specification, model, NetworkLayout(staging_directory))
     return NetworkLayout(output_directory.absolute())
+
+
+def _stage_network(output_directory: Path) -> AbstractContextManager[Path]:
+    """A service account can have no writable home directory."""
+    directory = get_initialization_record_directory()
+    existing = next(filter(os.path.exists, (directory, *directory.parents)))
+    is_writable = os.access(existing, os.W_OK)
+    return stage_directory(output_directory, record_directory=directory if is_writable else None)
 
 
 def _write_directories(

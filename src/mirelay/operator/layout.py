@@ -5,6 +5,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Annotated, Literal
 
+import platformdirs
 from msgspec import Meta
 
 from mirelay.operator.specification import CertificateDays
@@ -39,6 +40,11 @@ class OperatorConfig(Message, frozen=True, kw_only=True):
     @property
     def certificate_lifetime(self) -> timedelta | None:
         return None if self.certificate_days is None else timedelta(days=self.certificate_days)
+
+
+def get_initialization_record_directory() -> Path:
+    """Where `network init`, which has no operator directory yet, records its staging directory."""
+    return platformdirs.user_cache_path("mirelay")
 
 
 def load_invite(operator_directory: Path) -> Invite:

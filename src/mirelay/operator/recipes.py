@@ -99,7 +99,9 @@ async def recalibrate_network(
                 status.version
             )
     parameters, runner = status.parameters, ModelRunner(task)
-    secret_examples, _ = load_secret_file(runner, head, secret_data, status.secret_data_hash)
+    secret_examples, _ = load_secret_file(
+        runner, head, secret_data, status.secret_data_hash, operator.directory
+    )
     require_disjoint_datasets(training_examples, secret_examples)
     recipe = fit_recipe(runner, training_examples, fields, seed=0, pretrained_weights=head)
     result = calibrate_gate(

@@ -23,7 +23,6 @@ from mirelay.client.network_client import NetworkClient
 from mirelay.operator import layout as names
 from mirelay.operator.administration import Operator
 from mirelay.operator.health import fetch_replica_health, get_majority_count
-from mirelay.operator.lost_revocations import COMMITTED_VALIDATORS_FILE
 from mirelay.operator.node_files import PRIVATE_FILE_MODE, NodeWriter
 from mirelay.operator.specification import (
     ReplicaSpecification,
@@ -209,13 +208,12 @@ class _Replacement:
         else:
             self._require_no_current_key(output_directory)
             # The files come first, so that no local failure can follow the commit.
-            with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
+            with stage_directory(
+                output_directory, names.SIGNING_KEY_FILE, self._operator.directory
+            ) as staging_directory:
                 write_files(_create_writer(self._operator, self.replicas, plan), staging_directory)
                 await self._commit_plan(plan)
                 self._plan_file.save_plan(replace(plan, is_delivered=True))
-        if plan.member.role is Role.VALIDATOR:
-            committed_file = GenerationFile(self._operator.directory, COMMITTED_VALIDATORS_FILE)
-            committed_file.advance_generations(Counter({plan.member.index: plan.member.generation}))
         await self._client.get_network()
         self._operator.save_urls(self._client.urls)
         self._plan_file.path.unlink()
@@ -373,7 +371,9 @@ async def _deliver_awaited_successor(
         )
     _require_planned_address(plan.member.index, plan.address, address_fields)
     if not plan.has_key_in(output_directory):
-        with stage_directory(output_directory, names.SIGNING_KEY_FILE) as staging_directory:
+        with stage_directory(
+            output_directory, names.SIGNING_KEY_FILE, operator.directory
+        ) as staging_directory:
             writer = _create_writer(operator, plan.replicas, plan)
             writer.write_replica(staging_directory, plan.member, plan.key, plan.address)
             plan_file.save_plan(replace(plan, is_delivered=True))

@@ -15,7 +15,7 @@ from mirelay.protocol.config_files import ConfigError, load_config
 from mirelay.protocol.network import Role
 from mirelay.protocol.node_config import ValidatorConfig
 from mirelay.protocol.types import Message
-from mirelay.storage.directories import create_temporary_directory
+from mirelay.storage.directories import create_temporary_directory, record_temporary_paths
 from mirelay.tasks.example_ids import count_shared_examples
 from mirelay.tasks.pinning import load_pinned_task
 from mirelay.tasks.runner import ModelRunner
@@ -59,7 +59,7 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             for suffix in sorted({path.suffix for path in names}):  # A task may depend on it.
                 source = source.rename(source.with_suffix(suffix))
                 dataset, secret_data_hash = load_secret_file(
-                    runner, head, source, secret_data_hash or None
+                    runner, head, source, secret_data_hash or None, operator.directory
                 )
             if secret_data_hash != status.secret_data_hash:
                 if specification.public_data is not None:
@@ -69,7 +69,8 @@ async def rotate_secret_data(directory: Path, secret_data: Path) -> Rotation:
             used.save_record(secret_data_hash, dataset, is_pending=True)
             paths = [get_rotated_path(path, secret_data_hash) for path in configured_paths]
             for path in paths:
-                copy_private_data(source, path)
+                with record_temporary_paths(operator.directory, path.with_name(f".{path.name}.")):
+                    copy_private_data(source, path)
             file_name = get_rotated_path(names[0], secret_data_hash).name
             return Rotation(secret_data_hash, file_name, tuple(map(str, paths)))
 

@@ -4,13 +4,13 @@ Importing this module imports torch.
 """
 
 import math
-import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
 from mirelay.operator.node_files import copy_private_data
 from mirelay.operator.staged_inputs import pack_directory
 from mirelay.protocol.config_files import ConfigError
+from mirelay.storage.directories import create_temporary_directory
 from mirelay.tasks.backend_selection import compute_practice_loss
 from mirelay.tasks.quality import measure_quality
 from mirelay.tasks.runner import ModelRunner
@@ -35,7 +35,11 @@ class CheckedSecret(NamedTuple):
 
 
 def load_secret_file(
-    runner: ModelRunner, weights: Weights, path: Path, expected_hash: str | None = None
+    runner: ModelRunner,
+    weights: Weights,
+    path: Path,
+    expected_hash: str | None = None,
+    temporary_parent: Path | None = None,
 ) -> CheckedSecret:
     """Load, hash and evaluate `path`, or raise `ConfigError`.
 
@@ -44,8 +48,8 @@ def load_secret_file(
     try:
         secret = _load_secret(runner.task, path, expected_hash)
     except ConfigError as error:
-        with tempfile.TemporaryDirectory() as name:
-            secret = _repack_secret(runner.task, path, Path(name, "pack"), error, expected_hash)
+        with create_temporary_directory(temporary_parent or path.parent) as directory:
+            secret = _repack_secret(runner.task, path, directory / "pack", error, expected_hash)
     check_secret_losses(runner, weights, secret.dataset)
     return secret
 

@@ -29,6 +29,7 @@ class NodeConfig(Message, frozen=True, kw_only=True):
     network_id: Hash
     index: Natural
     generation: Natural = 0
+    key_epoch: Natural | None = None  # From `network reissue-keys`. Lower generations are revoked.
     replicas: tuple[Peer, ...]  # Indexed by replica id.
     data_directory: Path
     ca_file: Path

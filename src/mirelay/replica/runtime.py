@@ -154,6 +154,15 @@ class ReplicaRuntime:
 
     def enqueue_request(self, message: SignedMessage) -> asyncio.Future[Receipt | RequestError]:
         """Queue a request whose signature is verified. Its retries share the returned future."""
+        for member in self.core.get_ledger().state.members.values():
+            if (
+                member.generation < self.core.peers.key_epoch
+                and member.public_key == message.signer
+            ):
+                raise RequestError(
+                    ErrorCode.UNAUTHORIZED,
+                    f"The keys of {member.role} {member.index} were reissued.",
+                )
         self.core.get_proposer().enqueue_request(message)
         self.schedule_advance()
         return self._outcomes.setdefault(message.compute_id(), asyncio.Future())

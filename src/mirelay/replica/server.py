@@ -200,7 +200,7 @@ def _create_core(
         get_wall_time_ms=lambda: time.time_ns() // 1_000_000,
     )
     inventory = BlobInventory(blobs.list_sizes())
-    peers = PeerDirectory(config.index, config.replicas)
+    peers = PeerDirectory(config.index, config.replicas, config.key_epoch or 0)
     return ReplicaCore(
         config.network_id,
         node,

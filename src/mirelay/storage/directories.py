@@ -1,6 +1,8 @@
 """Directories that appear complete or not at all."""
 
 import errno
+import glob
+import os
 import secrets
 import shutil
 import tempfile
@@ -14,12 +16,15 @@ from mirelay.storage.files import (
     lock_directory,
     lock_directory_for_reading,
     lock_files,
+    recreate_directory,
+    write_file_atomically,
 )
 
 PRIVATE_DIRECTORY_MODE = 0o700
 NEW_VOLUME_NAMES = frozenset({"lost+found", "System Volume Information", "$RECYCLE.BIN"})
 
 _STAGING_PREFIX = ".mirelay-staging-"  # A killed command leaves such a directory.
+_RECORD_FILE = "temporary-path-prefix"
 _TEMPORARY_PREFIX = "mirelay-temporary-"  # A task may skip the files below a hidden directory.
 
 
@@ -35,10 +40,13 @@ def require_empty_directory(output_directory: Path) -> None:
 
 
 @contextmanager
-def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Path]:
+def stage_directory(
+    output_directory: Path, last_name: str = "", record_directory: Path | None = None
+) -> Iterator[Path]:
     """Yield a private directory that becomes `output_directory` if the block succeeds.
 
     A mount point cannot be replaced. It receives the entries one by one, ending with `last_name`.
+    For secrets, give `record_directory`, as in `record_temporary_paths`.
     """
     require_empty_directory(output_directory)
     target = output_directory.resolve()
@@ -47,7 +55,11 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
     if not is_replaceable:
         target.chmod(PRIVATE_DIRECTORY_MODE)
     prefix = f".{target.name}{_STAGING_PREFIX}" if is_replaceable else _STAGING_PREFIX
-    with tempfile.TemporaryDirectory(prefix=prefix, dir=parent) as name:
+    with ExitStack() as stack:
+        own_prefix = prefix + secrets.token_hex(4)
+        if record_directory is not None:
+            stack.enter_context(record_temporary_paths(record_directory, parent / own_prefix))
+        name = stack.enter_context(tempfile.TemporaryDirectory(prefix=own_prefix, dir=parent))
         staging_directory = Path(name) / target.name
         staging_directory.mkdir(mode=PRIVATE_DIRECTORY_MODE)
         yield staging_directory
@@ -68,16 +80,34 @@ def stage_directory(output_directory: Path, last_name: str = "") -> Iterator[Pat
     fsync_directory(parent)
 
 
+def remove_abandoned_directories(parent: Path) -> None:
+    """Delete the temporary directories of killed processes, and the paths that they recorded."""
+    for path in list(parent.glob(f"{_TEMPORARY_PREFIX}*")):
+        # `DirectoryLockedError` means that the owner runs. Any error keeps the record.
+        with suppress(OSError), lock_files(parent):
+            with lock_directory_for_reading(path), suppress(FileNotFoundError):
+                prefix = Path(os.fsdecode((path / _RECORD_FILE).read_bytes()))
+                for item in list(prefix.parent.glob(f"{glob.escape(prefix.name)}*")):
+                    (shutil.rmtree if item.is_dir() else os.unlink)(item)
+            shutil.rmtree(path)
+
+
+@contextmanager
+def record_temporary_paths(record_directory: Path, prefix: Path) -> Iterator[None]:
+    """After a kill, `remove_abandoned_directories` deletes the paths that start with `prefix`."""
+    with create_temporary_directory(record_directory) as directory:
+        write_file_atomically(directory.with_name(_RECORD_FILE), os.fsencode(prefix.absolute()))
+        fsync_directory(record_directory)
+        yield
+
+
 @contextmanager
 def create_temporary_directory(parent: Path) -> Iterator[Path]:
     """Yield a private directory in `parent`, after deleting those of killed processes."""
+    recreate_directory(parent)
+    remove_abandoned_directories(parent)
     with ExitStack() as stack:
         with lock_files(parent):  # No other process sees the new directory before it is locked.
-            for path in list(parent.glob(f"{_TEMPORARY_PREFIX}*")):
-                with suppress(OSError):  # Includes `DirectoryLockedError`.
-                    with lock_directory_for_reading(path):
-                        pass  # Its owner has released the lock.
-                    shutil.rmtree(path, ignore_errors=True)
             name = stack.enter_context(
                 tempfile.TemporaryDirectory(prefix=_TEMPORARY_PREFIX, dir=parent)
             )

@@ -21,11 +21,14 @@ class _KeyFile(Message, frozen=True):
     public_key: PublicKey  # Redundant, so that a damaged seed is detected.
 
 
+def encode_key(key: SigningKey) -> bytes:
+    return msgspec.json.encode(_KeyFile(1, key.seed.hex(), key.public_key)) + b"\n"
+
+
 def save_key(key: SigningKey, path: Path) -> None:
     if os.path.lexists(path):  # A link may lead to a drive that is not mounted.
         raise KeyFileError(f"Refusing to overwrite the existing key file {path}.")
-    content = msgspec.json.encode(_KeyFile(1, key.seed.hex(), key.public_key))
-    write_file_atomically(path, content + b"\n", mode=0o600)
+    write_file_atomically(path, encode_key(key), mode=0o600)
 
 
 def load_key(path: Path) -> SigningKey:

@@ -51,6 +51,21 @@ def renew_node_certificate(operator: Operator, certificate: Path, days: int | No
     return {"expiry": expiry}, [text]
 
 
+@create_operator_command("reissue-keys")
+def reissue_keys(operator: Operator) -> Output:
+    """Before a restore, replace the keys of all replicas and validators, which must be stopped.
+
+    It works offline, on the directories replica-N and validator-N of the network's directory.
+    """
+    members = operator.reissue_keys()
+    return {"members": list(members.values())}, [
+        *(f"{path.parent} has generation {member.generation}." for path, member in members.items()),
+        "Copy each directory, without data/, to its machine. Restore the backup, start all "
+        "replicas, run `mirelay network accept-restore` here, and start the validators. "
+        "Any other validator needs `mirelay network replace validator`.",
+    ]
+
+
 @click.command("rotate-secret")
 @click.argument("secret_data", type=click.Path(exists=True, path_type=Path))
 @directory_option
@@ -125,4 +140,4 @@ async def _describe_replacement(replacement: Awaitable[Member], output_directory
     return {"member": member, "command": command}, [text]
 
 
-COMMANDS = (renew_node_certificate, rotate_secret, replace_member)
+COMMANDS = (renew_node_certificate, reissue_keys, rotate_secret, replace_member)

@@ -51,8 +51,9 @@ class InternalApi:
         generation = self._get_current_generation(identity)
         if generation is None:
             raise RequestError(ErrorCode.UNAUTHORIZED, f"{identity} is not a current member.")
-        if identity.generation < generation:
-            if not self._is_revocation_final(identity):
+        key_epoch = self._core.peers.key_epoch
+        if identity.generation < (generation := max(generation, key_epoch)):
+            if identity.generation >= key_epoch and not self._is_revocation_final(identity):
                 raise RequestError(
                     ErrorCode.REPLICA_RECOVERING,
                     f"This log has replaced {identity}, but that entry is not applied yet.",
@@ -82,7 +83,8 @@ class InternalApi:
             raise RequestError(
                 ErrorCode.UNAUTHORIZED,
                 f"The ledger lacks generation {identity.generation} of validator {identity.index}, "
-                f"as after a restore. Repeat `mirelay network replace validator {identity.index}`.",
+                "as after a restore. Run `mirelay network accept-restore` if its keys were "
+                f"reissued, or repeat `mirelay network replace validator {identity.index}`.",
             )
 
     async def accept_peer(self, request: web.Request) -> web.StreamResponse:
