@@ -74,6 +74,8 @@ async def test_contributor_trains_a_pretrained_resnet_that_its_library_loads(tmp
                     *("--model-directory", tmp_path / version),
                 )
 
+    card = (tmp_path / "1/README.md").read_text()
+    assert f"version 1 of the network `{network.operator.invite.network_id}`" in card
     (tmp_path / "directory").mkdir()
     assert (tmp_path / "1").stat().st_mode == (tmp_path / "directory").stat().st_mode
     modes = {path.stat().st_mode for path in (tmp_path / "1").iterdir()}

@@ -9,7 +9,9 @@ import safetensors.torch
 import torch
 
 from mirelay.tasks.checkpoint import load_checkpoint
-from mirelay.tasks.photos.backbones.conversion import export_model, import_model
+from mirelay.tasks.photos.backbones.conversion import import_model
+from mirelay.tasks.pretrained.export import export_model
+from mirelay.tasks.pretrained.sources import ModelSource, download_model
 from mirelay.tasks.recipe import create_recipe
 from mirelay.tasks.recipe_training import start_recipe_session
 from mirelay.tasks.registry import load_task
@@ -34,7 +36,9 @@ def import_options(directory, **options):
     checkpoint = directory.with_name("checkpoint")
     (photo_directory := directory.with_name("photos") / "red").mkdir(parents=True, exist_ok=True)
     create_image(0).save(photo_directory / "photo.png")
-    options = import_model(directory, "tiny", options, checkpoint, 0, photo_directory.parent)
+    options = import_model(
+        ModelSource(directory, "tiny"), options, checkpoint, 0, photo_directory.parent
+    )
     return json.loads(json.dumps(options))
 
 
@@ -132,6 +136,23 @@ def test_only_the_selected_modules_and_the_head_are_trainable(tmp_path, lora_ran
 def test_invalid_option_is_refused(tmp_path, options, message):
     with pytest.raises(TaskError, match=message):
         import_options(save_model(tmp_path / "model", "transformers", "vit"), **options)
+
+
+def test_top_block_and_head_are_trained_by_default(tmp_path):
+    options = import_options(save_model(tmp_path / "model", "transformers", "vit"))
+    assert options.pop("trainable_modules") == ["vit.layers.1"]
+    # The ledger of a network of 0.3.0 omits the option.
+    model = load_task("photo-classes", options).create_model()
+    assert all(parameter.requires_grad for parameter in model.parameters())
+
+
+def test_revision_selects_and_records_a_commit(tmp_path, monkeypatch):
+    commits = {None: "a" * 40, "v1": "b" * 40}
+    monkeypatch.setattr(
+        "huggingface_hub.snapshot_download", lambda _, revision, **__: tmp_path / commits[revision]
+    )
+    assert download_model("owner/name")[1:] == ("owner/name", "a" * 40)
+    assert download_model("owner/name@v1")[1:] == ("owner/name", "b" * 40)
 
 
 def test_missing_pretrained_tensor_is_refused(tmp_path):

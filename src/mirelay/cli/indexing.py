@@ -13,8 +13,8 @@ from rich.console import Console
 from rich.progress import MofNCompleteColumn, Progress
 
 from mirelay.storage.files import write_file_atomically
-from mirelay.tasks.photos.backbones.extras import require_extras
 from mirelay.tasks.photos.options import PHOTO_OPTION_TYPES
+from mirelay.tasks.pretrained.extras import require_extras
 from mirelay.tasks.registry import TEXT_TASK_NAME
 from mirelay.tasks.task import TaskError, parse_options
 

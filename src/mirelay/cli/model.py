@@ -99,6 +99,14 @@ def export_weights(
             export = await export_model(client, output, head.version, version_count)
             return msgspec.structs.replace(export, evaluation=evaluation)
 
+    async def describe_provenance(export: ModelExport) -> str:
+        async with create_reading_client(directory, invite) as client:
+            head = await client.get_head()
+        return (
+            f"The weights are {_describe_versions(export)} of the network `{client.network_id}`. "
+            f"Its ledger had the hash `{head.ledger_hash}` at entry {head.ledger_index}."
+        )
+
     if code_path is not None:
         task = run_command(fetch_task())
         code = generate_model_code(task.name, msgspec.json.decode(task.options_json))
@@ -106,18 +114,19 @@ def export_weights(
     if model_directory is None:
         result = run_command(download_model())
     else:
-        from mirelay.tasks.photos.backbones import conversion  # It loads torch.
+        from mirelay.tasks.pretrained import export as pretrained_export  # It loads torch.
 
-        backbone_task = conversion.load_backbone_task(run_command(fetch_task()))
+        backbone_task = pretrained_export.load_pretrained_task(run_command(fetch_task()))
         with stage_directory(model_directory) as staging_directory:
             result = run_command(download_model())
-            conversion.export_model(backbone_task, output, staging_directory, model_directory)
+            provenance = run_command(describe_provenance(result))
+            pretrained_export.write_model_card(backbone_task, staging_directory, provenance)
+            pretrained_export.export_model(
+                backbone_task, output, staging_directory, model_directory
+            )
             _apply_umask(*staging_directory.rglob("*"))
         _apply_umask(model_directory)
-    versions = ", ".join(map(str, result.averaged_versions))
-    source = f"version {result.version}"
-    if len(result.averaged_versions) > 1:
-        source = f"the mean of versions {versions}"
+    source = _describe_versions(result)
     text = f"Wrote {source} ({result.parameter_count} trainable parameters) to {output}."
     if result.evaluation is not None:
         text += f"\nThe validators measured {describe_evaluation(result.evaluation)}."
@@ -128,6 +137,12 @@ def export_weights(
     print_result(result, as_json, text)
     if view_error:
         raise click.ClickException(view_error)
+
+
+def _describe_versions(export: ModelExport) -> str:
+    if len(export.averaged_versions) > 1:
+        return f"the mean of versions {', '.join(map(str, export.averaged_versions))}"
+    return f"version {export.version}"
 
 
 def _apply_umask(*paths: Path) -> None:

@@ -96,10 +96,11 @@ class NetworkSpecification(Message, frozen=True, kw_only=True):
         if self.pretrained_model is not None:
             if self.checkpoint is not None:
                 raise ValueError("checkpoint and pretrained_model are mutually exclusive")
-            if not re.fullmatch(r"\w[\w.-]*/[\w.-]+", self.pretrained_model.strip()):
+            if not re.fullmatch(r"\w[\w.-]*/[\w.-]+(@[\w./-]+)?", self.pretrained_model.strip()):
                 raise ValueError(
-                    f"pretrained_model={self.pretrained_model!r} is not of the form OWNER/NAME, "
-                    "such as 'timm/resnet18.a1_in1k'; for a local directory, set checkpoint"
+                    f"pretrained_model={self.pretrained_model!r} is not of the form OWNER/NAME "
+                    "or OWNER/NAME@REVISION, such as 'timm/resnet18.a1_in1k'; for a local "
+                    "directory, set checkpoint"
                 )
         for key in self.parameters.keys() & set(self.__struct_fields__):
             raise ConfigError(format_misplaced_key("parameters.", key))

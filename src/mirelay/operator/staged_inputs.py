@@ -1,5 +1,6 @@
 """Converts the operator's inputs to the files that other machines receive."""
 
+import pkgutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -11,6 +12,8 @@ from mirelay.operator.layout import TASK_FILE
 from mirelay.operator.specification import NetworkSpecification
 from mirelay.protocol.config_files import ConfigError
 from mirelay.tasks.packs import convert_write_error
+from mirelay.tasks.pretrained.sources import ModelSource, download_model
+from mirelay.tasks.registry import MODEL_IMPORTERS
 from mirelay.tasks.source import read_file_source
 from mirelay.tasks.task import PackingTask, Task, TaskError
 
@@ -33,18 +36,16 @@ def stage_inputs(specification: NetworkSpecification) -> Iterator[NetworkSpecifi
 def _import_pretrained_model(
     specification: NetworkSpecification, checkpoint: Path
 ) -> NetworkSpecification:
-    name, directory = (specification.pretrained_model or "").strip(), specification.checkpoint
-    if not (name or (directory and directory.is_dir())):
+    if specification.pretrained_model is not None:
+        source = download_model(specification.pretrained_model.strip())
+    elif (directory := specification.checkpoint) and directory.is_dir():
+        source = ModelSource(directory, directory.name)
+    else:
         return specification
-    # Imported here, because it loads torch.
-    from mirelay.tasks.photos.backbones.conversion import download_model, import_model
-
-    directory = directory or download_model(name)
-    if specification.task != "photo-classes":
-        return replace(specification, pretrained_model=None, checkpoint=directory)
-    options = import_model(
-        directory,
-        name or directory.name,
+    if specification.task not in MODEL_IMPORTERS:
+        return replace(specification, pretrained_model=None, checkpoint=source.directory)
+    options = pkgutil.resolve_name(MODEL_IMPORTERS[specification.task])(
+        source,
         specification.task_options,
         checkpoint,
         specification.seed,

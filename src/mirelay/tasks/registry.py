@@ -18,6 +18,10 @@ BUILT_IN_TASKS = {
     "photo-classes": "mirelay.tasks.photos.tasks:create_class_task",
     TEXT_TASK_NAME: "mirelay.tasks.text.task:create_task",
 }
+# Each converts a library's model directory to the task's options and a checkpoint.
+MODEL_IMPORTERS = {
+    "photo-classes": "mirelay.tasks.photos.backbones.conversion:import_model",
+}
 
 
 def is_import_path(name: str) -> bool:

@@ -1,13 +1,13 @@
 """Options of the photo tasks. Importing this module imports neither torch nor Pillow."""
 
-import json
 import math
-import re
 import unicodedata
-from typing import Annotated, Any, ClassVar, Literal, NamedTuple
+from typing import Annotated, ClassVar, NamedTuple
 
 import msgspec
 from msgspec import Meta
+
+from mirelay.tasks.pretrained.backbone import ALL_MODULES, Backbone, LoraRank
 
 
 class Preset(NamedTuple):
@@ -80,23 +80,10 @@ class PhotoOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
         return []
 
 
-class Backbone(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """Builds a pretrained model's architecture offline. `network init` derives it."""
-
-    name: str
-    """The origin of the weights, for messages only."""
-    library: Literal["timm", "transformers"]
-    library_version: str = ""
-    config: dict[str, Any] = msgspec.field(default_factory=dict)
-    shapes_hash: str = ""
+class PhotoBackbone(Backbone, frozen=True, kw_only=True):
     mean: tuple[float, float, float] = (0.5, 0.5, 0.5)
     std: tuple[float, float, float] = (0.5, 0.5, 0.5)
     """Both normalize pixel values from 0 to 1."""
-
-    def __post_init__(self) -> None:
-        # The network chooses `config`, so it must not name a repository, a URL or a path.
-        if re.search(r"[/:\\]", json.dumps(self.config, separators=(",", "="))):
-            raise ValueError("backbone.config must not contain a slash, a backslash or a colon")
 
 
 class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
@@ -105,17 +92,17 @@ class PhotoClassOptions(PhotoOptions, frozen=True, kw_only=True):
     learning_rate_share: ClassVar[float] = 0.2
 
     class_names: Annotated[tuple[_DirectoryName, ...], Meta(min_length=2)]
-    backbone: Backbone | None = None
+    backbone: PhotoBackbone | None = None
     """Replaces the preset's model."""
-    trainable_modules: tuple[str, ...] = ("*",)
+    trainable_modules: tuple[str, ...] = ALL_MODULES
     """Shell patterns for the names of the backbone's modules. The head is always trained."""
-    lora_rank: Annotated[int, Meta(ge=1, le=256)] | None = None
+    lora_rank: LoraRank | None = None
     """Trains adapters on the layers of `trainable_modules`, instead of their weights."""
 
     def __post_init__(self) -> None:
         if self.backbone is None:
             super().__post_init__()
-            if self.lora_rank or self.trainable_modules != ("*",):
+            if self.lora_rank or self.trainable_modules != ALL_MODULES:
                 raise ValueError("trainable_modules and lora_rank require a pretrained model")
         elif self.preset != _DEFAULT_PRESET or self.depth or self.patch_size:
             raise ValueError("preset, depth and patch_size do not apply to a pretrained model")

@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 
 from mirelay.tasks.model_state import write_weights
+from mirelay.tasks.pretrained.configs import list_class_names, list_missing_names
 from mirelay.tasks.pretrained.errors import report_library_errors
 from mirelay.tasks.pretrained.verification import (
     check_equal_outputs,
@@ -99,17 +100,6 @@ class LibraryCheckpoint:
         cause = "`create_model` must use the settings of the checkpoint's config.json."
         with report_library_errors(f"Cannot evaluate {self._path} in its own library"):
             check_equal_outputs(actual, compute_losses(), str(self._path), cause)
-
-
-def list_class_names(config: Any) -> list[str]:
-    """Return no names for the placeholders of transformers."""
-    names = [name for _, name in sorted((config.id2label or {}).items())]
-    return [] if names[:1] == ["LABEL_0"] else names
-
-
-def list_missing_names(loading_report: Mapping[str, Any]) -> set[str]:
-    """Return the tensors that `from_pretrained` has initialized at random."""
-    return {*loading_report["missing_keys"], *(key[0] for key in loading_report["mismatched_keys"])}
 
 
 def _has_equal_tensors(module: nn.Module, original: nn.Module) -> bool:

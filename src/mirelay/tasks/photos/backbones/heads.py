@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from torch import Tensor, nn
 
 from mirelay.tasks.photos.options import PhotoClassOptions, normalize_class_name
+from mirelay.tasks.pretrained.backbone import ALL_MODULES
 
 _logger = logging.getLogger(__name__)
 
@@ -26,7 +27,7 @@ def match_heads(
         normalize_class_name(name): row for row, name in enumerate(saved_class_names or ())
     }
     rows = [saved_rows.get(normalize_class_name(name)) for name in options.class_names]
-    is_partly_frozen = options.lora_rank or options.trainable_modules != ("*",)
+    is_partly_frozen = options.lora_rank or options.trainable_modules != ALL_MODULES
     tensors, is_order_known = {}, True
     for name, initial in model.state_dict().items():
         if (head_name := name.rpartition(".")[0]) not in head_names:

@@ -2,7 +2,6 @@
 
 import copy
 import inspect
-import json
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -12,10 +11,15 @@ from msgspec.structs import replace
 from PIL import Image
 from torch import Tensor, nn
 
-from mirelay.tasks.photos.backbones.extras import import_extra
 from mirelay.tasks.photos.backbones.heads import match_heads
-from mirelay.tasks.photos.options import Backbone, PhotoClassOptions
-from mirelay.tasks.pretrained.custom_models import list_class_names, list_missing_names
+from mirelay.tasks.photos.options import PhotoBackbone, PhotoClassOptions
+from mirelay.tasks.pretrained.configs import (
+    describe_architecture,
+    list_class_names,
+    list_missing_names,
+    select_architecture,
+)
+from mirelay.tasks.pretrained.extras import import_extra
 from mirelay.tasks.task import TaskError
 
 
@@ -39,7 +43,7 @@ class Library(Protocol):
         """Return a model with random weights that returns logits. `config` is untrusted."""
 
     def save_model(
-        self, model: Any, backbone: Backbone, options: PhotoClassOptions, directory: Path
+        self, model: Any, backbone: PhotoBackbone, options: PhotoClassOptions, directory: Path
     ) -> None:
         """Write the weights, the class names and the preprocessing."""
 
@@ -93,7 +97,7 @@ class _Timm:
         return model
 
     def save_model(
-        self, model: Any, backbone: Backbone, options: PhotoClassOptions, directory: Path
+        self, model: Any, backbone: PhotoBackbone, options: PhotoClassOptions, directory: Path
     ) -> None:
         import_extra("timm").models.save_for_hf(
             model,
@@ -132,8 +136,7 @@ class _Transformers:
         )
         head_names, missing_names = _find_head_names(original), list_missing_names(report)
         _check_missing_tensors(original, missing_names, head_names)
-        fields = json.loads(original.config.to_json_string(use_diff=False))
-        config = _select_architecture(fields, image_size)
+        config = describe_architecture(original.config, image_size)
         if "num_labels" in config:  # PVT ignores the length of `id2label`.
             config["num_labels"] = len(options.class_names)
         config["architectures"] = [type(original).__name__]
@@ -181,7 +184,7 @@ class _Transformers:
             raise TaskError("model_type='timm_wrapper' is unsupported; name the timm model itself")
         model: nn.Module = transformers.AutoModelForImageClassification.from_config(
             transformers.AutoConfig.for_model(
-                **_select_architecture(config, options.image_size),
+                **select_architecture(config, options.image_size),
                 # It selects between the plain and the distilled classifier of DeiT and LeViT.
                 architectures=config.get("architectures", []),
                 id2label=dict(enumerate(options.class_names)),
@@ -193,7 +196,7 @@ class _Transformers:
         return model
 
     def save_model(
-        self, model: Any, backbone: Backbone, options: PhotoClassOptions, directory: Path
+        self, model: Any, backbone: PhotoBackbone, options: PhotoClassOptions, directory: Path
     ) -> None:
         model.save_pretrained(directory)
         import_extra("transformers").BitImageProcessorPil(
@@ -240,20 +243,6 @@ def _enable_position_interpolation(model: nn.Module) -> None:
                 with_kwargs=True,
             )
             return
-
-
-def _select_architecture(config: Mapping[str, Any], image_size: int | None) -> dict[str, Any]:
-    """Keep only the model type's own fields. Others can name remote code or a kernel on the hub."""
-    transformers = import_extra("transformers")
-    config_type = transformers.CONFIG_MAPPING[config["model_type"]]
-    common_keys = transformers.PreTrainedConfig.__dataclass_fields__
-    fields = {"model_type": config["model_type"]}
-    for key, value in config.items():
-        if key in config_type.sub_configs:
-            fields[key] = value and _select_architecture(value, image_size)
-        elif key in config_type.__dataclass_fields__ and key not in common_keys:
-            fields[key] = image_size if key == "image_size" and isinstance(value, int) else value
-    return fields
 
 
 def _resample_positions(model: nn.Module, name: str, target: Tensor, image_size: int) -> Tensor:
