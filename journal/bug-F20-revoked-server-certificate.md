@@ -77,3 +77,16 @@ and `status` and `network status` showed nothing during an outage (both tests of
 `test_isolated_newcomer_reads_from_an_unrevoked_minority` now holds the first run, beside the expected failure.
 
 Generations in a later invite would protect only its holders, until their first contact with a current replica. That was not built: 6b06b76 refuses another field, and after a restore such an invite would refuse the keys that the network runs on.
+
+## Unconfirmed until a majority has answered
+
+Recognizing the revocation in isolation is impossible, but acting on the answers is not necessary. The last attempt had refused everything, and so lost the reads during an outage.
+Now only calls for the leader wait until a majority with a leader has answered this client once: requests, polls for a turn, and uploads. A revoked server could previously return
+a false receipt to `withdraw`, `join`, `challenge` and the operator's commands, and assign a turn on its own head.
+
+Reads work as before. `has_majority_contact` labels them in the library, and the commands say that the values may be outdated and exit with 1. `model export --version` and `mirror publish --follow` had skipped that confirmation.
+
+**Cost.** A client that starts while it reaches only a minority takes no turn, even if that replica could forward its polls. One that has met a majority is unaffected. A client that loses the majority later
+can still be misled by a server that is revoked after that.
+
+The expected failure is replaced by `test_isolated_newcomer_gets_no_receipt_or_turn_from_a_revoked_server`.

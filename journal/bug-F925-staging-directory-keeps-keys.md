@@ -1,4 +1,4 @@
-# F925: a killed replacement left a hidden copy of its keys (partly fixed)
+# F925: a killed replacement left a hidden copy of its keys
 
 **Found by** an independent, model-run test of revocations as a lead, and reproduced on three real replicas.
 
@@ -27,3 +27,15 @@ An earlier release's `tmp*` stays, because that name can be a user's. Files in t
 `test_staged_keys.py` failed once at its teardown, because the replaced replica had exited, as it must. The test now stops that replica.
 
 That name was hidden at first, and an independent, model-run test showed that a task which skips hidden paths then found no secret data.
+
+## Any later command
+
+Before it creates a temporary path outside the operator directory, a command now writes that path's prefix into a locked `mirelay-temporary-*` directory. `Operator.load`, which every operator command calls,
+deletes each such directory whose lock is free, and first the paths that it names. This covers `replace`, the partial files of `rotate-secret` and `reissue-keys`, and a repacked dataset that was in the system's
+temporary directory. `network init` has no operator directory yet, so it uses the user's cache directory, if that is writable.
+
+**Rejected.** One record for each user, because a service account can lack a home directory. Recording the output's common prefix, because the cleanup could delete a running command's files.
+
+**Limits.** Another copy of the operator directory has no record. `replacement-*.json` keeps the new key until the repetition needs it. A partial copy of a directory dataset stays in its validator's directory until the rotation is repeated.
+
+**Test.** `tests/end_to_end/test_staged_keys.py` now kills real processes, and has no expected failure.

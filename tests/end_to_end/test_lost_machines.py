@@ -12,6 +12,7 @@ from mirelay.consensus.messages import Rejoin
 from mirelay.operator.health import fetch_network_health
 from mirelay.protocol.network import Role
 from tests.end_to_end.test_replication import kill_replicas, start_replicas, wait_for_response
+from tests.support.waiting import wait_until
 
 
 async def commit_without_one_follower(network):
@@ -61,23 +62,42 @@ async def test_empty_majority_waits_until_the_loss_is_accepted(start_network):
         assert (await client.get_status()).cold_start_index > 0
 
 
-async def test_replica_recovers_after_its_clock_went_back(start_network):
+# The clock loses 10 s once the file in the first argument exists.
+_CLOCK_WRAPPER = """
+import os, runpy, sys, time
+path, read_clock = sys.argv.pop(1), time.monotonic_ns
+time.monotonic_ns = lambda: read_clock() - os.path.exists(path) * 10**10
+runpy.run_module("mirelay", run_name="__main__")
+"""
+
+
+@pytest.mark.parametrize("target", ["running leader", "stopped follower"])
+async def test_replica_recovers_after_its_clock_went_back(start_network, tmp_path, target):
     """As in a restored virtual machine, the write counter still matches the disk."""
     network = await start_network(3)
     await network.validator.stop_polling()
-    await network.synchronize()
-    follower_id = (await network.cluster.wait_until_serving() + 1) % 3
-    kill_replicas(network, [follower_id])
-    index = (await network.operator.fund_pool(7)).ledger_index
-    program = (
-        "import runpy, time\n"
-        "time.monotonic_ns = lambda read=time.monotonic_ns: read() - 10**10\n"
-        "runpy.run_module('mirelay', run_name='__main__')"
-    )
-    config_path = network.cluster.layout.get_config_path(Role.REPLICA, follower_id)
-    command = [sys.executable, "-c", program, "replica", str(config_path)]
-    network.cluster.start_command(Role.REPLICA, follower_id, command)
+
+    def start_wrapped_replica(index):
+        config_path = network.cluster.layout.get_config_path(Role.REPLICA, index)
+        arguments = [_CLOCK_WRAPPER, f"{tmp_path}/{index}", "replica", str(config_path)]
+        network.cluster.start_command(Role.REPLICA, index, [sys.executable, "-c", *arguments])
+
+    async def list_rejoined_ids():
+        with read_log(network.get_data_directory(replica_id).log_path) as (_, entries):
+            payloads = [entry.payload for entry in entries if entry.index > receipt.ledger_index]
+        rejoins = [item for item in payloads if isinstance(item, Rejoin)]
+        return {item.replica_id for item in rejoins if item.boot_nonce}
+
+    for index in range(3):
+        kill_replicas(network, [index])
+        start_wrapped_replica(index)
+    replica_id = await network.cluster.wait_until_serving()
+    if target == "stopped follower":
+        kill_replicas(network, [replica_id := (replica_id + 1) % 3])
+    receipt = await network.operator.fund_pool(7)
+    (tmp_path / str(replica_id)).touch()
+    if target == "stopped follower":
+        start_wrapped_replica(replica_id)
+    assert await wait_until(list_rejoined_ids) == {replica_id}
     await network.cluster.wait_until_serving()
-    with read_log(network.get_data_directory(follower_id).log_path) as (_, entries):
-        payloads = [entry.payload for entry in entries if entry.index > index]
-    assert [item.replica_id for item in payloads if isinstance(item, Rejoin)] == [follower_id]
+    assert await network.client.get_receipt(receipt.request_id) == receipt

@@ -16,6 +16,7 @@ from mirelay.storage.keys import load_key
 from tests.end_to_end.test_replacement import replace_stub_validator
 from tests.end_to_end.test_revocation import poll_as_validator
 from tests.support.commands import run_mirelay_process
+from tests.support.networks import connect_network
 from tests.support.restores import back_up_network, restore_network
 
 
@@ -84,3 +85,14 @@ async def test_restore_requires_reissued_keys_of_all_replicas(start_network, tmp
     result = await run_mirelay_process("network", "reissue-keys", "-d", layout.directory)
     assert result[0] == 1 and "replica-2/config.toml" in result[2]
     assert config_path.read_text() == config_text
+
+
+async def test_turns_are_paid_after_a_restore_with_reissued_keys(start_network, tmp_path):
+    network = await start_network(3)
+    await network.pay_turn(await network.add_contributor())
+    await back_up_network(network)
+    await restore_network(network, should_reissue_keys=True)
+    await network.operator.accept_restore()
+    (directory := tmp_path / "restored").mkdir()
+    async with connect_network(network.cluster, directory) as restored:
+        assert (await restored.pay_turn(await restored.add_contributor())).version == 2
