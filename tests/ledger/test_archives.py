@@ -50,6 +50,11 @@ def test_archive_never_has_an_unverified_version(driver, send_archive):
     assert send_archive(OTHER_URL, 4, 4, second_url=URL) is ErrorCode.STATE_CONFLICT
 
 
+@pytest.mark.parametrize("second_url", [None, URL])
+def test_archive_with_one_store_is_refused(send_archive, second_url):
+    assert send_archive(URL, 4, 0, second_url=second_url) is ErrorCode.STATE_CONFLICT
+
+
 def test_released_archive_record_keeps_its_encoding():
     data = b'{"url":"https://archive.invalid","version_count":128}'
     archive = msgspec.json.decode(data, type=Archive)

@@ -41,7 +41,7 @@ def decide_command(state: LedgerState, command: commands.Command) -> list[Event]
         case commands.UpgradeRules():
             return administration.upgrade_rules(state, command)
         case commands.RecordColdStart():
-            return credits.hold_payouts()
+            return credits.record_restore()
         case commands.RequeueTicket():
             return tickets.requeue_ticket(state, command.account_id)
         case commands.CreateNetwork():
@@ -136,10 +136,8 @@ def _decide_operator_request(
             return administration.set_excluded(state, request)
         case commands.CloseNetwork():
             return administration.close_network(state, request)
-        case commands.RecordPayouts():
-            return credits.record_payouts(state, request)
         case commands.AcceptRestore():
-            return credits.accept_restore(state)
+            return credits.record_restore()
         case commands.RotateSecret():
             return administration.rotate_secret(state, request.secret_data_hash)
         case commands.SetMirrors():

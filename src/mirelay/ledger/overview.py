@@ -60,7 +60,6 @@ def create_network_status(state: LedgerState) -> NetworkStatus:
         open_turns=tuple(state.open_turns),
         books=state.balances.compute_books(),
         cold_start_index=state.cold_start_index,
-        are_payouts_held=state.are_payouts_held,
         has_excess_refusals=has_excess_refusals(state),
         has_gate_timeouts=_count_gate_timeouts(state) >= _MIN_GATE_TIMEOUT_COUNT,
     )

@@ -21,7 +21,6 @@ from mirelay.protocol.records import (
     Closure,
     Evaluation,
     Outcome,
-    PayoutBatch,
     Receipt,
     Revert,
     Settlement,
@@ -56,8 +55,6 @@ class LedgerState(Struct, kw_only=True):
     account_turn_ids: Table[str, tuple[int, ...]] = field(default_factory=Table)
     redeemed_serials: Table[str, None] = field(default_factory=Table)
     withdrawals: AppendOnlyList[Withdrawal] = field(default_factory=AppendOnlyList)
-    payout_batches: AppendOnlyList[PayoutBatch] = field(default_factory=AppendOnlyList)
-    are_payouts_held: bool = False  # From a cold start until the next confirmed batch.
     # The last cold start or accepted restore. Entries may have been lost just before it.
     cold_start_index: int = 0
     # The first entry from there on whose hash no lost history has, or None until it is applied.
@@ -270,8 +267,6 @@ class LedgerState(Struct, kw_only=True):
             case events.NetworkClosed():
                 self.closure = Closure(self.time_ms, event.explanation)
                 self.tickets.clear()
-            case events.PayoutsRecorded():
-                self.payout_batches.append(event.batch)
             case events.PayoutHoldChanged():
                 self._change_payout_hold(event.is_held)
             case events.SecretRotated():
@@ -299,7 +294,7 @@ class LedgerState(Struct, kw_only=True):
                 self._advance_turn(event.turn_id, event, refusal=event.suspicion)
             case events.TurnDeferred():
                 self._defer_turn(event)
-            case events.ConfirmationReported() | events.TurnDisrupted():
+            case events.ConfirmationReported() | events.TurnDisrupted() | events.PayoutsRecorded():
                 pass
             case events.ModelEvaluated():
                 self.evaluations.append(event.evaluation)
@@ -328,7 +323,6 @@ class LedgerState(Struct, kw_only=True):
         self._record_min_checkpoint()
 
     def _change_payout_hold(self, is_held: bool) -> None:
-        self.are_payouts_held = is_held
         if is_held:
             self.cold_start_index = self.index
             self.min_checkpoint_index = self.index if self.rules_version >= 3 else None

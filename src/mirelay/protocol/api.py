@@ -101,7 +101,6 @@ class NetworkStatus(Message, frozen=True):
     cold_start_index: int = 0  # The last entry before which entries may have been lost, or 0.
     has_excess_refusals: bool = False  # Under the current recipe.
     has_gate_timeouts: bool = False  # The latest submissions got no verdict in `gate_timeout_ms`.
-    are_payouts_held: bool | None = None  # None from a replica of an earlier release.
 
 
 class RecoveryState(StrEnum):

@@ -9,7 +9,7 @@ from msgspec import Meta
 
 from mirelay.protocol.network import MIN_CLIENT_VERSION, Genesis, Member, Parameters, RecipeRecord
 from mirelay.protocol.reasons import EXACT_FINDING_CODES, Reason, Reasons
-from mirelay.protocol.records import Archive, Evaluation, PayoutBatch
+from mirelay.protocol.records import Archive, Evaluation
 from mirelay.protocol.signing import SignedMessage
 from mirelay.protocol.types import (
     BlobReference,
@@ -204,17 +204,6 @@ class CloseNetwork(_Request, frozen=True, tag="close_network"):
     explanation: Text
 
 
-class PayoutOrigin(StrEnum):
-    NEW = "new"
-    CONFIRMED = "confirmed"  # New, and the operator has checked that its number was never paid.
-    ARCHIVED = "archived"  # Exported earlier, and lost from the ledger.
-
-
-class RecordPayouts(_Request, frozen=True, tag="record_payouts"):
-    batch: PayoutBatch
-    origin: PayoutOrigin = PayoutOrigin.NEW
-
-
 class AcceptRestore(_Request, frozen=True, tag="accept_restore"):
     """The ledger may have lost entries, even if its replicas recorded no cold start."""
 
@@ -271,7 +260,6 @@ OperatorRequest = (
     | ActivateRules
     | SetExcluded
     | CloseNetwork
-    | RecordPayouts
     | RotateSecret
     | SetMirrors
     | ArchiveVersions

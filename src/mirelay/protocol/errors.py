@@ -49,7 +49,7 @@ class ErrorCode(StrEnum):
     CLIENT_OUTDATED = "client_outdated"
     DEPOSIT_NOT_AGREED = "deposit_not_agreed"
     NETWORK_CLOSED = "network_closed"
-    PAYOUTS_HELD = "payouts_held"
+    PAYOUTS_HELD = "payouts_held"  # Only in entries of retired rules.
     HISTORY_DIVERGED = "history_diverged"
     STATE_CONFLICT = "state_conflict"
 

@@ -71,10 +71,14 @@ class NetworkClosed(Message, frozen=True, tag="network_closed"):
 
 
 class PayoutsRecorded(Message, frozen=True, tag="payouts_recorded"):
+    """Only in entries of retired rules."""
+
     batch: PayoutBatch
 
 
 class PayoutHoldChanged(Message, frozen=True, tag="payout_hold_changed"):
+    """With `is_held`, it marks a cold start or a restore. Format 2 fixes its name."""
+
     is_held: bool
 
 

@@ -17,6 +17,11 @@ def get_archive_limit(max_version: int, open_turns: Iterable[Turn]) -> int:
 
 def archive_versions(state: LedgerState, request: commands.ArchiveVersions) -> list[events.Event]:
     archive, previous = request.archive, state.archive
+    if archive.second_url in (None, archive.url):
+        raise RequestError(
+            ErrorCode.STATE_CONFLICT,
+            f"{archive.url} would have the only copy. second_url must name another store.",
+        )
     min_count = state.archived_count
     max_count = get_archive_limit(state.head.version, state.open_turns)
     version_count = archive.version_count

@@ -1,10 +1,9 @@
-"""How credits enter and leave: vouchers, pool funding, withdrawals and payouts."""
+"""How credits enter and leave: vouchers, pool funding and withdrawals."""
 
 from mirelay.ledger import books
 from mirelay.ledger.rules.eligibility import require_open_network
 from mirelay.ledger.state import LedgerState
 from mirelay.protocol import commands, events
-from mirelay.protocol.commands import PayoutOrigin
 from mirelay.protocol.errors import ErrorCode, RequestError
 from mirelay.protocol.events import Event
 from mirelay.protocol.types import MAX_INTEGER
@@ -46,36 +45,9 @@ def withdraw_credits(
     ]
 
 
-def hold_payouts() -> list[Event]:
-    """The ledger may have lost batches, so it no longer knows which numbers are unused."""
+def record_restore() -> list[Event]:
+    """Mark that the ledger may have lost entries."""
     return [events.PayoutHoldChanged(is_held=True)]
-
-
-def accept_restore(state: LedgerState) -> list[Event]:
-    return hold_payouts()
-
-
-def record_payouts(state: LedgerState, request: commands.RecordPayouts) -> list[Event]:
-    """Each number is taken once, so two exports cannot cover the same withdrawals."""
-    batch, batches = request.batch, state.payout_batches
-    covered_count = batches[-1].withdrawal_count if batches else 0
-    is_in_range = covered_count <= batch.withdrawal_count <= len(state.withdrawals)
-    if batch.number != len(batches) + 1 or not is_in_range:
-        raise RequestError(
-            ErrorCode.STATE_CONFLICT,
-            f"Expected payout batch {len(batches) + 1} with a withdrawal_count from "
-            f"{covered_count} to {len(state.withdrawals)}, got batch {batch.number} with "
-            f"{batch.withdrawal_count}.",
-        )
-    if not state.are_payouts_held or request.origin is PayoutOrigin.ARCHIVED:
-        return [events.PayoutsRecorded(batch)]
-    if request.origin is PayoutOrigin.NEW:
-        raise RequestError(
-            ErrorCode.PAYOUTS_HELD,
-            "The replicas have resumed after a restore or a reboot of their majority, so batch "
-            f"{batch.number} may have been exported already.",
-        )
-    return [events.PayoutHoldChanged(is_held=False), events.PayoutsRecorded(batch)]
 
 
 def compute_free_amount(state: LedgerState, account_id: str) -> int:
