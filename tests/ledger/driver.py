@@ -18,6 +18,7 @@ from mirelay.protocol.network import (
     Role,
     TaskSpecification,
 )
+from mirelay.protocol.reasons import Reason
 from mirelay.protocol.records import Evaluation
 from mirelay.protocol.signing import Purpose, SigningKey
 from mirelay.protocol.subjects import compute_subject_hash
@@ -149,6 +150,10 @@ class LedgerDriver:
         turn_id = self.start_turn(key)
         self.send(key, commands.WithdrawTurn(turn_id))
         return self.state.turns[turn_id]
+
+    def void_turn(self, turn_id, key=HOLDER):
+        self.submit_turn(key, turn_id)
+        return self.apply(commands.VoidTurn(turn_id, (Reason("outage"),)))
 
     def add_account(self, balance=INITIAL_BALANCE):
         key = create_key(f"added account {next(self._nonces)}")

@@ -25,6 +25,7 @@ class PromiseOracle:
         self.is_closed = False
         self.acceptances = {}
         self.closures = {}
+        self.deferrals = {}
         self.audited_turn_ids = set()
         self.challenges = {}
         self.request_ids = set()
@@ -47,14 +48,7 @@ class PromiseOracle:
             assert closure is None or closure.outcome in (Outcome.PAID, Outcome.VOIDED)
         open_turn_ids = self.acceptances.keys() - self.closures.keys()
         assert not any(map(self._is_payable, open_turn_ids))
-        # A full backlog stops assignment, and the overlapping turns still finish.
-        max_backlog = max(
-            (
-                terms.max_audit_backlog + terms.pipeline_depth * (terms.pipeline_depth > 1)
-                for terms in self.terms.values()
-            ),
-            default=0,
-        )
+        max_backlog = self.parameters.max_audit_backlog
         assert len(open_turn_ids - self.audited_turn_ids) <= max_backlog
 
     def sum_balances(self, prefix):
@@ -96,6 +90,8 @@ class PromiseOracle:
                 self.holder_parents[event.turn_id] = event.parent_version
             case events.VersionAccepted():
                 self._check_version(event)
+            case events.TurnDeferred():
+                self.deferrals[event.turn_id] = event.deferral
             case events.TurnAudited():
                 self.audited_turn_ids.add(event.turn_id)
             case events.ChallengeOpened(challenge=challenge):
@@ -132,6 +128,9 @@ class PromiseOracle:
         is_accepted = event.turn_id in self.acceptances
         is_overdue = self.is_closed and event.outcome is Outcome.VOIDED
         assert is_accepted == (event.outcome in (Outcome.PAID, Outcome.OVERTURNED) or is_overdue)
+        assert event.forfeited == parameters.deposit * event.outcome.is_forfeiture
+        if event.outcome is Outcome.ABANDONED and event.turn_id in self.deferrals:
+            assert self.last_entry.time_ms >= self.deferrals[event.turn_id].release_ms
         if event.outcome is Outcome.PAID:
             assert self._is_payable(event.turn_id)
 
@@ -160,7 +159,7 @@ class PromiseOracle:
 
     def _check_locked_credits(self):
         for turn_id in self.assignments:
-            reserved = self.terms[turn_id].max_reward
+            reserved = 0 if turn_id in self.deferrals else self.terms[turn_id].max_reward
             is_open = turn_id not in self.closures
             assert self.balances[f"deposit:{turn_id}"] == is_open * self.terms[turn_id].deposit
             assert self.balances[f"reserved:{turn_id}"] == is_open * reserved

@@ -5,7 +5,8 @@ import pytest
 from mirelay.ledger.rules.eligibility import find_poll_refusal
 from mirelay.protocol import commands
 from mirelay.protocol.errors import ErrorCode
-from mirelay.protocol.records import Outcome, PayoutBatch
+from mirelay.protocol.network import CLIENT_VERSION
+from mirelay.protocol.records import Outcome
 from tests.ledger.driver import (
     BOND,
     CHALLENGER,
@@ -19,7 +20,6 @@ from tests.ledger.driver import (
     SUCCESSOR,
     WINDOW_MS,
     LedgerDriver,
-    compute_hash,
     get_refusal_code,
 )
 
@@ -29,7 +29,7 @@ def driver():
     return LedgerDriver.create_funded()
 
 
-def get_poll_code(driver, key, client_version=2):
+def get_poll_code(driver, key, client_version=CLIENT_VERSION):
     refusal = find_poll_refusal(driver.state, key.public_key, client_version)
     return refusal and refusal.code
 
@@ -88,15 +88,15 @@ def test_agreed_deposit_that_the_balance_cannot_cover_is_not_assigned(driver):
 
 def test_outdated_client_gets_no_ticket_but_finishes_its_turn(driver):
     driver.start_turn(HOLDER)
-    driver.change_parameters(min_client_version=3)
+    driver.change_parameters(min_client_version=CLIENT_VERSION + 1)
     assert get_poll_code(driver, HOLDER) is None
     assert get_poll_code(driver, SUCCESSOR) is ErrorCode.CLIENT_OUTDATED
     assert (
         get_refusal_code(driver.send(SUCCESSOR, commands.JoinQueue())) is ErrorCode.CLIENT_OUTDATED
     )
-    driver.send(SUCCESSOR, commands.JoinQueue(client_version=3))
+    driver.send(SUCCESSOR, commands.JoinQueue(client_version=CLIENT_VERSION + 1))
     assert SUCCESSOR.public_key in driver.state.tickets
-    assert get_poll_code(driver, SUCCESSOR, client_version=3) is None
+    assert get_poll_code(driver, SUCCESSOR, client_version=CLIENT_VERSION + 1) is None
 
 
 def test_excluded_account_is_paid_and_withdraws_but_neither_queues_nor_challenges(driver):
@@ -120,7 +120,7 @@ def test_excluded_account_is_paid_and_withdraws_but_neither_queues_nor_challenge
 def test_voided_turn_of_an_excluded_account_issues_no_ticket(driver):
     turn_id = driver.start_turn(HOLDER)
     driver.set_excluded(HOLDER)
-    driver.apply(commands.VoidTurn(turn_id, ()))
+    driver.void_turn(turn_id)
     assert (driver.state.tickets, driver.get_balance(HOLDER)) == ({}, INITIAL_BALANCE)
 
 
@@ -158,11 +158,7 @@ def test_closing_is_final(driver):
         assert get_refusal_code(entry) is ErrorCode.NETWORK_CLOSED
 
 
-@pytest.mark.parametrize(("number", "withdrawal_count"), [(1, 2), (3, 2), (2, 0), (2, 3)])
-def test_payout_batches_are_consecutive(driver, number, withdrawal_count):
-    for _ in range(2):
-        driver.send(HOLDER, commands.WithdrawCredits(1, ""))
-    driver.send(OPERATOR, commands.RecordPayouts(PayoutBatch(1, 1, compute_hash("1"))))
-    batch = PayoutBatch(number, withdrawal_count, compute_hash("2"))
-    entry = driver.send(OPERATOR, commands.RecordPayouts(batch))
-    assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
+def test_assignment_respects_the_limit_of_the_polling_device(driver):
+    driver.send(HOLDER, commands.JoinQueue(2 * DEPOSIT))
+    entry = driver.apply(commands.AssignTurn(HOLDER.public_key, 0, max_deposit=DEPOSIT - 1))
+    assert get_refusal_code(entry) is ErrorCode.DEPOSIT_NOT_AGREED

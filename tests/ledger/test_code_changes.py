@@ -98,24 +98,23 @@ def test_turn_keeps_its_rules_and_a_release_without_them_still_opens_the_ledger(
 ):
     old_turn_id = driver.complete_turn()
     monkeypatch.setattr(rules_versions, "MAX_RULES_VERSION", NEXT_VERSION)
-    driver.send(OPERATOR, commands.ActivateRules(NEXT_VERSION))
+    driver.report_audit(old_turn_id)
+    monkeypatch.setattr(rules_versions, "MIN_RULES_VERSION", NEXT_VERSION)
+    with pytest.raises(LedgerInvariantError, match="must upgrade the retired"):
+        driver.advance_time(1)
+    upgrade = driver.apply(commands.UpgradeRules(NEXT_VERSION, "nonce"))
     for version in (MAX_RULES_VERSION, NEXT_VERSION):
         entry = driver.send(OPERATOR, commands.ActivateRules(version))
         assert get_refusal_code(entry) == "state_conflict"
     new_turn_id = driver.complete_turn(SUCCESSOR)
     versions = [turn.rules_version for turn in driver.state.open_turns]
     assert versions == [MAX_RULES_VERSION, NEXT_VERSION]
-    driver.report_audit(old_turn_id)
-    last_old_entry = driver.advance_time(WINDOW_MS)
-
-    monkeypatch.setattr(rules_versions, "MIN_RULES_VERSION", NEXT_VERSION)
+    driver.advance_time(WINDOW_MS)
     monkeypatch.setattr(review, "compute_reward", lambda *arguments: 7)
     driver.report_audit(new_turn_id)
     state = replay_entries(driver.entries).state
     assert [state.turns[turn_id].settlement.reward for turn_id in (1, 2)] == [100, 7]
-    assert verify_ledger(driver.export_lines()).retired_entry_count == last_old_entry.index - 1
-    with pytest.raises(LedgerInvariantError, match="let those turns close"):
-        replay_entries(driver.entries[:-2]).fork().apply_proposal(Proposal(WINDOW_MS, ()))
+    assert verify_ledger(driver.export_lines()).retired_entry_count == upgrade.index - 1
 
 
 def test_uncommitted_entry_leaves_the_state_unchanged():

@@ -77,7 +77,7 @@ def test_withdrawal_leaves_the_deposit_that_covers_a_ticket(driver):
 
 def test_sponsored_credits_back_a_deposit_and_return_as_sponsored(driver):
     driver.redeem_voucher(UNREGISTERED, DEPOSIT, is_sponsored=True)
-    driver.apply(commands.VoidTurn(driver.start_turn(UNREGISTERED), ()))
+    driver.void_turn(driver.start_turn(UNREGISTERED), UNREGISTERED)
     driver.send(UNREGISTERED, commands.LeaveQueue())
     assert driver.get_sponsored_balance(UNREGISTERED) == DEPOSIT
     entry = driver.send(UNREGISTERED, commands.WithdrawCredits(1, ""))
@@ -130,9 +130,8 @@ def test_request_requires_its_role(driver, key, request_message, expected_code):
     assert get_refusal_code(driver.send(key, request_message)) is expected_code
 
 
-@pytest.mark.parametrize(("rules_version", "expected_generation"), [(2, 0), (3, 7)])
-def test_generations_are_skipped_from_rules_3_on(rules_version, expected_generation):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def test_generations_can_be_skipped():
+    driver = LedgerDriver.create_funded()
     member = Member(Role.VALIDATOR, 1, 7, create_key("replacement").public_key)
     driver.send(OPERATOR, commands.ReplaceMember(member))
     for generation in (2, 7):
@@ -140,7 +139,7 @@ def test_generations_are_skipped_from_rules_3_on(rules_version, expected_generat
             OPERATOR, commands.ReplaceMember(replace(member, generation=generation))
         )
         assert get_refusal_code(entry) is ErrorCode.STATE_CONFLICT
-    assert driver.state.members[Role.VALIDATOR, 1].generation == expected_generation
+    assert driver.state.members[Role.VALIDATOR, 1].generation == 7
 
 
 def test_replaced_validator_loses_its_authority(driver):

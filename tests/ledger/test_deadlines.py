@@ -3,7 +3,7 @@
 from mirelay.ledger.machine import MAX_SETTLED_TURN_COUNT
 from mirelay.ledger.rules.deadlines import has_expired_deadline
 from mirelay.protocol import commands
-from tests.ledger.driver import HOLDER, OPERATOR, WINDOW_MS
+from tests.ledger.driver import OPERATOR, WINDOW_MS
 
 GATE_TIMEOUT_MS = 1000
 
@@ -17,10 +17,11 @@ def list_tick_times(driver):
     return times_ms
 
 
-def test_refusal_has_a_tick_for_its_own_validator_and_one_for_its_timeout(driver):
-    driver.submit_turn(HOLDER, turn_id := driver.start_turn())
-    driver.report_gate(turn_id, commands.GateDecision.REFUSE)
-    assert list_tick_times(driver) == [GATE_TIMEOUT_MS, 2 * GATE_TIMEOUT_MS]
+def test_delayed_deposit_has_a_tick(driver):
+    driver.withdraw_turn()
+    assert list_tick_times(driver) == []
+    release_ms = driver.withdraw_turn().release_ms
+    assert list_tick_times(driver) == [release_ms]
     assert not driver.state.open_turns
 
 

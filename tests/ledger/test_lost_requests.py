@@ -16,7 +16,9 @@ from tests.ledger.driver import (
     get_refusal_code,
 )
 
-SUBMISSION, OTHER_SUBMISSION = create_submission(1), create_submission(2)
+SUBMISSION, OTHER_SUBMISSION = (
+    create_submission(turn_id, LedgerDriver().state.head) for turn_id in (1, 2)
+)
 
 
 @pytest.fixture

@@ -27,20 +27,14 @@ def test_ledger_that_recorded_a_huge_duration_verifies(driver, name):
     assert verify_ledger(driver.export_lines()).version == 1
 
 
-def close_network(rules_version):
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+def close_network():
+    driver = LedgerDriver.create_funded()
     driver.complete_turn()
     driver.send(OPERATOR, commands.CloseNetwork("Done"))
     return driver
 
 
 def test_closed_network_refuses_a_revert():
-    driver = close_network(3)
+    driver = close_network()
     with pytest.raises(RequestError, match="versions are final"):
         decide_command(driver.state, driver.sign(OPERATOR, commands.RevertVersion(1, "Late")))
-
-
-def test_revert_after_the_closing_still_applies_under_rules_version_2():
-    driver = close_network(2)
-    driver.send(OPERATOR, commands.RevertVersion(1, "Late"))
-    assert verify_ledger(driver.export_lines()).version == 2

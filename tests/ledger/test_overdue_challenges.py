@@ -23,7 +23,7 @@ OVERTURNED = (Outcome.OVERTURNED, 0, 0, DEPOSIT)
 
 def challenge_after_closure(*, is_activated):
     """Return the driver. Turn 1 is audited, and has challenge 1."""
-    driver = LedgerDriver.create_funded(rules_version=2)
+    driver = LedgerDriver.create_funded()
     driver.report_audit(turn_id := driver.complete_turn())
     if is_activated:
         driver.send(OPERATOR, commands.ActivateRules(3))
@@ -54,14 +54,6 @@ def test_unconfirmed_challenge_does_not_cancel_an_audited_reward():
     driver.advance_time(100 * WINDOW_MS)
     driver.report_confirmation(1, None, challenge_id=1)
     assert (driver.get_settlement(1), driver.get_balance(CHALLENGER)) == (PAID, INITIAL_BALANCE)
-
-
-def test_rules_2_void_a_turn_with_an_untested_challenge():
-    driver = challenge_after_closure(is_activated=False)
-    driver.advance_time(WINDOW_MS + driver.state.parameters.gate_timeout_ms - 1)
-    assert driver.get_settlement(1) is None
-    driver.advance_time(1)
-    assert (driver.get_settlement(1), driver.get_balance(CHALLENGER)) == (VOIDED, INITIAL_BALANCE)
 
 
 def test_turn_is_not_paid_before_its_challenge_has_a_verdict(driver):

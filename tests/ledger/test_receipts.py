@@ -7,7 +7,7 @@ from mirelay.protocol import commands
 from mirelay.protocol.commands import GateDecision, WithdrawalCause
 from mirelay.protocol.reasons import Reason
 from mirelay.protocol.receipts import create_turn_receipt
-from tests.ledger.driver import HOLDER, SUCCESSOR, VALIDATORS, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import HOLDER, VALIDATORS, WINDOW_MS
 
 
 def report_gate(driver, decision):
@@ -28,7 +28,6 @@ def overturn_turn(driver):
 
 def refuse_turn(driver):
     report_gate(driver, GateDecision.REFUSE)
-    driver.report_confirmation(1, None)
 
 
 def withdraw_turn(driver):
@@ -41,16 +40,16 @@ def withdraw_turn(driver):
         (pay_turn, "paid", "The turn was accepted", (100, 400, 0)),
         (overturn_turn, "overturned", "Challenge 1 was upheld. Validator 1 confirmed", (0, 0, 400)),
         (lambda d: report_gate(d, GateDecision.REJECT), "rejected", "a norm of 9", (0, 0, 400)),
-        (refuse_turn, "abandoned", "found no grounds for a forfeit.", (0, 390, 10)),
-        (withdraw_turn, "abandoned", "failed the self-check", (0, 390, 10)),
+        (refuse_turn, "abandoned", "held-out examples", (0, 400, 0)),
+        (withdraw_turn, "abandoned", "failed the self-check", (0, 400, 0)),
         (
             lambda d: d.apply(commands.ExpireTurn(1, (Reason("no_heartbeat", {"timeout_ms": 5}),))),
             "abandoned",
             "No heartbeat arrived for 5 ms.",
-            (0, 390, 10),
+            (0, 400, 0),
         ),
         (
-            lambda d: d.apply(commands.VoidTurn(1, (Reason("outage"),))),
+            lambda d: d.void_turn(1),
             "voided",
             "A leader change or an outage",
             (0, 400, 0),
@@ -71,14 +70,13 @@ def test_receipt_of_a_closed_turn(driver, close_turn, status, reason, amounts):
     assert f"ledger entry {driver.state.index}," in " ".join(receipt.evidence)
 
 
-def test_receipt_of_a_successor_gets_a_deadline_at_its_promotion():
-    driver = LedgerDriver.create_funded(pipeline_depth=2)
-    for key in (HOLDER, SUCCESSOR):
-        driver.start_turn(key)
-    assert "trains as a successor" in format_turn(driver.state.turns[2])
-    driver.apply(commands.VoidTurn(1, ()))
-    assert "ticket with priority" in format_turn(driver.state.turns[1])
-    assert "submission is due by ledger time 1.5 s" in format_turn(driver.state.turns[2])
+def test_receipt_of_a_deferred_turn_announces_the_whole_deposit_and_its_time(driver):
+    driver.withdraw_turn()
+    receipt = create_turn_receipt(turn := driver.withdraw_turn())
+    assert (receipt.is_final, receipt.reward, receipt.refunded) == (False, 0, 400)
+    text = format_turn(turn, 0)
+    assert "2 unsuccessful turns in a row" in text and "(in 1.0 s)" in text
+    assert "challenge window" not in text
 
 
 def test_receipt_of_an_accepted_turn_shows_what_its_payment_awaits(driver):
@@ -112,12 +110,10 @@ def test_receipt_starts_with_a_plain_sentence_that_names_the_class(driver):
     driver.submit_turn(HOLDER, driver.start_turn())
     finding = Reason("group_harm", {"class_name": "cat", "value": "1.2", "limit": "0.4"})
     driver.send(VALIDATORS[0], commands.ReportGate(1, driver.hash_turn(1), finding))
-    assert "a second test will decide on your deposit" in format_turn(driver.state.turns[1])
-    driver.report_confirmation(1, None)
     first_line, *lines, last_line = format_turn(driver.state.turns[1]).splitlines()
     assert first_line == (
         "Turn 1 abandoned: Your training was not used because in a test it made the model worse "
-        'at "cat", and you paid a fee of 10.'
+        'at "cat", and it cost you nothing.'
     )
     assert 'class "cat" rose by 1.2, and the limit is 0.4.' in "".join(lines)
     assert last_line.startswith('  Next:     Check that your examples of "cat"')

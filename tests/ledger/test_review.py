@@ -3,6 +3,7 @@
 import pytest
 
 from mirelay.ledger.lineage import iterate_lineage
+from mirelay.ledger.rules.pay_history import list_score_samples
 from mirelay.ledger.rules.rewards import compute_reward
 from mirelay.protocol import commands, events
 from mirelay.protocol.errors import ErrorCode
@@ -114,7 +115,9 @@ def test_score_of_an_overturned_turn_leaves_the_pay_history(driver):
     driver.report_challenge(driver.start_challenge(turn_id), is_upheld=True)
     driver.report_audit(driver.complete_turn(), FULL_SCORE)
     driver.advance_time(WINDOW_MS)
-    assert driver.state.get_recent_scores(driver.state.turns[2]) == (FULL_SCORE,)
+    assert list_score_samples(driver.state, driver.state.turns[driver.complete_turn()]) == 3 * [
+        [FULL_SCORE]
+    ]
 
 
 @pytest.mark.parametrize("interval_ms", [0, WINDOW_MS])

@@ -12,9 +12,9 @@ from mirelay.replica.entry_reader import EntryReader
 from tests.ledger.driver import OPERATOR, WINDOW_MS, LedgerDriver, forge_entry
 
 
-def create_split_settlement(rules_version):
+def create_split_settlement():
     """Return a driver whose last entry has left one due turn open."""
-    driver = LedgerDriver.create_funded(rules_version=rules_version)
+    driver = LedgerDriver.create_funded()
     driver.send(OPERATOR, commands.FundPool(100_000))
     for _ in range(MAX_SETTLED_TURN_COUNT + 1):
         driver.report_audit(driver.complete_turn(driver.add_account()))
@@ -29,9 +29,8 @@ def create_rejoin_entry(driver, is_cold_start):
 
 
 @pytest.mark.parametrize("is_cold_start", [False, True])
-@pytest.mark.parametrize("rules_version", [2, 3])
-def test_rejoin_leaves_the_due_turns_to_the_next_entry(rules_version, is_cold_start):
-    driver = create_split_settlement(rules_version)
+def test_rejoin_leaves_the_due_turns_to_the_next_entry(is_cold_start):
+    driver = create_split_settlement()
     driver.entries.append(create_rejoin_entry(driver, is_cold_start))
     driver.ledger.apply_entry(driver.entries[-1])
     assert has_expired_deadline(driver.state, driver.state.time_ms)
@@ -41,7 +40,7 @@ def test_rejoin_leaves_the_due_turns_to_the_next_entry(rules_version, is_cold_st
 
 
 def test_entry_that_advances_time_must_settle_the_due_turns():
-    driver = create_split_settlement(3)
+    driver = create_split_settlement()
     entry = forge_entry(create_rejoin_entry(driver, False), time_ms=driver.state.time_ms + 1)
     with pytest.raises(LedgerInvariantError, match="do not follow"):
         driver.ledger.apply_entry(entry)

@@ -21,17 +21,16 @@ from mirelay.protocol import commands, events
 from mirelay.protocol.api import Books
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.network import Role
-from mirelay.protocol.records import Archive, Outcome, PayoutBatch
+from mirelay.protocol.records import Archive, Outcome
 from mirelay.simulation.checker.books import check_outcome_amounts
 from mirelay.simulation.checker.forfeits import check_forfeits
 from mirelay.simulation.checker.ledger_view import LedgerView
-from mirelay.simulation.checker.pipeline import check_roles
+from mirelay.simulation.checker.pipeline import check_signed_parents, check_transitions
 from tests.ledger.driver import (
     BOND,
     CONTRIBUTORS,
     DEPOSIT,
     OPERATOR,
-    REPLICA,
     TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
@@ -106,7 +105,6 @@ class LedgerMachine(RuleBasedStateMachine):
     @rule(
         deposit=st.sampled_from([DEPOSIT, DEPOSIT, 200, 700]),
         max_reward=st.sampled_from([30, 150]),
-        expiry_fee=st.sampled_from([50, 150]),
         window_ms=st.sampled_from([WINDOW_MS // 2, WINDOW_MS]),
         turn_duration_ms=st.sampled_from([500, 1000]),
     )
@@ -117,66 +115,60 @@ class LedgerMachine(RuleBasedStateMachine):
     def administer_account(self, key, choice, count):
         self.driver.set_excluded(key, is_excluded=choice == 0)
         self.driver.send(key, commands.JoinQueue(max_deposit=300 * (count + 1)))
-        batch = PayoutBatch(choice + 1, count, compute_hash("file"))
         if choice == 1:
             self.driver.apply(commands.RecordColdStart())
-        origin = list(commands.PayoutOrigin)[count]
-        self.driver.send(OPERATOR, commands.RecordPayouts(batch, origin))
 
     @precondition(lambda machine: len(machine.driver.state.turns) > 8)
     @rule()
     def close_network(self):
         self.driver.send(OPERATOR, commands.CloseNetwork(""))
 
-    @rule(key=KEYS, min_arrival_ms=st.integers(0, WINDOW_MS))
-    def refund_newest_fee(self, key, min_arrival_ms):
+    @rule(key=KEYS)
+    def withdraw_newest_turn(self, key):
         self.driver.assign_turn(key)
         for turn in self.driver.state.list_recent_turns(key.public_key, 1):
             self.driver.send(key, commands.WithdrawTurn(turn.turn_id))
-            request = commands.RefundFee(key.public_key, turn.assigned_ms, min_arrival_ms, 0)
-            self.driver.send(REPLICA, request)
 
     @rule(key=KEYS)
     def assign_turn(self, key):
         self.driver.assign_turn(key)
 
     @rule(key=KEYS, decision=st.sampled_from([GateDecision.ACCEPT] * 3 + list(GateDecision)))
-    def finish_first_pending_turn(self, key, decision):
+    def finish_newest_pending_turn(self, key, decision):
         """Random single steps rarely reach acceptance, so this rule takes three at once."""
         self.driver.assign_turn(key)
-        for turn in self.driver.state.pending_turns[:1]:
+        state = self.driver.state
+        if turn := state.submitted_turn or next(reversed(state.pending_turns), None):
             self.driver.submit_turn(KEYS_BY_ACCOUNT[turn.account_id], turn.turn_id)
             self.driver.report_gate(turn.turn_id, decision)
 
     @rule(key=KEYS, challenger=KEYS, is_upheld=st.booleans())
     def review_new_version(self, key, challenger, is_upheld):
         """Single steps overturn so few turns that some seeds overturn none."""
-        self.finish_first_pending_turn(key, GateDecision.ACCEPT)
+        self.finish_newest_pending_turn(key, GateDecision.ACCEPT)
         if (turn_id := self.driver.state.head.turn_id) is not None:
             self.driver.send(challenger, commands.OpenChallenge(turn_id, 4 * BOND))
             self.driver.report_challenge(self.driver.state.last_challenge_id, is_upheld=is_upheld)
             self.driver.report_audit(turn_id)
 
-    @rule(keys=st.permutations(CONTRIBUTORS), is_disrupted=st.booleans())
-    def challenge_head(self, keys, is_disrupted):
-        """Single steps rarely reach a successor, a disruption or a rejection."""
+    @rule(keys=st.permutations(CONTRIBUTORS))
+    def challenge_head(self, keys):
+        """Single steps rarely reach several members or a rejection."""
         for key in keys[:3]:
             self.driver.assign_turn(key)
-        for turn in self.driver.state.pending_turns[:is_disrupted]:
-            self.driver.apply(commands.RecordDisruption(turn.turn_id))
-        self.finish_first_pending_turn(keys[0], GateDecision.REJECT)
-        self.finish_first_pending_turn(keys[1], GateDecision.ACCEPT)
+        self.finish_newest_pending_turn(keys[0], GateDecision.REJECT)
+        self.finish_newest_pending_turn(keys[1], GateDecision.ACCEPT)
 
     @requires_turn
     @rule(offset=OFFSETS, order=st.permutations(range(5)), count=st.integers(1, 5))
     def race_commands_in_one_entry(self, offset, order, count):
         turn_id, key = self.select_turn(offset)
         candidates = [
-            self.driver.sign(key, create_submission(turn_id)),
+            self.driver.sign(key, create_submission(turn_id, self.driver.state.head)),
+            self.driver.sign(key, create_submission(turn_id, self.driver.state.versions[0])),
             self.driver.sign(key, commands.WithdrawTurn(turn_id)),
             commands.ExpireTurn(turn_id, ()),
             commands.VoidTurn(turn_id, ()),
-            commands.RecordDisruption(turn_id),
         ]
         self.driver.apply(*(candidates[index] for index in order[:count]))
 
@@ -217,7 +209,7 @@ class LedgerMachine(RuleBasedStateMachine):
     def evaluate_new_versions(self, keys):
         self.driver.change_recipe()
         for key in keys:
-            self.finish_first_pending_turn(key, GateDecision.ACCEPT)
+            self.finish_newest_pending_turn(key, GateDecision.ACCEPT)
             if version := self.driver.state.head.version:
                 self.driver.report_evaluation(version)
 
@@ -286,14 +278,14 @@ class LedgerMachine(RuleBasedStateMachine):
             terms = map(driver.state.get_terms, disputed)
             assert books.reserved_rewards == sum(item.max_reward for item in terms)
         for turn in driver.state.pending_turns:
-            driver.apply(commands.VoidTurn(turn.turn_id, ()))
+            driver.apply(commands.VoidTurn(turn.turn_id, ()), commands.ExpireTurn(turn.turn_id, ()))
         for challenge_id in list(driver.state.open_challenges):
             driver.report_challenge(challenge_id, is_upheld=False)
         for challenge in list(driver.state.open_challenges.values()):
             driver.report_confirmation(challenge.turn_id, None, 1, challenge.challenge_id)
         for turn in driver.state.unaudited_turns:
             driver.report_audit(turn.turn_id)
-        driver.advance_time(WINDOW_MS)
+        driver.advance_time(4 * WINDOW_MS)
         archive = Archive(
             "https://archive.invalid", max(driver.state.head.version, 1), "https://second.invalid"
         )
@@ -304,8 +296,8 @@ class LedgerMachine(RuleBasedStateMachine):
         lines = driver.export_lines()
         assert verify_ledger(lines).ledger_hash == driver.entries[-1].hash
         view = LedgerView([json.loads(line) for line in lines])
-        assert [*check_outcome_amounts(view, None), *check_roles(view, None)] == []
-        assert list(check_forfeits(view, None)) == []
+        assert [*check_outcome_amounts(view, None), *check_transitions(view, None)] == []
+        assert [*check_forfeits(view, None), *check_signed_parents(view, None)] == []
         self.coverage.update(closure.outcome for closure in self.oracle.closures.values())
 
 
@@ -317,4 +309,5 @@ def test_promises_hold_at_every_index_of_random_histories(monkeypatch):
     )
     # A new network has the newest rules, so there are none to activate.
     expected = {*Outcome, *events.Event.__args__} - {events.NetworkCreated, events.RulesActivated}
+    expected -= {events.TurnDisrupted, events.FeeRefunded, events.PayoutsRecorded}  # Retired.
     assert expected - coverage.keys() == set()

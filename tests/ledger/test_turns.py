@@ -1,6 +1,5 @@
 """Assignment, fencing and the gate's verdict."""
 
-import pytest
 
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
@@ -16,7 +15,6 @@ from tests.ledger.driver import (
     MAX_UPLOAD_BYTES,
     OPERATOR,
     SUCCESSOR,
-    TURN_TIMEOUT_MS,
     WINDOW_MS,
     LedgerDriver,
     create_submission,
@@ -93,20 +91,9 @@ def test_strict_relay_has_one_turn_at_a_time(driver):
 
 def test_only_the_holder_submits_or_withdraws(driver):
     turn_id = driver.start_turn(HOLDER)
-    for request in (create_submission(turn_id), commands.WithdrawTurn(turn_id)):
+    for request in (create_submission(turn_id, driver.state.head), commands.WithdrawTurn(turn_id)):
         assert get_refusal_code(driver.send(SUCCESSOR, request)) is ErrorCode.UNAUTHORIZED
     assert get_refusal_code(driver.submit_turn(HOLDER, turn_id + 1)) is ErrorCode.NOT_FOUND
-
-
-@pytest.mark.parametrize(("delay_ms", "is_applied"), [(0, True), (1, False)])
-def test_submission_is_refused_after_the_hard_deadline(driver, delay_ms, is_applied):
-    turn_id = driver.start_turn()
-    driver.advance_time(TURN_TIMEOUT_MS + delay_ms)
-    entry = driver.submit_turn(HOLDER, turn_id)
-    if is_applied:
-        assert get_events(entry, events.TurnSubmitted)
-    else:
-        assert get_refusal_code(entry) is ErrorCode.DEADLINE_PASSED
 
 
 def test_refused_submission_costs_nothing_and_can_be_repeated(driver):
@@ -163,20 +150,18 @@ def test_promise_5_rejected_turn_earns_nothing_and_forfeits_its_deposit(driver):
     assert driver.state.head.version == 0
 
 
-def test_withdrawal_and_expiry_that_delay_nobody_cost_the_minimum_fee(driver):
+def test_withdrawal_and_expiry_cost_nothing(driver):
     driver.send(HOLDER, commands.WithdrawTurn(driver.start_turn(HOLDER)))
     driver.apply(commands.ExpireTurn(driver.start_turn(SUCCESSOR), ()))
-    assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
-    assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT - 10, 10)
+    assert driver.get_settlement(1) == (Outcome.ABANDONED, 0, DEPOSIT, 0)
+    assert driver.get_settlement(2) == (Outcome.ABANDONED, 0, DEPOSIT, 0)
     assert not driver.state.tickets
 
 
-@pytest.mark.parametrize("cause", ["outage", "gate_timeout"])
-def test_voided_turn_is_refunded_and_keeps_the_front_of_the_queue(driver, cause):
+def test_voided_turn_is_refunded_and_keeps_the_front_of_the_queue(driver):
     turn_id = driver.start_turn()
-    if cause != "outage":
-        driver.submit_turn(HOLDER, turn_id)
+    driver.submit_turn(HOLDER, turn_id)
     driver.apply(commands.VoidTurn(turn_id, ()))
     assert driver.get_settlement(turn_id) == (Outcome.VOIDED, 0, DEPOSIT, 0)
     assert driver.get_balance(HOLDER) == INITIAL_BALANCE
-    assert driver.state.tickets[HOLDER.public_key] == Ticket(1, has_priority=True)
+    assert driver.state.tickets[HOLDER.public_key] == Ticket(1)

@@ -26,7 +26,7 @@ def _iterate_scored_turns(state: LedgerState, turn: Turn) -> Iterator[Turn]:
             continue
         item = state.turns[turn_id]
         if recipes[item.recipe_revision].calibration_json != calibration_json:
-            return
+            continue
         is_overturned = item.settlement and item.settlement.outcome is Outcome.OVERTURNED
         if item.audit and item.audit.score_micros is not None and not is_overturned:
             yield item
