@@ -39,9 +39,9 @@ class ScriptedContributor(Contributor):
         await super().run_step()
         self.step_versions.append(self.trainer.base.version)
 
-    async def finish_session(self):
+    async def get_trained_weights(self):
         if self.options.create_weights is None:
-            return await super().finish_session()
+            return await super().get_trained_weights()
         return await self.run_computation(lambda: self.options.create_weights(self.trainer))
 
     async def check_result(self, turn, result):
@@ -49,8 +49,8 @@ class ScriptedContributor(Contributor):
             return result
         return await super().check_result(turn, result)
 
-    async def upload_result(self, result):
-        await super().upload_result(result)
+    async def upload_result(self, turn, result):
+        await super().upload_result(turn, result)
         self.is_uploaded.set()
 
     async def submit_result(self, turn, result):
