@@ -14,8 +14,8 @@ import click
 from tests.scheduling.relay_model import RelayModel, Workload
 
 HOUR_MS = 3_600_000
-# The default lease and slack of T = 5 s, scaled to the model's T = 180 s.
-SHORT_TURN_PARAMETERS = {"lease_ms": 108_000, "turn_timeout_ms": 324_000}
+# The share of each kind of newcomer, against 1 for the honest ones.
+HOSTILE_SHARES = {"vanish": 0.5, "cheat": 1, "liar": 1, "staller": 1, "spoiler": 1}
 WORKLOADS = {
     "honest": Workload({"honest": 200}),
     "one": Workload({"honest": 1}),
@@ -29,29 +29,20 @@ WORKLOADS = {
     "heavy-tail": Workload({"honest": 200}, link_sigma=1),
     **{
         f"half-{name}": Workload({"honest": 100, name: 100})
-        for name in ("idle", "slow", "vanish", "cheat", "liar")
+        for name in ("idle", "slow", "vanish", "cheat", "staller")
     },
-    **{f"three-and-100-{name}": Workload({"honest": 3, name: 100}) for name in ("idle", "liar")},
+    **{f"three-and-100-{name}": Workload({"honest": 3, name: 100}) for name in ("idle", "staller")},
+    "uneven-collections": Workload({"honest": 200}, min_training_ms=5000),
+    "saturated": Workload({"honest": 200}, parameters={"pipeline_depth": 10}),
     **{
-        f"new-half-{name}": Workload({"newcomer": 200}, newcomer_shares={"honest": 1, name: 1})
-        for name in ("vanish", "cheat", "liar")
-    },
-    **{
-        f"new-half-liar-{latency_s}s": Workload(
+        f"{prefix}-{name}": Workload(
             {"newcomer": 200},
-            liar_latency_ms=1000 * latency_s,
-            newcomer_shares={"honest": 1, "liar": 1},
+            parameters={"pipeline_depth": depth},
+            newcomer_shares={"honest": 1, name: share},
         )
-        for latency_s in (17, 45)
+        for prefix, depth in (("new", 4), ("saturated", 10))
+        for name, share in HOSTILE_SHARES.items()
     },
-    "new-half-liar-fast-gate": Workload(
-        {"newcomer": 200}, gate_ms=6000, newcomer_shares={"honest": 1, "liar": 1}
-    ),
-    "new-half-liar-heavy-tail": Workload(
-        {"newcomer": 200}, link_sigma=1, newcomer_shares={"honest": 1, "liar": 1}
-    ),
-    "short-target": Workload({"newcomer": 400}, parameters=SHORT_TURN_PARAMETERS),
-    "short-half-liar": Workload({"honest": 100, "liar": 100}, parameters=SHORT_TURN_PARAMETERS),
 }
 
 
@@ -85,16 +76,11 @@ def measure_workload(name, seed, hour_count):
         "byte_share": statistics.fmean(
             model.devices[turn.account_id].byte_share for turn in accepted_turns
         ),
-        "late_count": sum(
-            2 * turn.submission.time_ms > turn.due_ms + turn.deadline_ms for turn in accepted_turns
-        ),
-        "honest_fee_count": sum(
-            not turn.version and turn.settlement.forfeited > 0
-            for turn in select_turns("honest", "slow")
-        ),
-        "hostile_loss": sum(
-            turn.settlement.forfeited for turn in select_turns("liar", "cheat", "vanish")
-        ),
+        "uploads_per_version": sum(
+            device.attempt_count for device in model.devices.values() if device.behavior == "honest"
+        )
+        / len(accepted_turns),
+        "honest_dropout_count": sum(not turn.version for turn in select_turns("honest", "slow")),
     }
     return f"{name} seed={seed} " + " ".join(
         f"{key}={round(value, 2):g}" for key, value in figures.items()

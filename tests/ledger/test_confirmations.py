@@ -1,6 +1,5 @@
 """No deposit is forfeited on one statistical test. `gate_timeout_ms` is 1,000."""
 
-
 from mirelay.protocol.errors import ErrorCode
 from mirelay.protocol.network import Role
 from mirelay.protocol.records import Outcome

@@ -53,9 +53,10 @@ def test_gate_verdict_applies_only_to_its_submission(
 
 def test_confirmation_applies_only_to_its_turn(driver, restored):
     for ledger, key in ((driver, HOLDER), (restored, SUCCESSOR)):
-        ledger.submit_turn(key, ledger.start_turn(key))
-        ledger.report_gate(1, GateDecision.REFUSE)
-    lost_entry = driver.report_confirmation(1)
+        ledger.report_first_test(
+            ledger.start_challenge(ledger.complete_turn(key)), is_supported=True
+        )
+    lost_entry = driver.report_confirmation(1, challenge_id=1)
     assert get_refusal_code(restored.apply(*lost_entry.commands)) is ErrorCode.STATE_CONFLICT
 
 

@@ -1,6 +1,5 @@
 """Assignment, fencing and the gate's verdict."""
 
-
 from mirelay.protocol import commands, events
 from mirelay.protocol.commands import GateDecision
 from mirelay.protocol.errors import ErrorCode

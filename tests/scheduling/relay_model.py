@@ -2,19 +2,19 @@
 
 import heapq
 import itertools
+import math
 import random
 from dataclasses import dataclass, field
 
-from mirelay.contributor.pacing import Pacer, TurnBudget, estimate_latency_ms
+from mirelay.contributor.pacing import Pacer, TurnBudget
 from mirelay.protocol import commands
-from mirelay.protocol.api import QueueState
+from mirelay.protocol.api import QueueState, SlotState
 from mirelay.protocol.commands import GateDecision
-from mirelay.protocol.records import TurnState
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
 
 TURN_MS, STEP_MS = 180_000, 500
-MIN_HEAD_TRAINING_MS, ENCODING_MS = 2000, 1500
+TRAINING_STEP_MS, ENCODING_MS = 2000, 1500
 SNAPSHOT_MBIT, DELTA_MBIT = 6400, 448
 
 
@@ -23,14 +23,16 @@ class Workload:
     """`behaviors` counts the online devices of each kind.
 
     A `newcomer` draws a behavior from `newcomer_shares`, and is replaced after one turn. The others
-    queue again. `idle` never downloads, `liar` reports each head without downloading and never
-    submits, and `slow` is honest with a tenth of the link rate.
+    queue again. `slow` is honest with a tenth of the link rate, and `idle` never downloads. `liar`
+    reports each head without downloading it, and is never ready. `staller` is ready at once, and
+    never submits. `cheat` submits a bad delta like an honest device, and `spoiler` at the end of
+    its slot.
     """
 
     behaviors: dict[str, int]
     link_sigma: float = 0.0  # Of the logarithm of the rates, around 100 Mbit/s down and 20 up.
-    gate_ms: int = 15_000
-    liar_latency_ms: int | None = None  # What a `liar` reports, instead of an honest estimate.
+    gate_ms: int = 4000
+    min_training_ms: int = TURN_MS  # Collections last from this to the turn duration, uniformly.
     parameters: dict[str, int] = field(default_factory=dict)
     newcomer_shares: dict[str, int] = field(
         default_factory=lambda: {"honest": 85, "vanish": 5, "cheat": 10}
@@ -44,6 +46,7 @@ class RelayModel(Harness):
             "pipeline_depth": depth,
             "turn_duration_ms": TURN_MS,
             "turn_timeout_ms": TURN_MS + TURN_MS // depth,
+            "slot_ms": TURN_MS // depth,
             "lease_ms": 10_000,
             "gate_timeout_ms": 600_000,
         }
@@ -78,10 +81,10 @@ class RelayModel(Harness):
     def _run_validator(self):
         self.scheduler.jobs.record_poll(0, None, self.clock.time_ms)
         gate_ms = self.workload.gate_ms
-        for turn in self.state.pending_turns[:1]:
+        for turn in self.state.pending_turns:
             if turn.submission and self.clock.time_ms >= turn.submission.time_ms + gate_ms:
-                if self.devices[turn.account_id].behavior == "cheat":
-                    self.report_gate(turn, GateDecision.REJECT)
+                if self.devices[turn.account_id].behavior in ("cheat", "spoiler"):
+                    self.report_gate(turn, GateDecision.REFUSE)
                 else:
                     self.report_gate(turn, GateDecision.ACCEPT)
                     self.report_audit(turn)
@@ -101,15 +104,12 @@ class Device:
         self.downlink_mbit_s = (10 if behavior == "slow" else 100) * scale
         bytes_per_s = 125_000 * self.downlink_mbit_s
         self._budget = TurnBudget(
-            interval_ms=model.state.parameters.interval_ms,
-            pipeline_depth=model.state.parameters.pipeline_depth,
+            slot_ms=model.state.parameters.slot_ms,
             byte_count=125_000 * DELTA_MBIT,
-            step_ms=MIN_HEAD_TRAINING_MS,
             encode_ms=ENCODING_MS,
-            downlink_bytes_per_s=bytes_per_s,
             uplink_bytes_per_s=bytes_per_s / 5,
         )
-        self._latency_ms = estimate_latency_ms(self._budget)
+        self.attempt_count = 0
         self._version = None  # Of its weights.
         self._download = None  # The version, and the time of its arrival.
 
@@ -122,41 +122,53 @@ class Device:
             if self._is_newcomer:
                 self._model.add_device("newcomer")
                 return
-            self._model.apply_request(self.account_id, commands.JoinQueue())
+            if self.account_id not in self._model.state.tickets:
+                self._model.apply_request(self.account_id, commands.JoinQueue())
 
     def _run_turn(self):
-        model, submit_ms = self._model, None
-        vanish_ms = model.clock.time_ms + model.generator.randrange(TURN_MS)
+        model, generator, start_ms = self._model, self._model.generator, self._model.clock.time_ms
+        training_ms = generator.uniform(model.workload.min_training_ms, TURN_MS)
+        ready_ms = start_ms + {"staller": 0, "spoiler": 0, "liar": math.inf}.get(
+            self.behavior, training_ms
+        )
+        vanish_ms = start_ms + generator.uniform(
+            0, training_ms + model.state.parameters.slot_ms / 2
+        )
+        attempt_version, upload_end_ms = None, math.inf
         while (turn := model.state.find_pending_turn(self.account_id)) is not None:
             now_ms = model.clock.time_ms
-            if self.behavior != "vanish" or now_ms < vanish_ms:
-                self._poll_leader()
-            if submit_ms is None and turn.due_ms and self._version == turn.parent_version:
-                encoded_ms = now_ms + MIN_HEAD_TRAINING_MS + ENCODING_MS
-                self.byte_share = Pacer(self._budget).compute_byte_share(
-                    turn.due_ms - now_ms - MIN_HEAD_TRAINING_MS, turn.deadline_ms - turn.due_ms
-                )
-                submit_ms = max(turn.due_ms, encoded_ms + self.byte_share * self._budget.upload_ms)
-                vanish_ms = min(vanish_ms, submit_ms)
-            is_due = submit_ms is not None and submit_ms <= now_ms <= turn.deadline_ms
-            if (
-                is_due
-                and turn.state is TurnState.TRAINING
-                and self.behavior not in ("vanish", "liar")
-            ):
-                model.submit_turn(turn)
+            if self.behavior != "vanish" or now_ms < min(vanish_ms, upload_end_ms):
+                reply = self._poll_leader(progress=float(now_ms >= ready_ms))
+                if reply.slot is SlotState.NONE or reply.head_version != attempt_version:
+                    attempt_version, slot_start_ms = reply.head_version, now_ms
+                    upload_end_ms = math.inf
+                if reply.slot is not SlotState.NONE and upload_end_ms == math.inf:
+                    upload_end_ms = now_ms + self._compute_delivery_ms(now_ms - slot_start_ms)
+                if reply.slot is SlotState.SUBMIT and now_ms >= upload_end_ms:
+                    model.scheduler.authorize_submission(turn.turn_id)
+                    model.submit_turn(turn)
             yield STEP_MS
 
-    def _poll_leader(self):
+    def _compute_delivery_ms(self, slot_elapsed_ms):
+        if self.behavior == "spoiler":
+            return self._budget.slot_ms - slot_elapsed_ms - 3 * STEP_MS
+        if self.behavior == "staller" or self._version != self._model.state.head.version:
+            return math.inf
+        self.byte_share = Pacer(self._budget).compute_byte_share(slot_elapsed_ms + TRAINING_STEP_MS)
+        self.attempt_count += 1
+        return (
+            TRAINING_STEP_MS
+            + ENCODING_MS
+            + self.byte_share * 5000 * DELTA_MBIT / self.downlink_mbit_s
+        )
+
+    def _poll_leader(self, progress=0.0):
         model = self._model
         if self._download and model.clock.time_ms >= self._download[1]:
             self._version, self._download = self._download[0], None
         has_weights = self._version is not None
         weights_hash = model.state.versions[self._version].weights_hash if has_weights else None
-        latency_ms = self._latency_ms if has_weights else 0
-        if self.behavior == "liar":
-            latency_ms = model.workload.liar_latency_ms or latency_ms
-        fields = {"weights_hash": weights_hash, "latency_ms": latency_ms}
+        fields = {"weights_hash": weights_hash, "progress": progress}
         model.presence_fields[self.account_id] = fields
         reply = model.poll_presence(self.account_id)
         if reply.head and reply.head_version != self._version and not self._download:
@@ -167,6 +179,10 @@ class Device:
         size_mbit = SNAPSHOT_MBIT + version % 16 * DELTA_MBIT
         if self._version is not None:
             size_mbit = min(size_mbit, (version - self._version) * DELTA_MBIT)
-        duration_ms = 0 if self.behavior == "liar" else 1000 * size_mbit / self.downlink_mbit_s
+        duration_ms = (
+            0
+            if self.behavior in ("liar", "staller", "spoiler")
+            else 1000 * size_mbit / self.downlink_mbit_s
+        )
         if self.behavior != "idle":
             self._download = version, self._model.clock.time_ms + duration_ms

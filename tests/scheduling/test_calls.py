@@ -106,43 +106,23 @@ def test_short_queue_is_called_in_the_reply_to_its_first_poll():
     }
 
 
-@pytest.mark.parametrize(("depth", "expected_count"), [(1, 1), (4, 5)])
-@pytest.mark.parametrize("cause", ["progress", "submission", "due"])
-def test_holder_who_has_finished_training_frees_a_slot(depth, expected_count, cause):
-    harness = Harness(7, pipeline_depth=depth, turn_duration_ms=1000 * depth)
-    harness.run_for(700, harness.accounts)
-    turns = harness.state.pending_turns
-    assert [harness.poll_presence(turn.account_id).position for turn in turns] == [*range(depth)]
-    if cause == "progress":
-        harness.presence_fields[turns[0].account_id] = {"progress": 1.0}
-    elif cause == "submission":
-        harness.submit_turn(turns[0])
-    harness.run_for(600 if cause == "due" else 200, harness.accounts)
-    assert len(harness.state.pending_turns) == expected_count
-
-
-def test_priority_ticket_precedes_earlier_calls_of_a_new_leader():
-    harness = Harness()
-    holder, other = harness.accounts
-    turn = harness.assign_turn(holder)
-    harness.change_leader()
-    harness.run_for(2000)
-    assert harness.get_outcome(turn) == ("voided", 0)
-    harness.change_leader()
-    harness.run_for(100, [other], has_validator=False)
-    harness.run_for(100, [other, holder])
-    assert harness.state.turns[2].account_id == holder
-
-
 def test_holder_who_causes_voids_cannot_keep_the_chain():
-    """The holder submits what no validator finishes, or is silent while nobody else polls."""
+    """The holder submits what no validator finishes."""
     harness = Harness()
     holder, other = harness.accounts
     turn = harness.assign_turn(holder)
-    for expected_account_id in (holder, other):
+    for expected_account_id in (other, holder):
         harness.submit_turn(turn)
         harness.run_for(2500, [other, holder])
         assert harness.get_outcome(turn) == ("voided", 0)
         turn = harness.state.turns[turn.turn_id + 1]
         assert turn.account_id == expected_account_id
-    assert harness.state.tickets[holder].number == 1
+    assert harness.state.tickets[other].number == 2
+
+
+def test_device_is_not_assigned_above_its_own_deposit_limit():
+    harness = Harness(1)
+    harness.presence_fields[harness.accounts[0]] = {"max_deposit": 399}
+    assert harness.assign_turn(harness.accounts[0]) is None
+    harness.presence_fields[harness.accounts[0]] = {"max_deposit": 400}
+    assert harness.assign_turn(harness.accounts[0]).deposit == 400

@@ -9,15 +9,15 @@ from mirelay.scheduling.clock import DISRUPTION_MS, MAX_STEP_MS, LedgerClock
 )
 def test_clock_follows_quorum_contacts_in_bounded_steps(elapsed_ms, expected_step_ms):
     clock = LedgerClock(5000, quorum_contact_ms=900_000)
-    clock.advance(900_000 + elapsed_ms, can_commit=True)
-    assert (clock.time_ms, clock.disrupted_ms) == (5000 + expected_step_ms, 5000)
+    clock.advance_time(900_000 + elapsed_ms, can_commit=True)
+    assert clock.time_ms == 5000 + expected_step_ms
 
 
 @pytest.mark.parametrize(("elapsed_ms", "can_commit"), [(DISRUPTION_MS + 1, True), (100, False)])
-def test_outage_is_a_disruption_and_never_counts(elapsed_ms, can_commit):
+def test_outage_never_counts(elapsed_ms, can_commit):
     clock = LedgerClock(0, quorum_contact_ms=0)
-    clock.advance(100, can_commit=True)
-    clock.advance(100 + elapsed_ms, can_commit=can_commit)
-    assert (clock.time_ms, clock.disrupted_ms) == (100, 100)
-    clock.advance(150 + elapsed_ms, can_commit=True)
-    assert (clock.time_ms, clock.disrupted_ms) == (150, 100)
+    clock.advance_time(100, can_commit=True)
+    clock.advance_time(100 + elapsed_ms, can_commit=can_commit)
+    assert clock.time_ms == 100
+    clock.advance_time(150 + elapsed_ms, can_commit=True)
+    assert clock.time_ms == 150

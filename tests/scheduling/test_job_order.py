@@ -3,9 +3,8 @@
 import pytest
 
 from mirelay.protocol.api import JobKind
-from mirelay.protocol.commands import GateDecision
 from mirelay.scheduling.jobs import JobTable
-from tests.ledger.driver import HOLDER, WINDOW_MS, LedgerDriver
+from tests.ledger.driver import WINDOW_MS, LedgerDriver
 
 BACKLOG = 4
 
@@ -66,6 +65,6 @@ def test_failing_challenge_does_not_starve_audits(validator):
 
 def test_failing_confirmation_does_not_starve_audits(validator):
     driver = validator.driver
-    driver.submit_turn(HOLDER, turn_id := driver.start_turn())
-    driver.report_gate(turn_id, GateDecision.REFUSE)
+    driver.report_first_test(driver.start_challenge(1), is_supported=True)
+    driver.advance_time(WINDOW_MS)
     assert [validator.run_audits()[0] for _ in range(2)] == [0, BACKLOG]

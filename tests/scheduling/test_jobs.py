@@ -1,11 +1,13 @@
 import pytest
 
-from mirelay.protocol import commands
+from mirelay.protocol import commands, events
 from mirelay.protocol.api import JobKind
 from mirelay.protocol.errors import RequestError
+from mirelay.protocol.records import Suspicion
 from mirelay.scheduling.jobs import JobTable
 from tests.deterministic.network_definition import OPERATOR_KEY
 from tests.scheduling.harness import Harness
+from tests.support.findings import HARM
 
 
 def poll_for_job(table, validator_index, time_ms):
@@ -95,10 +97,12 @@ def test_gate_goes_to_the_auditing_validator_while_it_keeps_up(backlog, expected
 
 def test_confirmation_goes_to_the_idle_validator():
     harness, table = create_established_table()
-    harness.submit_turn(turn := harness.assign_turn(harness.accounts[1]))
-    harness.report_gate(turn, commands.GateDecision.REFUSE)
+    harness.apply_request(harness.accounts[1], commands.OpenChallenge(1, max_bond=1000))
+    harness.state.apply_event(
+        events.ChallengeSupported(1, 1, Suspicion(0, HARM, harness.state.time_ms))
+    )
     job_ids = [poll_for_job(table, index, 0) for index in range(3)]
-    assert job_ids == [None, "audit-2", "confirmation-4"]
+    assert job_ids == [None, "audit-2", "confirmation-challenge-1"]
 
 
 def test_poll_for_gates_keeps_the_claim_on_an_audit():

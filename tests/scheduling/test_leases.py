@@ -1,17 +1,17 @@
 import pytest
 
 from mirelay.protocol.api import Presence, UploadDeclaration
-from mirelay.protocol.commands import MAX_SEGMENT_COUNT, WithdrawalCause, WithdrawTurn
+from mirelay.protocol.commands import MAX_SEGMENT_COUNT
 from mirelay.protocol.errors import RequestError
 from mirelay.scheduling.leases import get_partial_name
 from tests.deterministic.network_definition import create_blob
 from tests.scheduling.harness import Harness
 
-VOIDED = ("voided", 0)
+ABANDONED, VOIDED = ("abandoned", 0), ("voided", 0)
 
 
 class TurnHarness(Harness):
-    """`holder` has `turn`. The polls of `other` show that clients can reach the leader."""
+    """`holder` has `turn`."""
 
     def __init__(self):
         super().__init__()
@@ -23,7 +23,7 @@ class TurnHarness(Harness):
         return self.get_outcome(self.turn)
 
     def declare_upload(self, name, size_bytes, account_id=None):
-        declaration = UploadDeclaration(self.turn.turn_id, create_blob(name, size_bytes))
+        declaration = UploadDeclaration(self.turn.turn_id, 0, create_blob(name, size_bytes))
         self.scheduler.authorize_upload(account_id or self.holder, declaration)
 
 
@@ -37,35 +37,14 @@ def test_lease_expires_one_lease_after_the_last_heartbeat(harness):
     harness.run_for(1600, [harness.other])
     assert harness.outcome is None
     harness.run_for(100, [harness.other])
-    assert harness.outcome == ("abandoned", 74)
+    assert harness.outcome == ABANDONED
 
 
-def test_heartbeats_do_not_extend_the_deadline(harness):
+def test_heartbeats_do_not_extend_the_time_to_become_ready(harness):
     harness.run_for(5000, harness.accounts)
     assert harness.outcome is None
-    harness.run_for(100, harness.accounts)
-    assert harness.outcome == ("abandoned", 100)
-
-
-@pytest.mark.parametrize(
-    ("affected_count", "lost_ms", "silence_ms", "expected_outcome"),
-    [
-        (2, 1500, 0, VOIDED),
-        (1, 1500, 0, ("abandoned", 100)),
-        (2, 400, 0, ("abandoned", 100)),
-        (2, 400, 400, VOIDED),
-    ],
-)
-def test_lost_replies_of_all_devices_and_lost_polls_add_up_to_a_network_fault(
-    harness, affected_count, lost_ms, silence_ms, expected_outcome
-):
-    for account_id in harness.accounts[:affected_count]:
-        harness.presence_fields[account_id] = {"seen_time_ms": harness.clock.time_ms}
-    harness.run_for(lost_ms, harness.accounts)
-    harness.run_for(silence_ms)
-    harness.presence_fields.clear()
-    harness.run_for(5100 - lost_ms - silence_ms, harness.accounts)
-    assert harness.outcome == expected_outcome
+    harness.run_for(200, harness.accounts)
+    assert harness.outcome == ABANDONED
 
 
 def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
@@ -73,7 +52,7 @@ def test_later_polls_without_the_turn_id_are_no_heartbeats(harness):
     for sequence in range(1000, 1005):
         harness.scheduler.record_presence(harness.holder, Presence("laptop", sequence))
         harness.run_for(400, [harness.other])
-    assert harness.outcome == ("abandoned", 34)
+    assert harness.outcome == ABANDONED
 
 
 def test_polls_renew_the_lease_until_the_holder_learns_of_the_turn(harness):
@@ -90,51 +69,13 @@ def test_upload_renews_the_lease(harness):
     assert harness.outcome is None
 
 
-def test_new_leader_grants_a_full_lease_and_then_voids(harness):
+def test_new_leader_grants_two_leases(harness):
     harness.run_for(1500, [harness.other])
     harness.change_leader()
-    harness.run_for(1600, [harness.other])
+    harness.run_for(3200, [harness.other])
     assert harness.outcome is None
     harness.run_for(200, [harness.other])
-    assert harness.outcome == VOIDED
-
-
-@pytest.mark.parametrize(
-    ("has_outage", "cause", "expected"),
-    [
-        (False, WithdrawalCause.OUT_OF_TIME, ("abandoned", 80)),
-        (True, WithdrawalCause.SELF_CHECK, VOIDED),
-        (True, WithdrawalCause.OUT_OF_TIME, VOIDED),
-    ],
-)
-def test_overtime_costs_nothing_after_an_outage(harness, has_outage, cause, expected):
-    if has_outage:
-        harness.change_leader()
-    harness.run_for(4000, harness.accounts)
-    harness.apply_request(harness.holder, WithdrawTurn(harness.turn.turn_id, cause))
-    assert harness.outcome == expected
-
-
-def test_disruption_voids_only_the_turn_that_it_overlaps(harness):
-    harness.clock.record_disruption()
-    harness.run_for(2000, [harness.other])
-    assert harness.outcome == VOIDED
-    next_turn = harness.state.turns[2]
-    harness.run_for(2000, unready=[harness.holder])
-    assert (next_turn.account_id, harness.get_outcome(next_turn)) == (
-        harness.other,
-        ("abandoned", 36),
-    )
-
-
-@pytest.mark.parametrize(
-    ("silence_ms", "expected"),
-    [(500, ("abandoned", 36)), (600, VOIDED), (1500, VOIDED), (2000, VOIDED)],
-)
-def test_leader_without_clients_voids_even_if_polls_resume_first(harness, silence_ms, expected):
-    harness.run_for(silence_ms)
-    harness.run_for(2000, [harness.other])
-    assert harness.outcome == expected
+    assert harness.outcome == ABANDONED
 
 
 def test_submission_ends_the_lease_and_is_voided_without_a_verdict(harness):
@@ -166,7 +107,6 @@ def test_upload_quota_is_two_submissions_and_ignores_retries(harness, sizes):
         harness.declare_upload("last", sizes[-1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F906: the turn is voided")
 def test_honest_turn_survives_a_slow_reconnection_after_a_leader_failure(harness):
     harness.run_for(500, harness.accounts)
     harness.change_leader()

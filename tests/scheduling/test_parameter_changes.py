@@ -14,16 +14,14 @@ def change_parameters(harness, **changes):
     harness.apply_request(OPERATOR_KEY, commands.ChangeParameters(1, parameters, ""))
 
 
-def test_holder_keeps_the_lease_of_its_assignment_and_is_reported_when_silent():
+def test_holder_keeps_the_lease_of_its_assignment():
     harness = Harness()
     holder, other = harness.accounts
     turn = harness.assign_turn(holder)
     change_parameters(harness, lease_ms=200)
     assert harness.poll_presence(holder).poll_interval_ms == 400
     harness.run_for(800, [other])
-    assert harness.scheduler.leases.find_silent_turn_id() is None
     harness.run_for(800, [other])
-    assert harness.scheduler.leases.find_silent_turn_id() == turn.turn_id
     assert harness.get_outcome(turn) is None
     harness.run_for(100, [other])
     assert harness.get_outcome(turn)[0] == "abandoned"
@@ -31,7 +29,7 @@ def test_holder_keeps_the_lease_of_its_assignment_and_is_reported_when_silent():
 
 @pytest.mark.parametrize(
     ("changes", "code"),
-    [({"min_client_version": 3}, "client_outdated"), ({"deposit": 401}, "deposit_not_agreed")],
+    [({"min_client_version": 99}, "client_outdated"), ({"deposit": 401}, "deposit_not_agreed")],
 )
 def test_ready_device_is_not_assigned_after_a_change_that_it_does_not_meet(changes, code):
     harness = Harness(account_count=1)

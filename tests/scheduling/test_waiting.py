@@ -44,7 +44,7 @@ def compute_wait(accepted_count=4, idle_ms=0, is_validator_online=True, **status
     ledger = replace(ledger, recent_turns=turns, status=replace(ledger.status, **status_fields))
     validators = (ValidatorStatus(0, is_validator_online, None, None),)
     time_ms = accepted_count * INTERVAL_MS + idle_ms
-    scheduler = SchedulerStatus(validators, 1, None, 40, 0, time_ms)
+    scheduler = SchedulerStatus(validators, 1, 40, 0, time_ms)
     stall = next(iter(list_stalls((), ledger.status, scheduler)), None)
     return estimate_wait(ledger, scheduler, stall, 10), stall and stall.code
 

@@ -35,7 +35,11 @@ class LeaseTable:
     def __init__(self, state: LedgerState, clock: LedgerClock) -> None:
         self._state = state
         self._clock = clock
-        self._leases: dict[int, _Lease] = {}
+        # After an election, members may first wait for the failed leader, so they get two leases.
+        self._leases = {
+            turn.turn_id: _Lease(clock.time_ms + state.get_terms(turn).lease_ms)
+            for turn in state.pending_turns
+        }
 
     @property
     def reserved_hashes(self) -> set[str]:
@@ -96,7 +100,6 @@ class LeaseTable:
         return [command for command in commands if command is not None]
 
     def _get_lease(self, turn: Turn) -> _Lease:
-        # A turn that this leader has not seen yet starts with a full lease.
         lease = self._leases.setdefault(turn.turn_id, _Lease(self._clock.time_ms))
         if lease.parent_version != self._state.head.version:
             lease.parent_version, lease.segments = self._state.head.version, []

@@ -1,0 +1,135 @@
+"""Slots of 1,000 ms, and the admission of members."""
+
+import pytest
+
+from mirelay.protocol import commands
+from mirelay.protocol.errors import RequestError
+from tests.scheduling.harness import Harness
+
+
+class Pipeline(Harness):
+    """`turns` are in the order of seniority. Every account polls, with the head by default."""
+
+    def __init__(self, member_count=8, **parameters):
+        defaults = {
+            "pipeline_depth": 8,
+            "slot_ms": 1000,
+            "turn_duration_ms": 8000,
+            "turn_timeout_ms": 9000,
+            "max_audit_backlog": 20,
+        }
+        super().__init__(member_count, **defaults | parameters)
+        self.advance_time(100 * member_count)
+        self.turns = self.state.pending_turns
+
+    def advance_time(self, duration_ms):
+        self.run_for(duration_ms, self.accounts)
+
+    def set_ready(self, *indexes, **fields):
+        for index in indexes:
+            account_id = self.turns[index].account_id
+            self.presence_fields[account_id] = {"progress": 1.0, **fields}
+            self.poll_presence(account_id)
+
+    def format_slots(self):
+        """One letter for each turn: none, prepare or submit."""
+        return "".join(self.poll_presence(turn.account_id).slot[0] for turn in self.turns)
+
+
+def test_each_empty_slot_doubles_the_members_that_may_submit():
+    pipeline = Pipeline()
+    pipeline.set_ready(*range(8))
+    for expected in ("snnnnnnn", "spnnnnnn", "ssppnnnn", "sssspppp", "ssssssss"):
+        assert pipeline.format_slots() == expected
+        pipeline.advance_time(400)
+        assert pipeline.format_slots() == expected
+        pipeline.advance_time(100)
+
+
+def test_junior_does_not_wait_for_seniors_that_still_train():
+    pipeline = Pipeline(3)
+    pipeline.set_ready(2)
+    assert pipeline.format_slots() == "nns"
+
+
+def test_fast_junior_cannot_overtake_a_senior_that_downloads_the_head():
+    pipeline = Pipeline(3)
+    pipeline.set_ready(0, 1, weights_hash=pipeline.state.head.weights_hash)
+    pipeline.set_ready(2)
+    pipeline.accept_turn(pipeline.turns[0])
+    for _ in range(10):
+        with pytest.raises(RequestError, match="slot_unavailable"):
+            pipeline.scheduler.authorize_submission(pipeline.turns[2].turn_id)
+        pipeline.advance_time(100)
+    pipeline.scheduler.authorize_submission(pipeline.turns[2].turn_id)
+
+
+def test_member_that_is_two_versions_behind_is_not_ready():
+    pipeline = Pipeline(4)
+    pipeline.set_ready(2, weights_hash=pipeline.state.head.weights_hash)
+    pipeline.set_ready(3)
+    for turn in pipeline.turns[:2]:
+        pipeline.accept_turn(turn)
+    assert pipeline.format_slots() == "nnns"
+
+
+def test_staller_delays_one_version_and_leaves_after_three():
+    pipeline = Pipeline(4)
+    pipeline.set_ready(*range(4))
+    pipeline.advance_time(1000)
+    for turn, expected in zip(pipeline.turns[1:], ("nnsn", "nnns", "nnnn"), strict=True):
+        assert pipeline.get_outcome(pipeline.turns[0]) is None
+        pipeline.accept_turn(turn)
+        pipeline.advance_time(100)
+        assert pipeline.format_slots() == expected
+    assert pipeline.get_outcome(pipeline.turns[0]) == ("abandoned", 0)
+
+
+def test_sole_member_may_submit_long_after_its_slot():
+    pipeline = Pipeline(1)
+    pipeline.advance_time(8000)
+    pipeline.set_ready(0)
+    pipeline.advance_time(10_000)
+    assert pipeline.format_slots() == "s"
+    pipeline.advance_time(100)
+    assert pipeline.get_outcome(pipeline.turns[0]) == ("abandoned", 0)
+
+
+def test_gate_of_a_refused_submission_uses_up_no_other_slot():
+    pipeline = Pipeline(3)
+    pipeline.set_ready(0, 1, 2)
+    pipeline.advance_time(600)
+    pipeline.submit_turn(pipeline.turns[0])
+    pipeline.advance_time(1500)
+    assert pipeline.format_slots() == "npn"
+    pipeline.report_gate(pipeline.turns[0], commands.GateDecision.REFUSE)
+    assert pipeline.format_slots() == "nsn"
+
+
+def test_new_leader_rebuilds_the_slots_from_polls():
+    pipeline = Pipeline(2)
+    pipeline.set_ready(0, 1)
+    pipeline.advance_time(900)
+    pipeline.change_leader()
+    assert pipeline.format_slots() == "sn"
+
+
+def test_one_member_is_admitted_in_each_interval_and_one_for_each_failure():
+    pipeline = Pipeline(6, pipeline_depth=2)
+    assert len(pipeline.state.turns) == 2
+    turn = pipeline.turns[0]
+    pipeline.apply_request(turn.account_id, commands.WithdrawTurn(turn.turn_id))
+    pipeline.advance_time(3000)
+    assert len(pipeline.state.turns) == 3
+    pipeline.advance_time(1000)
+    assert len(pipeline.state.turns) == 4
+
+
+def test_nobody_is_admitted_while_three_ready_members_wait():
+    pipeline = Pipeline(5, pipeline_depth=3, slot_ms=60_000)
+    pipeline.set_ready(0, 1, 2)
+    pipeline.advance_time(12_000)
+    assert pipeline.state.pending_turns == pipeline.turns
+    pipeline.submit_turn(pipeline.turns[0])
+    pipeline.advance_time(500)
+    assert len(pipeline.state.turns) == 4
