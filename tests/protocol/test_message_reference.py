@@ -63,6 +63,8 @@ def format_type(info, rows):
         return " or ".join(names) if len(names) <= 2 else "tagged"
     if isinstance(info, inspect.VarTupleType):
         return f"[{format_type(info.item_type, rows)}]"
+    if isinstance(info, inspect.LiteralType):
+        return " or ".join(f'`"{value}"`' for value in info.values)
     if isinstance(info, inspect.EnumType):
         values = ", ".join(f'`"{item.value}"`' for item in info.cls)
         content = "See [protocol.md](protocol.md)" if info.cls is errors.ErrorCode else values

@@ -39,11 +39,28 @@ class Pipeline(Harness):
 def test_each_empty_slot_doubles_the_members_that_may_submit():
     pipeline = Pipeline()
     pipeline.set_ready(*range(8))
-    for expected in ("snnnnnnn", "spnnnnnn", "ssppnnnn", "sssspppp", "ssssssss"):
+    for expected, duration_ms in [
+        ("snnnnnnn", 1000),
+        ("ssnnnnnn", 500),
+        ("ssppnnnn", 500),
+        ("sssspppp", 500),
+        ("ssssssss", 500),
+    ]:
         assert pipeline.format_slots() == expected
-        pipeline.advance_time(400)
+        pipeline.advance_time(duration_ms - 100)
         assert pipeline.format_slots() == expected
         pipeline.advance_time(100)
+
+
+def test_next_member_prepares_early_only_after_a_recent_failure():
+    pipeline = Pipeline(12, pipeline_depth=12)
+    pipeline.set_ready(*range(12))
+    first, *others = pipeline.turns
+    pipeline.apply_request(first.account_id, commands.WithdrawTurn(first.turn_id))
+    for version, turn in enumerate(others[:9]):
+        pipeline.advance_time(700)
+        assert ("p" in pipeline.format_slots()) == (version < 8)
+        pipeline.accept_turn(turn)
 
 
 def test_junior_does_not_wait_for_seniors_that_still_train():
@@ -98,7 +115,7 @@ def test_sole_member_may_submit_long_after_its_slot():
 def test_gate_of_a_refused_submission_uses_up_no_other_slot():
     pipeline = Pipeline(3)
     pipeline.set_ready(0, 1, 2)
-    pipeline.advance_time(600)
+    pipeline.advance_time(1100)
     pipeline.submit_turn(pipeline.turns[0])
     pipeline.advance_time(1500)
     assert pipeline.format_slots() == "npn"

@@ -31,7 +31,8 @@ class Admission:
 
     @property
     def _is_congested(self) -> bool:
-        return self._slots.queued_count >= _MAX_QUEUED_COUNT
+        """Recent failures estimate how many of the queued members will never submit."""
+        return self._slots.queued_count - self._slots.failure_count >= _MAX_QUEUED_COUNT
 
     def update_tokens(self, time_ms: int) -> None:
         state, parameters = self._state, self._state.parameters

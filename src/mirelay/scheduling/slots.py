@@ -1,8 +1,9 @@
 """Which members may submit on the head (journal/slots.md).
 
-The senior ready member gets the first slot. Halfway through a slot, as many members again get
-theirs, so that they have uploaded when it ends empty. A member may submit once all earlier slots
-have ended. One that has missed its slot ranks last, and its later slots delay nobody.
+The senior ready member gets the first slot. When it ends empty, as many members again get theirs.
+After recent failures those slots start early, so that their results are uploaded in time. A member
+may submit once all earlier slots have ended. One that has missed its slot ranks last, and its later
+slots delay nobody.
 """
 
 import math
@@ -18,6 +19,8 @@ from mirelay.scheduling.clock import LedgerClock
 from mirelay.scheduling.presence import PresenceTable
 
 _MAX_OVERTAKING_VERSION_COUNT = 3
+_RECENT_VERSION_COUNT = 8
+_MAX_SPACING_DIVISOR = 8  # Each recent failure halves the time between the starts of two slots.
 
 
 @dataclass(slots=True)
@@ -45,6 +48,7 @@ class SlotTable:
         self._update_ms = clock.time_ms
         self._is_open = False
         self._start_times_ms: dict[int, int] = {}  # Of the slots on the head, by turn id.
+        self._failure_versions: dict[int, int] = {}  # The heads of recent failures, by turn id.
 
     @property
     def fingerprint(self) -> object:
@@ -54,6 +58,11 @@ class SlotTable:
     def queued_count(self) -> int:
         """The ready members that have not missed a slot."""
         return sum(member.is_queued for member in self._members.values())
+
+    @property
+    def failure_count(self) -> int:
+        """The members that missed a slot or wasted one, on the recent heads."""
+        return len(self._failure_versions)
 
     def has_missed_slot(self, turn_id: int) -> bool:
         return turn_id in self._members and self._members[turn_id].missed_version is not None
@@ -89,6 +98,7 @@ class SlotTable:
                 member = previous_members.get(turn.turn_id) or _Member(time_ms)
                 self._members[turn.turn_id] = member
                 self._update_member(turn, member)
+        self._record_failures()
         if self._is_open:
             self._start_slots()
 
@@ -117,6 +127,16 @@ class SlotTable:
         if member.missed_version is None and elapsed_ms >= self._state.parameters.slot_ms:
             member.missed_version, member.timeout_start_ms = self._head_version, self._clock.time_ms
 
+    def _record_failures(self) -> None:
+        for turn_id in self._start_times_ms:  # An acceptance would have cleared these.
+            if self.has_missed_slot(turn_id) or not self._state.turns[turn_id].state.is_pending:
+                self._failure_versions.setdefault(turn_id, self._head_version)
+        self._failure_versions = {
+            turn_id: version
+            for turn_id, version in self._failure_versions.items()
+            if version > self._head_version - _RECENT_VERSION_COUNT
+        }
+
     def _is_ready(self, turn: Turn) -> bool:
         """The head's parent counts too. Otherwise the fastest downlink would get every slot."""
         device = self._presence.find_online_device(turn.account_id, self._clock.time_ms)
@@ -144,7 +164,8 @@ class SlotTable:
             if member.is_ready and turn_id not in start_times_ms
         ]
         turn_ids.sort(key=self.has_missed_slot)
-        latest_start_ms = time_ms - self._state.parameters.slot_ms / 2
+        divisor = min(2**self.failure_count, _MAX_SPACING_DIVISOR)
+        latest_start_ms = time_ms - self._state.parameters.slot_ms / divisor
         while turn_ids and all(item <= latest_start_ms for item in self._list_exclusive_starts()):
             count = max(len(start_times_ms), 1)
             start_times_ms |= dict.fromkeys(turn_ids[:count], time_ms)
