@@ -99,7 +99,8 @@ class _Attempt:
 
     def _resolve_outcome(self, code, ledger_index):
         world = self._world
-        if ledger_index is not None:
+        is_applied = code in (None, ErrorCode.REQUEST_REPLAYED)
+        if is_applied:  # The index of a `state_conflict` is a lower limit for checkpoints.
             world.checker.chain.check_receipt(self._message.compute_id(), ledger_index)
         if self._is_resolved:
             return
@@ -107,7 +108,6 @@ class _Attempt:
         self._client.pending_count -= 1
         world.record_event("response", code or "applied", self._message.payload)
         if self._on_outcome:
-            is_applied = code in (None, ErrorCode.REQUEST_REPLAYED)
             world.schedule_event(0, self._on_outcome, None if is_applied else code)
 
 

@@ -37,6 +37,7 @@ def create_submission(turn, result):
 class Contributor(Client):
     def __init__(self, world, name):
         super().__init__(world, compute_hash(name))
+        self.is_interruptible = True
         self._name = name
         self._step_ms = world.random.choice([20, 50])
         # These survive a crash.
@@ -67,7 +68,7 @@ class Contributor(Client):
         world.schedule_event(
             world.random.randint(*INTERRUPTION_INTERVALS_MS), self._interrupt_process
         )
-        if core is None or core.stop_mode is not None:
+        if core is None or core.stop_mode is not None or not self.is_interruptible:
             return
         phase = core.turn_machine.phase.name.lower() if core.turn_machine else "no_turn"
         if world.random.random() < 0.7:

@@ -190,7 +190,7 @@ class Process:
         slots = {key: slot for key, slot in scheduler.slots.fingerprint if slot != SlotState.NONE}
         if slots:
             version = self.core.get_applied_state().ledger_state.head.version
-            world.checker.slots.record_slots(proposer.term, scheduler.clock.time_ms, version, slots)
+            world.checker.slots.record_slots(self.node, scheduler.clock.time_ms, version, slots)
             if slots != self._slots:
                 world.notify_moment("slot_changed", self.machine)
         self._slots = slots

@@ -60,13 +60,7 @@ class Simulation:
 
     def __init__(self, seed, trace=None):
         replica_count = REPLICA_COUNTS[seed % len(REPLICA_COUNTS)]
-        depth = PIPELINE_DEPTHS[seed % len(PIPELINE_DEPTHS)]
-        parameters = replace(
-            PARAMETERS,
-            pipeline_depth=depth,
-            turn_duration_ms=depth * PARAMETERS.interval_ms,
-            slot_ms=SLOT_DURATIONS_MS[seed % len(SLOT_DURATIONS_MS)],
-        )
+        parameters = self.create_parameters(seed)
         self.world = world = World(replica_count, seed, parameters=parameters, trace=trace)
         world.record_event("cluster", f"size_{replica_count}")
         world.max_delay_units = world.random.choice([1, 1, 3, 6])
@@ -74,14 +68,23 @@ class Simulation:
             world.start_machine(machine, is_override=True)
         self._operator = Client(world, OPERATOR_KEY)
         self._validators = [Validator(world, index) for index in range(VALIDATOR_COUNT)]
-        honest_contributors = [Contributor(world, f"honest-{index}") for index in range(3)]
-        world.checker.settlement.honest_ids = {item.key for item in honest_contributors}
+        self._honest_contributors = [Contributor(world, f"honest-{index}") for index in range(3)]
+        world.checker.settlement.honest_ids = {item.key for item in self._honest_contributors}
         self._faulty_contributors = [
             FaultyContributor(world, "erratic-0"),
             # In half of the runs, this is a second device of the same account.
             FaultyContributor(world, f"erratic-{world.random.randrange(2)}"),
         ]
         self._operator.send_request(commands.FundPool(100_000))
+
+    def create_parameters(self, seed):
+        depth = PIPELINE_DEPTHS[seed % len(PIPELINE_DEPTHS)]
+        return replace(
+            PARAMETERS,
+            pipeline_depth=depth,
+            turn_duration_ms=depth * PARAMETERS.interval_ms,
+            slot_ms=SLOT_DURATIONS_MS[seed % len(SLOT_DURATIONS_MS)],
+        )
 
     def run_phases(self, fault_name=None):
         world = self.world

@@ -42,7 +42,7 @@ EXPECTED_VIOLATIONS = {
     "skip_deferrals": "wrong_deferral",
     "keep_result_across_heads": "invalid_submission",
     "skip_step_after_rebase": "untrained_parent",
-    "ignore_pipeline_depth": "wrong_role",
+    "ignore_pipeline_depth": "wrong_transition",
     "keep_released_blobs": "no_progress",
     "ignore_peer_releases": "no_progress",
     "release_every_name": "collected_blob",

@@ -70,7 +70,7 @@ class Checker:
         for event in entry.events:
             self.lineage.check_event(event, entry)
             self.deferrals.check_event(event, entry.time_ms)
-            self.slots.check_event(event, log_entry.term, entry.time_ms)
+            self.slots.check_event(event, entry, log_entry.term)
             self.windows.check_event(event, proposed_ms, world.now_ms)
             if not isinstance(event, events.Transfer | events.RequestApplied):
                 world.publish_event(process.machine, event)

@@ -31,6 +31,8 @@ class DeferralChecker:
                     raise ViolationError("early_release", f"{event} at {time_ms=}, {release_ms=}")
             case events.TurnClosed(outcome="abandoned"):
                 self._check_failure(event, [])
+            case events.TurnClosed(outcome="rejected"):
+                self._failure_counts[self._account_ids[event.turn_id]] += 1
 
     def _check_failure(self, event, delays_ms):
         account_id = self._account_ids[event.turn_id]

@@ -1,12 +1,13 @@
 """Runs those checks of the history checker that need only the final ledger."""
 
-from mirelay.simulation.checker import books, forfeits
+from mirelay.simulation.checker import books, forfeits, pipeline
 from mirelay.simulation.checker.ledger_view import LedgerView
 from tests.deterministic.checkers.violation import ViolationError
 
 _VIOLATION_KINDS = {
     books.check_outcome_amounts: "wrong_settlement",
     forfeits.check_forfeits: "wrong_forfeit",
+    pipeline.check_transitions: "wrong_transition",
 }
 
 

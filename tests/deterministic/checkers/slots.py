@@ -8,6 +8,7 @@ from tests.deterministic.checkers.violation import ViolationError
 
 class _Slot(NamedTuple):
     term: int
+    start_index: int  # Entries up to this one were proposed before the slot.
     end_ms: int
     permitted_ids: frozenset[int]  # The turns whose slots started no later.
 
@@ -19,14 +20,14 @@ class SlotChecker:
         self._known_members = set()  # (term, turn id)
         self._submissions = set()  # (parent version, turn id, term)
 
-    def record_slots(self, term, time_ms, head_version, turn_ids):
-        world = self._world
+    def record_slots(self, node, time_ms, head_version, turn_ids):
+        world, term = self._world, node.term
         for turn_id in turn_ids:
             is_first = (term, turn_id) not in self._known_members
             self._known_members.add((term, turn_id))
             if is_first and head_version == world.checker.lineage.head_version:
                 end_ms = time_ms + world.genesis.parameters.slot_ms
-                self._slots[turn_id] = _Slot(term, end_ms, frozenset(turn_ids))
+                self._slots[turn_id] = _Slot(term, node.last_index, end_ms, frozenset(turn_ids))
 
     def record_submission(self, request, term):
         """Count the races, for the coverage. The leader of `term` has received `request`."""
@@ -38,11 +39,11 @@ class SlotChecker:
                 self._world.record_event("race", name, f"turns {turn_id} and {request.turn_id}")
         self._submissions.add(key)
 
-    def check_event(self, event, term, time_ms):
+    def check_event(self, event, entry, term):
         slots = {
             turn_id: slot
             for turn_id, slot in self._slots.items()
-            if slot.term == term and time_ms < slot.end_ms
+            if slot.term == term and entry.index > slot.start_index and entry.time_ms < slot.end_ms
         }
         if isinstance(event, events.TurnSubmitted):
             for turn_id, slot in slots.items():
